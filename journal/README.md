@@ -37,6 +37,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Gateway](gateway.md)
 - [The cost of idle replicas](idle-replicas.md)
 - [An independent check of the promises](independent-check.md)
+- [Never discarding the last copy](last-copy.md)
 - [Finding a link's capacity without delaying guests](link-capacity.md)
 - [Server memory](memory.md)
 - [Modules with owners](module-structure.md)

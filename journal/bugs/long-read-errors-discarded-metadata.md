@@ -15,3 +15,5 @@ The bounds on memory needed [another fix](writes-discarded-unreadable-metadata.m
 
 **Tests.** The scenario `heal_sole_member_after_11_minutes_of_read_errors`, and the store's `keep_a_replaced_frame_while_its_volume_is_degraded`,
 `keep_an_unreadable_table_page_while_a_clone_is_degraded` and `keep_a_replaced_frame_while_writes_force_the_rewrite_of_another_index`.
+
+**Superseded** by [one rule for last copies](../last-copy.md), which closes the remaining cases.

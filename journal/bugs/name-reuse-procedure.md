@@ -5,6 +5,7 @@
 **Cause.** A known name with another disk is accepted only while it is removed. The manual said to start the server and activate it,
 so a script activated it before it had registered.
 
-**Fix.** The procedure waits until the server is online. The code is unchanged, so there is no new test. The tester's run with that wait passed.
+**Fix.** A removal marks the registered boot as lost. While that boot is offline, another disk may take its name, whatever the mode is by then.
+The first fix had only added a wait to the procedure.
 
-**Cost.** One more step in the procedure.
+**Test.** `refuse_other_disk_at_other_address_until_server_is_replaceable`.

@@ -24,3 +24,5 @@ if the survivor is damaged, or if that member's log is longer and it may have be
 **Remains.** The plan for B still says that any write may be lost, because the inspection does not report watermarks. An offline B does not prevent a default plan, which lists it as dropped.
 
 **Tests.** The scenarios in `interrupted_catch_ups`. Two tests of the ranges in a damaged survivor's plan now name that survivor.
+
+**Superseded** by [one rule for last copies](../last-copy.md), which closes the remaining cases.

@@ -12,3 +12,5 @@ longer be undone. In the same state, `snapshot undo-rollback` advised an option 
 **Cost.** An import at the snapshot limit is refused until a snapshot is deleted.
 
 **Test.** `keep_retained_rollback_at_the_snapshot_limit`.
+
+**Superseded** by [one rule for last copies](../last-copy.md), which closes the remaining cases.

@@ -14,6 +14,7 @@ Model testers and model fixers noted these. None has a test.
 - One migration under QEMU 7.2's emulator corrupted the guest's kernel. With 8 KiB more guest memory, 150 passed.
 - Once, at a high load, `volume delete` was refused as attached just after a disconnection. It then passed 150 times.
 - Once, `status` said `healthy` just after three full servers had restarted. The scenario `report_no_health_while_full_servers_restart` does not reproduce it.
+  One possible cause is fixed: a registration cleared the server's full flag until its next heartbeat.
 - In two recorded histories with many creations and deletions, rebalancing had not ended after 110 s.
 - With 1,024 descriptors and 238 retained volumes, about every fifth cycle of a clone and its deletion took 3.5 to 6 s.
 - Once, a second controller recovery, from a directory older than the first, hid visible `recovered-ID` snapshots and scheduled their purge.
@@ -22,7 +23,6 @@ Model testers and model fixers noted these. None has a test.
 ## Reproduced, without a test
 
 - During a rolling upgrade, a primary of e34121e [removes a dispute that its volume shares with a clone](clone-served-disputed-block.md). It then served the wrong block for 1.4 to 1.7 s.
-- `server activate` before a replacement with the same name has registered [makes that server exit](name-reuse-procedure.md).
 
 ## By reading
 
@@ -33,9 +33,6 @@ These are the cases that fixes have left open, beyond the [known issues](../../R
 - A returning backup [drops its unapplied copy of a saved write](restart-lost-epoch-history.md) if the primary lost that epoch in a restart before server format 4. That matters if the other copy is damaged.
 - A backup that misses both the promotion and the next eviction of a learner [keeps the epochs](eviction-in-history-gap.md) of the earlier eviction. That matters only after 128 elections of a degraded volume.
 - A returning replica with lost writes [is not reported as such](returning-replica-with-lost-writes-was-overwritten.md) if the primary's history omits their epoch.
-- A forced recovery's default plan [drops an offline former member](recovery-discarded-former-member.md) that may have the lost data. The plan lists it.
-- Unreadable metadata [is discarded after 10 minutes](long-read-errors-discarded-metadata.md) if its volume has three members. A table page also is [after 4,096 dead deltas](writes-discarded-unreadable-metadata.md), unless a sole member may need it.
-- A refused import [purges a retained rollback](refused-import-purged-rollback.md) if another client takes the last snapshot slot meanwhile.
 - A controller recovery without a directory [can confirm a stale volume](recovery-knew-no-members.md) whose replicas have applied no config since their conversion to server format 4 or later.
 
 ### Wrong blocks with a valid CRC32C

@@ -19,3 +19,5 @@ which then evict it or fail writes. Trims still add deltas to that region, as th
 **Tests.** The store's `keep_the_unreadable_metadata_of_a_degraded_clone_despite_writes_to_its_origin`, `recover_replaced_frames_from_earlier_index_files`,
 `remove_earlier_index_files_after_their_frames_have_timed_out`, `refuse_writes_instead_of_discarding_the_table_page_of_a_sole_member` and
 `accept_writes_once_no_sole_member_needs_an_unreadable_table_page`. `lose_nothing_to_forced_rewrites_during_transient_read_errors` passed 1,500 seeds.
+
+**Superseded** by [one rule for last copies](../last-copy.md), which closes the remaining cases.

@@ -74,7 +74,9 @@ pub enum ApiError {
     SnapshotExists { volume: String, name: String },
     #[error("snapshot name {name:?} is invalid: expected 1 to 64 of [A-Za-z0-9._-], starting with a letter or digit")]
     InvalidSnapshotName { name: String },
-    #[error("volume {volume:?} already has snapshot_limit={snapshot_limit} snapshots: delete one first")]
+    #[error(
+        "volume {volume:?} already has snapshot_limit={snapshot_limit} snapshots, counting retained rollbacks: delete a snapshot, or purge a retained rollback"
+    )]
     TooManySnapshots { volume: String, snapshot_limit: usize },
     #[error(
         "rollbacks have split the history of volume {volume:?} into interval_limit={interval_limit} parts: clone it"

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{Epoch, Lsn};
+use tervol_protocol::{Epoch, Lsn, ReplicaId};
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -47,6 +47,9 @@ pub struct RecoveryPlan {
     /// With `lsn`, the position of that replica's last record.
     pub epoch: Epoch,
     pub lsn: Lsn,
+    /// That replica holds every write through this LSN. It is less than `lsn` in the middle of a rebuild.
+    #[serde(default)]
+    pub complete_lsn: Lsn,
     pub write_loss: WriteLoss,
     /// Unreadable on that replica. They will read as zeros.
     #[schema(value_type = Vec<ByteRange>)]
@@ -56,7 +59,7 @@ pub struct RecoveryPlan {
     /// The snapshot of a rollback that has not ended. The volume gets its content if that replica has received it.
     #[serde(default)]
     pub pending_rollback: Option<String>,
-    /// Their servers delete them, at the latest when they return.
+    /// Their servers retain them until the operator discards them.
     pub dropped_replicas: Vec<DroppedReplica>,
     /// Recovery fences the volume's gateways.
     pub is_attached: bool,
@@ -90,4 +93,18 @@ pub struct DroppedReplica {
     pub server: String,
     /// As observed by the current controller leader; `null` if the server is online.
     pub offline_seconds: Option<u64>,
+    /// The replica holds every write through this LSN. `null` if it was not inspected.
+    #[serde(default)]
+    pub complete_lsn: Option<Lsn>,
+    /// It is known to hold writes that the kept replica may lack.
+    #[serde(default)]
+    pub is_ahead: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RetainedReplicaStatus {
+    pub server: String,
+    pub replica_id: ReplicaId,
+    /// It precedes a forced recovery, and stays until it is discarded. Any other is deleted once the volume is rebuilt.
+    pub requires_discard: bool,
 }

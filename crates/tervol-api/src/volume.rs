@@ -58,6 +58,12 @@ pub struct VolumeStatus {
     #[serde(default)]
     pub election_wait: Option<String>,
     pub replicas: Vec<ReplicaStatus>,
+    /// Former replicas that may hold the last copy of some data.
+    #[serde(default)]
+    pub retained_replicas: Vec<super::RetainedReplicaStatus>,
+    /// The members that have a vote and are not on lost, removed servers cannot elect a primary.
+    #[serde(default)]
+    pub needs_recovery: bool,
     pub rebuilds: Vec<RebuildStatus>,
     pub attachment: Option<AttachmentStatus>,
     /// The only gateway that may attach the volume without force.

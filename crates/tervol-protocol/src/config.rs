@@ -55,6 +55,8 @@ pub struct VolumeConfig {
     pub members: Vec<Member>,
     #[n(12)]
     pub learners: Vec<Learner>,
+    #[n(33)]
+    pub retained_replicas: Vec<RetainedReplica>,
     /// The member that a planned move replaces. The set grows to four, and this member then leaves it.
     #[n(13)]
     pub retiring_member: Option<ReplicaId>,
@@ -104,6 +106,18 @@ pub struct VolumeConfig {
     pub has_unfinished_import: bool,
     #[n(30)]
     pub disputes: Vec<Dispute>,
+}
+
+/// A replica that has left its volume, but may hold the last copy of some data. Its server stops it and keeps its files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct RetainedReplica {
+    #[n(0)]
+    pub replica_id: ReplicaId,
+    #[n(1)]
+    pub server_id: ServerId,
+    /// It precedes a forced recovery, so only the operator discards it. Any other goes once the volume has three voters.
+    #[n(2)]
+    pub requires_discard: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
@@ -208,6 +222,7 @@ impl VolumeConfig {
             is_new: true,
             members,
             learners: Vec::new(),
+            retained_replicas: Vec::new(),
             retiring_member: None,
             attachment: None,
             standby: None,

@@ -33,6 +33,9 @@ pub struct InspectionReport {
     /// `None` while the replica is being read.
     #[n(8)]
     pub damage: Option<Damage>,
+    /// The replica holds every write through this LSN: its last record, or in the middle of a rebuild its lowest watermark.
+    #[n(9)]
+    pub complete_lsn: crate::Lsn,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]

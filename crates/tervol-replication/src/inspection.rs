@@ -30,12 +30,19 @@ pub(crate) struct Inspection {
     damaged_blocks: BTreeSet<u64>,
 }
 
+fn compute_complete_lsn(local: &LocalState) -> Lsn {
+    if local.coverage.is_complete {
+        return local.log.get_last_lsn();
+    }
+    let watermarks = freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), 0..0);
+    watermarks.iter().map(|watermark| watermark.lsn).min().unwrap_or_default()
+}
+
 /// An unfinished rebuild may have left blocks out of any snapshot after its lowest watermark.
 fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotRef> {
     let catalog = local.log.compute_state(local.log.get_last_lsn()).catalog;
-    let watermarks = freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), 0..0);
     let is_trusted = !local.header.is_suspect && !local.config.has_failed_proof;
-    let complete_lsn = watermarks.iter().map(|watermark| watermark.lsn).min().filter(|lsn| is_trusted && *lsn > Lsn(0));
+    let complete_lsn = Some(compute_complete_lsn(local)).filter(|lsn| is_trusted && *lsn > Lsn(0));
     catalog
         .iter_snapshots()
         .filter(|snapshot| !local.coverage.is_complete && Some(snapshot.lsn) > complete_lsn)
@@ -82,6 +89,7 @@ impl Inspection {
             position: local.log.get_position(local.log.get_last_lsn()),
             is_complete: local.coverage.is_complete,
             is_suspect: local.header.is_suspect,
+            complete_lsn: compute_complete_lsn(local),
             completed_bytes: inspection.region_count * REGION_BYTES,
             total_bytes: context.io.count_allocated_regions().max(inspection.region_count) * REGION_BYTES,
             damage: is_finished.then(|| Damage {

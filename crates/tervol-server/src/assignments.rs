@@ -269,11 +269,13 @@ impl Assignments {
         self.config_position = self.config_position.max(config.get_timeline_position());
         let existing_id = existing.map(Replica::get_id);
         let assigned_id = self.find_assigned_id(&config);
+        let retained_id = existing_id.filter(|id| config.retained_replicas.iter().any(|other| other.replica_id == *id));
+        self.unclaimed_ids.extend(retained_id);
         if existing_id != assigned_id {
             self.delete_replica(set, volume_id);
         }
-        if existing_id.is_some() && assigned_id.is_none() {
-            // A delayed older config would otherwise recreate the replica without its sealed epoch.
+        if existing_id.is_some() && assigned_id.is_none() || retained_id.is_some() {
+            // A delayed older config would otherwise recreate the replica without its sealed epoch, and an older list delete it.
             self.revision = self.revision.max(Some(config.revision));
         }
         let Some(replica_id) = assigned_id.filter(|id| !self.displaced.contains_key(id)) else { return };

@@ -69,6 +69,8 @@ pub(crate) struct SimulatedDisk {
     /// Flipped bits in the files of replicas, until their pages are replaced. A recovery may not read those pages: in
     /// an index, it skips the frame of a group without data, and what a running checkpoint has appended.
     pub flipped_offsets: Vec<(FileName, u64)>,
+    /// The replicas whose deletion was flushed since the last check.
+    pub deleted_replica_ids: Vec<ReplicaId>,
     wal_writes: VecDeque<WalWrite>,
     /// The first part of a batch that continues at the start of the ring.
     wrapped_part: Option<Bytes>,
@@ -89,6 +91,7 @@ impl SimulatedDisk {
             read_error_count: 0,
             has_failed: false,
             flipped_offsets: Vec::new(),
+            deleted_replica_ids: Vec::new(),
             wal_writes: VecDeque::new(),
             wrapped_part: None,
             flushed_positions: BTreeMap::new(),
@@ -222,6 +225,8 @@ impl SimulatedDisk {
                 if self.stored_ids.get(&replica_id).is_some_and(|current_id| *current_id != stored_id) {
                     continue;
                 }
+                self.deleted_replica_ids
+                    .extend(matches!(entry, WalEntry::Delete | WalEntry::Retire).then_some(replica_id));
                 let positions = self.flushed_positions.entry(replica_id).or_default();
                 match entry {
                     WalEntry::Append(record) => positions.push(record.position),

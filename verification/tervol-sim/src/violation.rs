@@ -23,6 +23,8 @@ pub enum Violation {
     NotDurable { volume_id: VolumeId, position: Position, holders: Vec<ReplicaId> },
     #[error("saved write lost: volume_id={volume_id}: {saved:?} is not in the log that ends at {last:?}")]
     SavedWriteLost { volume_id: VolumeId, saved: Position, last: Position },
+    #[error("last copy deleted: server={server} deleted replica_id={replica_id}, whose data may exist nowhere else")]
+    LastCopyDeleted { server: usize, replica_id: ReplicaId },
     #[error("position reused: volume_id={volume_id} has two different records at {position:?}")]
     PositionReused { volume_id: VolumeId, position: Position },
     #[error("replica differs {occasion}: replica_id={replica_id}: {difference}")]

@@ -51,6 +51,15 @@ impl ApiClient {
         self.put_volume_resource(name, "/protection", ProtectionRequest { is_protected }).await
     }
 
+    pub async fn discard_retained_replicas(
+        &self,
+        name: &str,
+        replica_ids: Vec<tervol_protocol::ReplicaId>,
+    ) -> UpdateResult {
+        let body = crate::DiscardRequest { replica_ids };
+        self.update_volume(Method::POST, name, "/discards", |request| request.json(&body)).await
+    }
+
     /// Returns when the flattening has started.
     pub async fn flatten_volume(&self, name: &str) -> UpdateResult {
         self.update_volume(Method::DELETE, name, "/parent", |request| request).await

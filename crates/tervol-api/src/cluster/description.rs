@@ -93,7 +93,9 @@ impl ClusterStatus {
         }];
         if repair.unavailable_waiting_volume_count > 0 {
             let subject = format_volume_count(repair.unavailable_waiting_volume_count, "is", "are");
-            sentences.push(format!("{subject} unavailable until a server returns or a failover completes"));
+            sentences.push(format!(
+                "{subject} unavailable until a server returns, a failover completes or a recovery is forced"
+            ));
         }
         let delayed_count = repair.waiting_volume_count - repair.unavailable_waiting_volume_count;
         if delayed_count > 0 {
@@ -132,16 +134,28 @@ impl ClusterStatus {
             .find_map(|volume| Some(format!(" For volume {:?}, {}.", volume.name, volume.election_wait.as_ref()?)))
             .unwrap_or_default();
         let entry = if min_in_sync_count < 2 { "TervolVolumeAtRisk" } else { "TervolVolumeUnavailable" };
+        let recovery = volumes.clone().find(|volume| volume.needs_recovery).map(|volume| {
+            format!(
+                "Run `tervol volume recover {}`, and likewise for each volume that needs a forced recovery",
+                volume.name
+            )
+        });
         let replicas =
             volumes.flat_map(|volume| &volume.replicas).filter(|replica| replica.state == ReplicaState::Offline);
         let replica_servers: BTreeSet<_> = replicas.map(|replica| replica.server.as_str()).collect();
         // A replica that is not in sync can be on an online server, which needs no restart.
-        let offline_servers = self.offline_servers.iter().map(|server| server.name.as_str());
-        let names: Vec<_> = offline_servers.filter(|name| replica_servers.contains(name)).collect();
+        let offline_servers = self.offline_servers.iter().filter(|server| server.mode != crate::ServerMode::Removed);
+        let names: Vec<_> =
+            offline_servers.map(|server| server.name.as_str()).filter(|name| replica_servers.contains(name)).collect();
         let action = match names.len() {
             0 => "Check `tervol events`".into(),
             1..=MAX_ADVISED_SERVER_COUNT => format!("Restart {}", names.join(", ")),
             _ => format!("Restart {} and the other offline servers", names[..MAX_ADVISED_SERVER_COUNT].join(", ")),
+        };
+        let action = match recovery {
+            Some(recovery) if names.is_empty() => recovery,
+            Some(recovery) => format!("{action}. {recovery}"),
+            None => action,
         };
         Some(format!("{action}. Do not wipe or replace a disk. See {entry} in docs/runbook.md.{election_wait}"))
     }

@@ -115,7 +115,7 @@ impl SpaceAccount {
     }
 
     pub fn record_registration(&mut self, registration: &Registration) {
-        self.report.is_full = false;
+        self.report.is_full &= registration.free_bytes < self.report.min_free_bytes;
         self.report.capacity_bytes = registration.capacity_bytes;
         self.report.free_bytes = registration.free_bytes;
     }

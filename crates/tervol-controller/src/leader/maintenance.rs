@@ -23,6 +23,20 @@ pub(super) fn find_unclaimed_blocker(state: &ClusterState, server_id: ServerId) 
     ))
 }
 
+/// Returns why a drain leaves data on `server_id` that may exist nowhere else.
+pub(super) fn find_retained_blocker(state: &ClusterState, server_id: ServerId) -> Option<String> {
+    let server = state.get_servers().get(&server_id).filter(|server| server.mode == ServerMode::Draining)?;
+    let mut configs = server.load.retained_replicas.values().map(|volume_id| &state.get_volumes()[volume_id].config);
+    let config = configs.find(|config| {
+        config.retained_replicas.iter().any(|replica| replica.server_id == server_id && replica.requires_discard)
+    })?;
+    Some(format!(
+        "the server retains a replica of volume {:?} from before a forced recovery: export it, and then run \
+         `tervol volume discard-replicas` or purge the volume",
+        config.name
+    ))
+}
+
 /// Returns why the volume's replica cannot leave a server in `mode`.
 pub(super) fn find_move_blocker(view: &VolumeView, mode: ServerMode) -> Option<String> {
     // No status shows the health of a deleted volume, so it is named in every mode.
@@ -38,6 +52,7 @@ pub(super) fn find_move_blocker(view: &VolumeView, mode: ServerMode) -> Option<S
     }
     let (kind, remedy) = match view.describe_election_wait() {
         _ if is_deleted => ("deleted volume", "start its servers, or run `tervol retention purge`".into()),
+        _ if view.needs_recovery() => ("volume", format!("run `tervol volume recover {}`", view.config.name)),
         Some(election_wait) => ("volume", election_wait),
         None => ("volume", "start its servers, or run `tervol volume recover` if they are lost".into()),
     };

@@ -1,6 +1,6 @@
 //! Plans a forced recovery: inspects the reachable replicas, chooses one, and states what the others took with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tervol_protocol::{
@@ -11,7 +11,7 @@ use super::context::{LeaderContext, UniqueIds};
 use super::view::{ClusterView, VolumeView};
 use crate::VolumeRecord;
 use crate::api::{ApiError, DroppedReplica, EventKind, RecoveryOutcome, RecoveryPlan, RecoveryStatus, WriteLoss};
-use crate::state::{RecoveryOrder, compute_seal_quorum};
+use crate::state::{MAX_RETAINED_REPLICA_COUNT, RecoveryOrder, compute_seal_quorum};
 
 const RECOVERY_CAPACITY: usize = 1024;
 
@@ -35,6 +35,11 @@ impl VolumeView<'_> {
     /// Whether a reachable replica holds every saved write and is, or can become, the primary.
     fn has_current_replica(&self) -> bool {
         self.is_primary_online() || self.count_online_voters() >= compute_seal_quorum(self.config)
+    }
+
+    /// Whether no election can succeed without a server that the operator has declared lost.
+    pub(super) fn needs_recovery(&self) -> bool {
+        !self.is_primary_online() && self.iter_expected_voters().count() < compute_seal_quorum(self.config)
     }
 
     /// The primary may reach a member that the controller does not.
@@ -67,11 +72,13 @@ impl VolumeView<'_> {
         locations.filter(|location| self.record.replicas[&location.replica_id].was_member())
     }
 
-    /// Returns the former member among `incomplete` that was evicted last.
+    /// Returns the former member among `incomplete` that has missed the least.
     fn find_latest_catch_up(&self, incomplete: &[(&ReplicaLocation, &InspectionReport)]) -> Option<&ReplicaLocation> {
-        self.iter_former_members().rfind(|location| {
-            incomplete.iter().any(|(other, report)| other == location && !report.is_suspect && report.total_bytes > 0)
-        })
+        let catch_ups = self.iter_former_members().filter_map(|location| {
+            let (_, report) = incomplete.iter().find(|(other, _)| *other == location)?;
+            (!report.is_suspect && report.total_bytes > 0).then_some((location, report.complete_lsn))
+        });
+        catch_ups.max_by_key(|(_, complete_lsn)| *complete_lsn).map(|(location, _)| location)
     }
 
     fn check_recovery_need(&self) -> Result<(), String> {
@@ -107,6 +114,12 @@ impl RecoveryPlanner {
         let volume_id = record.config.volume_id;
         let name = record.config.name.clone();
         let view = cluster.build_view(record);
+        if record.config.retained_replicas.len() >= MAX_RETAINED_REPLICA_COUNT {
+            let reason = format!(
+                "it has retained_replica_limit={MAX_RETAINED_REPLICA_COUNT} replicas: run `tervol volume discard-replicas {name}`"
+            );
+            return Err(ApiError::RecoveryRefused { name, reason });
+        }
         view.check_recovery_need().map_err(|reason| ApiError::RecoveryRefused { name, reason })?;
         self.recoveries.retain(|_, recovery| recovery.volume_id != volume_id);
         if self.recoveries.len() >= RECOVERY_CAPACITY {
@@ -161,7 +174,13 @@ impl RecoveryPlanner {
             let view = context.observe_cluster().build_view(&context.state.get_volumes()[&volume_id]);
             let candidates = recovery.iter_candidates(&view);
             let unfinished = candidates.filter(|(_, report)| report.is_none_or(|report| report.damage.is_none()));
-            let server_ids: Vec<_> = unfinished.map(|(location, _)| location.server_id).collect();
+            let mut server_ids: BTreeSet<_> = unfinished.map(|(location, _)| location.server_id).collect();
+            // The first report of any other replica tells whether it is ahead. A silent one does not prevent the plan.
+            if !view.has_current_replica() && context.now - recovery.progressed_at <= timeouts.report {
+                let is_unreported = |location: &&ReplicaLocation| !recovery.reports.contains_key(&location.replica_id);
+                server_ids
+                    .extend(view.iter_online_locations().filter(is_unreported).map(|location| location.server_id));
+            }
             let result = match server_ids.first() {
                 // An inspection suspends the repairs that a guest may need.
                 _ if let Err(reason) = view.check_recovery_need() => Err(reason),
@@ -309,8 +328,11 @@ impl PlannedRecovery {
             let remedy = "I/O resumes once it is copied to a second server";
             return Err(format!("the replica on {server} is intact and holds every saved write; {remedy}"));
         }
-        // No default plan deletes an online former member that may have saved data which the survivor lacks.
+        // No default plan drops an online former member that may have saved data which the survivor lacks.
         let find_index = |location| view.iter_former_members().position(|other| other == location);
+        let is_ahead = |other: &ReplicaLocation| {
+            self.reports.get(&other.replica_id).is_some_and(|other_report| is_report_ahead(other_report, report))
+        };
         let may_have_more_data = |other| {
             let has_left_later = match write_loss {
                 WriteLoss::SinceDeparture { unix_milliseconds } => {
@@ -318,10 +340,10 @@ impl PlannedRecovery {
                 }
                 _ => false,
             };
-            let is_ahead = incomplete.iter().any(|(location, other_report)| {
+            let has_longer_log = incomplete.iter().any(|(location, other_report)| {
                 *location == other && other_report.position > report.position && other_report.total_bytes > 0
             });
-            damage != Default::default() || has_left_later && is_ahead
+            damage != Default::default() || is_ahead(other) || has_left_later && has_longer_log
         };
         let mut alternatives =
             view.iter_former_members().filter(|other| *other != survivor && view.get_server(other).is_online());
@@ -339,6 +361,8 @@ impl PlannedRecovery {
         let describe_dropped = |location: &ReplicaLocation| DroppedReplica {
             server: view.state.get_server_name(location.server_id).to_owned(),
             offline_seconds: view.get_server(location).lost_since.map(|time| (view.now - time).as_secs()),
+            complete_lsn: self.reports.get(&location.replica_id).map(|report| report.complete_lsn),
+            is_ahead: is_ahead(location),
         };
         let snapshots = view.record.registry.snapshots.iter();
         let damaged_snapshots = snapshots.filter(|snapshot| damage.snapshot_ids.contains(&snapshot.id.into()));
@@ -346,6 +370,7 @@ impl PlannedRecovery {
             server,
             epoch: report.position.epoch,
             lsn: report.position.lsn,
+            complete_lsn: report.complete_lsn,
             write_loss,
             damaged_byte_ranges: convert_to_byte_ranges(&damage.blocks),
             damaged_snapshots: damaged_snapshots.map(|snapshot| snapshot.name.clone()).collect(),
@@ -369,6 +394,14 @@ impl PlannedRecovery {
         self.was_serving = view.is_serving();
         self.order = Some((order, offline.map(|location| location.server_id).collect()));
         Ok(plan)
+    }
+}
+
+/// A catch-up moves the end of a replica's log before it has copied the missed writes.
+fn is_report_ahead(report: &InspectionReport, other: &InspectionReport) -> bool {
+    match report.is_complete && other.is_complete {
+        true => report.position > other.position,
+        false => report.complete_lsn > other.complete_lsn,
     }
 }
 

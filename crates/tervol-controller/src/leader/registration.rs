@@ -82,6 +82,7 @@ fn find_name_holder<'a>(
         is_next_boot(recorded, &observation.wal_positions, registration) || is_absent_for(min_absence)
     } else {
         server.mode == ServerMode::Removed
+            || server.was_boot_removed && !observation.is_online()
             || server.load.volumes.is_empty()
             || is_absent_for(min_absence.max(cluster.timeouts.replacement_delay))
     };

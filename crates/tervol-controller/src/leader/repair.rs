@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     Learner, Member, REPLICA_COUNT, RebuildReport, ReplicaId, ReplicaLocation, ReplicaSpace, ServerId, Session,
     SessionEndReason, Timestamp,
@@ -67,6 +68,7 @@ struct SessionFailures {
     last_failure_at: Timestamp,
     /// Excludes failures of the source.
     failure_count: u32,
+    last_source_failure_at: Option<Timestamp>,
     restart_count: u32,
     failed_proof_count: u32,
     is_disk_full: bool,
@@ -130,13 +132,17 @@ impl Repair {
             first_failure_at: now,
             last_failure_at: now,
             failure_count: 0,
+            last_source_failure_at: None,
             restart_count: 0,
             failed_proof_count: 0,
             is_disk_full,
             backoff: Duration::ZERO,
             retry_at: now,
         });
-        failures.failure_count += u32::from(*reason != SessionEndReason::SourceDamaged);
+        match reason {
+            SessionEndReason::SourceDamaged => failures.last_source_failure_at = Some(now),
+            _ => failures.failure_count += 1,
+        }
         failures.failed_proof_count += u32::from(reason.is_failed_proof());
         failures.last_failure_at = now;
         failures.is_disk_full = is_disk_full;
@@ -243,9 +249,16 @@ impl Repair {
                     failure_count / MAX_FAILURE_COUNT,
                     moves::is_flagged(view, &learner.location),
                     !was_member(view, learner),
+                    self.find_source_failure_time(view, learner),
                 )
             })?;
         find_failures(learner).is_none_or(|failures| view.has_passed(failures.retry_at)).then_some(learner)
+    }
+
+    /// Former members take turns while the source is damaged, because one that has missed less may not need the damaged data.
+    fn find_source_failure_time(&self, view: &VolumeView, learner: &Learner) -> Option<Timestamp> {
+        let is_rotated = was_member(view, learner) && !mutation::is_enabled(Mutation::SkipLearnerRotation);
+        self.failures.get(&learner.location.replica_id).filter(|_| is_rotated)?.last_source_failure_at
     }
 
     /// Returns a former member that has come back and would finish before `active`.
@@ -255,6 +268,9 @@ impl Repair {
             let later_learners = view.config.learners.iter().rev().take_while(|learner| *learner != active);
             return later_learners
                 .filter(|_| view.config.members.len() == 1)
+                .filter(|learner| {
+                    self.find_source_failure_time(view, learner) <= self.find_source_failure_time(view, active)
+                })
                 .find(|learner| self.can_preempt(view, learner));
         }
         let progress = self.find_progress(Session { epoch: view.config.epoch, id: active.session_id? });
@@ -287,7 +303,12 @@ impl Repair {
             result = find_replacement_server(view, retained_servers, &[], avoided_server);
         }
         let copy_size = ByteSize(view.find_space().map_or(0, ReplicaSpace::get_copy_bytes));
-        self.placement_error = result.as_ref().err().map(|causes| format!("it has {copy_size} of data, and {causes}"));
+        let remedy = match view.config.retained_replicas.is_empty() {
+            true => "",
+            false => "; its retained replicas occupy space until `tervol volume discard-replicas`",
+        };
+        self.placement_error =
+            result.as_ref().err().map(|causes| format!("it has {copy_size} of data, and {causes}{remedy}"));
         if result.is_err() {
             let timeout_count = view.state.get_servers().len().div_ceil(RESCANNED_SERVERS_PER_TIMEOUT);
             self.placement_retry_at = view.now + view.timeouts.retry_interval * timeout_count as u32;

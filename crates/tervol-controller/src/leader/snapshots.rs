@@ -1,8 +1,8 @@
 //! The steps of snapshot and clone requests, and the listings of snapshots.
 
 use tervol_protocol::{
-    CloneOrigin, ControlCommand, GatewayId, MAX_SNAPSHOT_COUNT, NodeId, REPLICA_COUNT, ReplicaSpace, ServerId, Sharing,
-    SnapshotListing, SnapshotSummary, Timestamp, VolumeId,
+    CloneOrigin, ControlCommand, GatewayId, NodeId, REPLICA_COUNT, ReplicaSpace, ServerId, Sharing, SnapshotListing,
+    SnapshotSummary, Timestamp, VolumeId,
 };
 
 use super::AdminReply;
@@ -11,12 +11,11 @@ use super::images::Image;
 use super::ledger::Demand;
 use super::outbox::Outbox;
 use super::placement::{PlacementRequest, Rejection, Rejections, check_server};
-use super::retention::choose_purge_step;
 use super::servers::Resource;
 use super::view::{ClusterView, VolumeView};
 use crate::api::{ApiError, ParentStatus, SnapshotStatus};
 use crate::state::{CloneCommand, SnapshotCommand, SnapshotCommandKind, SnapshotRecord};
-use crate::{ClusterState, Command, PurgeCause, VolumeRecord};
+use crate::{ClusterState, Command, VolumeRecord};
 
 pub(super) struct SnapshotGoal {
     pub volume_id: VolumeId,
@@ -51,30 +50,8 @@ impl SnapshotGoal {
             }
             Ok(false) => Ok(Step::Wait),
             Err(ApiError::VolumeAttached { .. }) if now < detach_deadline => Ok(Step::Wait),
-            Err(error) => {
-                let kept_id = record.registry.find_snapshot(&command.snapshot_name).map(|snapshot| snapshot.id.0);
-                purge_for_snapshot_limit(state, record, error, kept_id)
-            }
+            Err(error) => Err(error),
         }
-    }
-}
-
-/// Purges the oldest retained rollback if that resolves `error`, unless its snapshot has the ID `kept_id`.
-pub(super) fn purge_for_snapshot_limit(
-    state: &ClusterState,
-    record: &VolumeRecord,
-    error: ApiError,
-    kept_id: Option<u64>,
-) -> Result<Step, ApiError> {
-    match error {
-        ApiError::TooManySnapshots { .. } | ApiError::RollbackNotReversible { .. }
-            if record.registry.snapshots.len() >= MAX_SNAPSHOT_COUNT
-                && let Some(oldest) = record.iter_retained_items().next()
-                && oldest.snapshot.is_some_and(|snapshot| Some(snapshot.id.0) != kept_id) =>
-        {
-            Ok(choose_purge_step(state, &oldest, PurgeCause::SnapshotLimit))
-        }
-        error => Err(error),
     }
 }
 

@@ -4,7 +4,9 @@ use tervol_protocol::{Learner, NodeId, ReplicaLocation, ServerId, Session, Times
 
 use super::Leader;
 use super::conditions::RepairStage;
-use super::maintenance::{describe_move_wait, find_move_blocker, find_stop_blocker, find_unclaimed_blocker};
+use super::maintenance::{
+    describe_move_wait, find_move_blocker, find_retained_blocker, find_stop_blocker, find_unclaimed_blocker,
+};
 use super::snapshots::describe_snapshot;
 use super::view::VolumeView;
 use crate::api::{
@@ -117,7 +119,8 @@ impl<'a> StatusReader<'a> {
             let name = self.state.get_volumes()[volume_id].config.name.clone();
             Some(ApiError::PlacementImpossible { name, reason }.to_string())
         });
-        let unclaimed_blocker = find_unclaimed_blocker(self.state, server_id);
+        let unclaimed_blocker =
+            find_unclaimed_blocker(self.state, server_id).or_else(|| find_retained_blocker(self.state, server_id));
         let stop_blocker = stop_blocker.or(unclaimed_blocker.clone());
         let placement_error = placement_error.or(unclaimed_blocker).or_else(|| {
             let mut views = volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id]));
@@ -289,6 +292,14 @@ impl<'a> StatusReader<'a> {
                 .filter(|tracker| tracker.election.has_unconfirmed_report(config.epoch))
                 .and_then(|_| view.describe_election_wait()),
             replicas: members.chain(learners).collect(),
+            retained_replicas: (config.retained_replicas.iter())
+                .map(|replica| crate::api::RetainedReplicaStatus {
+                    server: self.state.get_server_name(replica.server_id).to_owned(),
+                    replica_id: replica.replica_id,
+                    requires_discard: replica.requires_discard,
+                })
+                .collect(),
+            needs_recovery: view.needs_recovery(),
             rebuilds: config.learners.iter().filter_map(|learner| self.describe_rebuild(record, learner)).collect(),
             attachment: config.attachment.map(|attachment| AttachmentStatus {
                 writer: match config.writer.processes.as_slice() {

@@ -112,7 +112,8 @@ impl VolumeRecord {
         self.config.attachment.map(|attachment| attachment.generation)
     }
 
-    fn validate_import_start(&self, request: &StartImportRequest) -> Result<(), ApiError> {
+    /// `is_retained` tells whether a rollback would leave a hidden snapshot.
+    fn validate_import_start(&self, request: &StartImportRequest, is_retained: bool) -> Result<(), ApiError> {
         let name = self.config.name.clone();
         let StartImportRequest { size_bytes, ref snapshot_name, .. } = *request;
         let current_bytes = self.config.get_target_size_bytes();
@@ -129,7 +130,9 @@ impl VolumeRecord {
             Err(ApiError::CannotShrink { name, size_bytes, current_bytes })
         } else if self.registry.find_snapshot(snapshot_name).is_some() {
             Err(ApiError::SnapshotExists { volume: name, name: snapshot_name.clone() })
-        } else if snapshot_count >= MAX_SNAPSHOT_COUNT {
+        } else if self.registry.snapshots.len() + usize::from(request.should_roll_back && is_retained)
+            >= MAX_SNAPSHOT_COUNT
+        {
             Err(ApiError::TooManySnapshots { volume: name, snapshot_limit: MAX_SNAPSHOT_COUNT })
         } else {
             Ok(())
@@ -195,7 +198,7 @@ impl ClusterState {
             ImportStep::Abort(AbortImportQuery { base_snapshot_id: None }) => {
                 return released.validate_deletion(false).map(|()| ImportProgress::Ready);
             }
-            ImportStep::Start(request) => record.validate_import_start(request)?,
+            ImportStep::Start(request) => record.validate_import_start(request, self.is_retention_enabled(record))?,
             _ => {}
         }
         let is_ready = match command.build_snapshot_command(self, record)? {

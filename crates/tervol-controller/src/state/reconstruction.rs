@@ -218,7 +218,9 @@ impl ClusterState {
     }
 
     pub(crate) fn iter_unclaimed_ids(&self, server_id: ServerId) -> impl Iterator<Item = ReplicaId> {
-        self.reconstruction.reported_servers.get(&server_id).into_iter().flatten().copied()
+        let retained_ids =
+            self.servers.get(&server_id).into_iter().flat_map(|server| server.load.retained_replicas.keys());
+        self.reconstruction.reported_servers.get(&server_id).into_iter().flatten().chain(retained_ids).copied()
     }
 
     /// Returns whether the volume has no config, but may still get one.

@@ -25,6 +25,9 @@ pub struct ServerRecord {
     /// When `mode` was set.
     #[n(3)]
     pub mode_revision: Revision,
+    /// The operator has declared the registered boot lost, so another disk may take its name.
+    #[n(11)]
+    pub(crate) was_boot_removed: bool,
     /// The last registration of each replaced disk that is the `absent_disk` of a replica.
     #[n(4)]
     pub(crate) absent_disks: Vec<Registration>,
@@ -54,6 +57,7 @@ impl ServerRecord {
             load: ServerLoad::default(),
             mode: ServerMode::default(),
             mode_revision: Revision::default(),
+            was_boot_removed: false,
             absent_disks: Vec::new(),
             previous_boot_id: None,
             last_replica_id: Some(ReplicaId(0)),
@@ -84,6 +88,8 @@ pub struct ServerLoad {
     /// Admitted rebuilds that the server receives.
     #[n(6)]
     pub target_count: u64,
+    #[n(7)]
+    pub retained_replicas: BTreeMap<ReplicaId, VolumeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -1,7 +1,7 @@
 //! Forced recovery: one replica becomes the whole in-sync set.
 //!
 //! The survivor's log continues with LSNs that lost replicas have used for other records, so their stamps and
-//! watermarks mean nothing any more. No config names them again: a server that returns deletes its replica, and gets
+//! watermarks mean nothing any more. They never run again: a server retains its replica for the operator, and gets
 //! a new replica ID if it is chosen as a target.
 
 use minicbor::{Decode, Encode};
@@ -64,6 +64,7 @@ impl Transaction<'_> {
         self.resynchronize_snapshots(&mut record);
         let joined_revision = Some(Revision(self.allocate_id()));
         record.replicas.insert(order.survivor_id, ReplicaRecord { joined_revision, ..ReplicaRecord::default() });
+        record.retain_dropped_replicas(order.survivor_id);
         let config = &mut record.config;
         config.members = vec![Member { location, has_vote: true }];
         config.learners = Vec::new();

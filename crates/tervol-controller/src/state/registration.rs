@@ -101,6 +101,7 @@ impl Transaction<'_> {
         let mut previous = std::mem::replace(&mut server.registration, registration.clone());
         server.is_name_contested = server.previous_boot_id == Some(registration.boot_id);
         server.previous_boot_id = previous_boot_id;
+        server.was_boot_removed = false;
         // A disk gets one comparison. Once an older copy of it has run, its WAL position proves nothing.
         for absent in server.absent_disks.extract_if(.., |absent| absent.disk_id == registration.disk_id) {
             if classify_disk(&absent, &WalPositions::default(), registration) == DiskState::Current {
@@ -146,6 +147,7 @@ impl Transaction<'_> {
         self.state.servers.get(&server_id).filter(|server| server.mode_revision == previous_mode_revision)?;
         let revision = Revision(self.allocate_id());
         let server = self.state.servers.get_mut(&server_id)?;
+        server.was_boot_removed |= mode == ServerMode::Removed;
         server.mode = mode;
         server.mode_revision = revision;
         self.log_event(EventKind::ServerModeChanged, None, Some(server_id), format!("mode={mode}"));

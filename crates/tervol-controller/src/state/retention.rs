@@ -59,9 +59,6 @@ pub enum PurgeCause {
     #[display("a server needs the space")]
     #[n(2)]
     LowSpace,
-    #[display("the volume needs room for another snapshot")]
-    #[n(3)]
-    SnapshotLimit,
 }
 
 /// A deleted volume, or the content of a volume before one rollback.

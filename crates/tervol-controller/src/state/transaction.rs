@@ -166,6 +166,7 @@ impl Transaction<'_> {
         record.config.timeline_id = self.state.find_timeline_id(record.config.revision).unwrap_or_default();
         record.config.has_unfinished_import = record.import_token.is_some();
         self.inherit_recovered_name(&mut record);
+        record.update_retained_replicas(previous_config.as_ref());
         let config = &record.config;
         record.replicas.retain(|id, _| config.iter_locations().any(|location| location.replica_id == *id));
         self.update_loads(&record, true);
@@ -196,6 +197,13 @@ impl Transaction<'_> {
         let active_learner = config.learners.iter().find(|learner| learner.session_id.is_some());
         let source = active_learner.and_then(|learner| config.find_source_location(learner));
         let adjust = |total: &mut u64, amount: u64| if is_added { *total += amount } else { *total -= amount };
+        for replica in &config.retained_replicas {
+            let load = &mut self.state.servers.get_mut(&replica.server_id).expect("a server keeps its record").load;
+            match is_added {
+                true => load.retained_replicas.insert(replica.replica_id, config.volume_id),
+                false => load.retained_replicas.remove(&replica.replica_id),
+            };
+        }
         for location in config.iter_locations() {
             let load = &mut self.state.servers.get_mut(&location.server_id).expect("a server keeps its record").load;
             if is_added {

@@ -45,6 +45,9 @@ pub enum VolumeUpdate {
     },
     #[n(5)]
     Recover(#[n(0)] RecoveryOrder),
+    /// Ignores the IDs that are not those of retained replicas.
+    #[n(17)]
+    DiscardReplicas(#[n(0)] Vec<tervol_protocol::ReplicaId>),
     #[n(6)]
     Import(#[n(0)] super::ImportCommand),
     /// Whether several clients of the holding gateway may write at once.
@@ -168,6 +171,7 @@ impl VolumeRecord {
                 }
             }
             VolumeUpdate::SetRebuildPriority(_) | VolumeUpdate::SetProtection(_) | VolumeUpdate::Import(_) => {}
+            VolumeUpdate::DiscardReplicas(_) => {}
             VolumeUpdate::Flatten => {
                 if self.find_pending_origin().is_some() {
                     return Err(ApiError::MalformedRequest {
@@ -271,6 +275,7 @@ impl Transaction<'_> {
                 let Some(gateway) = gateway else { return self.publish_volume(record) };
                 (EventKind::Handoff, format!("cancelled for gateway={gateway}"))
             }
+            VolumeUpdate::DiscardReplicas(replica_ids) => return self.discard_retained_replicas(record, replica_ids),
             VolumeUpdate::SetRebuildPriority(is_enabled) => {
                 record.config.has_rebuild_priority = *is_enabled;
                 (EventKind::LimitsChanged, format!("has_rebuild_priority={is_enabled}"))

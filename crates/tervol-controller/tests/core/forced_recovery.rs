@@ -1,10 +1,11 @@
 //! A recovery plan states every loss, and its confirmation causes no other.
 
-use tervol_controller::api::{ApiError, EventKind, RecoveryOutcome, WriteLoss};
+use tervol_controller::api::{ApiError, EventKind, RecoveryOutcome, ServerMode, WriteLoss};
 use tervol_controller::{AdminReply, AdminRequest, SnapshotCommandKind as Kind};
 use tervol_protocol::*;
 
 use crate::fixture::*;
+use crate::operations::{get_details, set_mode};
 use crate::retention::{change_snapshots, submit_change};
 
 /// Returns the `plan_id` and the stated loss.
@@ -18,6 +19,7 @@ fn plan_recovery(fixture: &mut Fixture, survivor: ServerId) -> (u64, WriteLoss) 
         position: Position::default(),
         is_complete: true,
         is_suspect: false,
+        complete_lsn: Lsn(0),
         completed_bytes: 0,
         total_bytes: 0,
         damage: Some(Damage::default()),
@@ -147,4 +149,30 @@ fn cancel_pending_rollback() {
     assert!(matches!(fixture.core.poll_admin_reply().unwrap().1, Err(ApiError::Timeout { .. })));
     recover_from_backup(&mut fixture);
     assert_eq!(fixture.get_config().snapshot_operation.unwrap().action, SnapshotAction::Synchronize);
+}
+
+#[test]
+fn advise_recovery_instead_of_restart_of_removed_servers() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    let [lost_servers @ .., _] = kill_two_servers(&mut fixture);
+    for server_id in lost_servers {
+        assert!(!fixture.get_status().needs_recovery);
+        set_mode(&mut fixture, server_id, ServerMode::Removed).unwrap();
+    }
+    let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
+    let advice = status.describe_advice(&status.degraded_volumes).unwrap();
+    assert!(advice.contains("`tervol volume recover db`") && !advice.contains("Restart"), "advice={advice}");
+}
+
+#[test]
+fn finish_no_drain_before_retained_replica_is_discarded() {
+    let (mut fixture, [server_id, ..]) = Fixture::with_volume(3);
+    let replica_id = fixture.get_replica(server_id);
+    recover_from_backup(&mut fixture);
+    set_mode(&mut fixture, server_id, ServerMode::Draining).unwrap();
+    assert!(get_details(&fixture, server_id).stop_blocker.unwrap().contains("discard-replicas"));
+    let update = tervol_controller::VolumeUpdate::DiscardReplicas(vec![replica_id]);
+    fixture.execute(AdminRequest::UpdateVolume { name: "db".into(), update }).unwrap();
+    assert_eq!(get_details(&fixture, server_id).stop_blocker, None);
+    assert_eq!(fixture.get_status().retained_replicas.len(), 1);
 }

@@ -111,3 +111,14 @@ fn change_nothing_when_start_is_refused() {
     assert!(matches!(execute_step(&mut fixture, 1, &ImportStep::Start(start)), Err(ApiError::SnapshotExists { .. })));
     assert_eq!(fixture.get_config(), expected);
 }
+
+#[test]
+fn start_no_import_whose_rollback_takes_the_last_snapshot_slot() {
+    let (mut fixture, start, _) = prepare_import();
+    for index in 2..tervol_protocol::MAX_SNAPSHOT_COUNT {
+        change_snapshots(&mut fixture, tervol_controller::SnapshotCommandKind::Create, &index.to_string()).unwrap();
+    }
+    let result = execute_step(&mut fixture, 1, &ImportStep::Start(start));
+    assert!(matches!(result, Err(ApiError::TooManySnapshots { .. })), "result={result:?}");
+    assert!(!fixture.get_status().is_incomplete);
+}

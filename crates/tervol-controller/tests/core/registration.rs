@@ -28,10 +28,29 @@ fn remove_vote_of_old_or_replaced_disk_only() {
 }
 
 #[test]
+fn count_restarted_server_as_full_until_it_has_free_space() {
+    for (free_bytes, is_full) in [(99, true), (100, false)] {
+        let (mut fixture, [_, backups @ ..]) = Fixture::with_volume(3);
+        for backup in backups {
+            let mut heartbeat = fixture.build_heartbeat(backup);
+            (heartbeat.space.is_full, heartbeat.space.min_free_bytes) = (true, 100);
+            fixture.send(backup, ControlRequest::Heartbeat(heartbeat));
+            fixture.restart_server(backup, |registration| registration.free_bytes = free_bytes);
+        }
+        assert_eq!(fixture.get_status().is_out_of_space, is_full);
+    }
+}
+
+#[test]
 fn refuse_other_disk_at_other_address_until_server_is_replaceable() {
     type EndWait = fn(&mut Fixture, String);
-    let cases: [EndWait; 2] = [
+    let cases: [EndWait; 3] = [
         |fixture, _| fixture.run_for(REPLACEMENT_DELAY),
+        |fixture, name| {
+            for mode in [ServerMode::Removed, ServerMode::Active] {
+                fixture.execute(AdminRequest::SetServerMode { name: name.clone(), mode }).unwrap();
+            }
+        },
         |fixture, name| _ = fixture.execute(AdminRequest::SetServerMode { name, mode: ServerMode::Removed }).unwrap(),
     ];
     for end_wait in cases {

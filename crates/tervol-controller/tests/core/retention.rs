@@ -175,7 +175,7 @@ fn delay_attachment_through_both_operations_of_a_rollback() {
 }
 
 #[test]
-fn make_room_at_the_snapshot_limit() {
+fn refuse_requests_at_the_snapshot_limit_instead_of_purging() {
     let mut fixture = Fixture::new(3);
     fixture.create_volume("db").unwrap();
     for index in 1..MAX_SNAPSHOT_COUNT {
@@ -183,9 +183,15 @@ fn make_room_at_the_snapshot_limit() {
     }
     change_snapshots(&mut fixture, Kind::ReversibleRollback, "1").unwrap();
     let first_id = list_items(&fixture)[0].retention_id;
-    change_snapshots(&mut fixture, Kind::ReversibleRollback, "2").unwrap();
-    assert!(matches!(&list_items(&fixture)[..], [item] if item.retention_id > first_id));
+    let refusal = change_snapshots(&mut fixture, Kind::ReversibleRollback, "2");
+    assert!(matches!(refusal, Err(ApiError::RollbackNotReversible { .. })), "{refusal:?}");
+    let refusal = change_snapshots(&mut fixture, Kind::Create, "refused");
+    assert!(matches!(refusal, Err(ApiError::TooManySnapshots { .. })), "{refusal:?}");
+    assert!(matches!(&list_items(&fixture)[..], [item] if item.retention_id == first_id));
 
+    fixture.submit(AdminRequest::Purge { retention_id: first_id }).unwrap();
+    finish_operation(&mut fixture).unwrap();
+    fixture.core.poll_admin_reply().unwrap().1.unwrap();
     change_snapshots(&mut fixture, Kind::Create, "last").unwrap();
     assert!(list_items(&fixture).is_empty());
     let refusal = change_snapshots(&mut fixture, Kind::ReversibleRollback, "1");

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tervol_controller::api::{ApiError, DroppedReplica, RecoveryOutcome, RecoveryPlan, WriteLoss};
 
 use super::Client;
@@ -51,6 +51,30 @@ impl RecoverCommand {
     }
 }
 
+#[derive(clap::Args)]
+pub struct DiscardCommand {
+    name: String,
+    /// Only those on this server
+    #[arg(long, value_name = "SERVER")]
+    server: Option<String>,
+}
+
+impl DiscardCommand {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
+        let Self { name, server } = self;
+        let mut replicas = client.api.get_volume(&name).await?.retained_replicas;
+        if let Some(server) = server {
+            replicas.retain(|replica| replica.server == server);
+            ensure!(!replicas.is_empty(), "server {server:?} retains no replica of volume {name:?}");
+        }
+        client
+            .api
+            .discard_retained_replicas(&name, replicas.iter().map(|replica| replica.replica_id).collect())
+            .await?;
+        print_line(format_args!("Discarded the retained replicas of {name} (replica_count={})", replicas.len()))
+    }
+}
+
 fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
     let RecoveryPlan { server, epoch, lsn, .. } = plan;
     let mut lines = vec![
@@ -83,6 +107,9 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
         lines.push(format!("\tTo keep what is left of a snapshot, first stop {server} and run `{command}` there"));
     }
     lines.extend(plan.dropped_replicas.iter().map(format_dropped_replica));
+    if !plan.dropped_replicas.is_empty() {
+        lines.push(format!("\tTheir files stay until `tervol volume discard-replicas {name}`"));
+    }
     if plan.is_attached {
         lines.push("Guest:\tIts requests will fail. Stop it now, because its memory may be ahead of the volume".into());
     }
@@ -91,12 +118,12 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
     lines.join("\n")
 }
 
-fn format_write_loss(RecoveryPlan { server, lsn, write_loss, .. }: &RecoveryPlan) -> String {
+fn format_write_loss(RecoveryPlan { server, lsn, complete_lsn, write_loss, .. }: &RecoveryPlan) -> String {
     match *write_loss {
         WriteLoss::None => format!("None is lost; {server} holds every acknowledged write"),
         WriteLoss::Arbitrary => {
             format!(
-                "ANY WRITE MAY BE LOST. {server} was being rebuilt or has a damaged index, so blocks may be old or zero"
+                "ANY WRITE MAY BE LOST after LSN {complete_lsn}. {server} was being rebuilt or has a damaged index, so blocks may be old or zero"
             )
         }
         WriteLoss::Recent => format!(
@@ -116,9 +143,14 @@ fn format_write_loss(RecoveryPlan { server, lsn, write_loss, .. }: &RecoveryPlan
     }
 }
 
-fn format_dropped_replica(DroppedReplica { server, offline_seconds }: &DroppedReplica) -> String {
-    match offline_seconds.map(Duration::from_secs).map(humantime::format_duration) {
-        Some(duration) => format!("Replica:\t{server}, offline for {duration}, will delete its replica if it returns"),
-        None => format!("Replica:\t{server} will delete its replica"),
-    }
+fn format_dropped_replica(
+    DroppedReplica { server, offline_seconds, complete_lsn, is_ahead }: &DroppedReplica,
+) -> String {
+    let state = match (offline_seconds.map(Duration::from_secs).map(humantime::format_duration), complete_lsn) {
+        (Some(duration), _) => format!(", offline for {duration}"),
+        (None, Some(lsn)) => format!(", complete through LSN {lsn}"),
+        (None, None) => String::new(),
+    };
+    let warning = if *is_ahead { format!(", IS AHEAD: compare the plan of `--from {server}`") } else { String::new() };
+    format!("Dropped:\t{server}{state}{warning}")
 }

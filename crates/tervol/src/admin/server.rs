@@ -3,8 +3,10 @@
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use tervol_controller::api::{Health, RebalanceStatus, ServerDetails, ServerMode, ServerStatus, describe_usage};
+use anyhow::{Context, Result, bail, ensure};
+use tervol_controller::api::{
+    Health, RebalanceStatus, ServerDetails, ServerMode, ServerStatus, VolumeQuery, describe_usage,
+};
 
 use super::Client;
 use crate::output::{Format, create_spinner, format_bytes, format_table, print_line};
@@ -75,10 +77,10 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
         match placement_error {
             Some(error) if blocked_since.get_or_insert_with(Instant::now).elapsed() > PLACEMENT_TIMEOUT => {
                 let message = format!("{error}; server {name:?} stays in mode={mode} until `tervol server activate`");
+                ensure!(mode == ServerMode::Removed, message);
+                check_volumes_available(client, name).await.with_context(|| message.clone())?;
                 // A removal that ends an election's wait needs no spare server.
-                if waiting_volumes.is_empty() || !are_volumes_available(client, &waiting_volumes).await? {
-                    bail!(message);
-                }
+                ensure!(!waiting_volumes.is_empty(), message);
                 drop(spinner);
                 return print_line(format!(
                     "The volumes that waited for {name} are available, but degraded: {message}"
@@ -106,13 +108,17 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
     })
 }
 
-async fn are_volumes_available(client: &Client, names: &[String]) -> Result<bool> {
-    for name in names {
-        if client.api.get_volume(name).await?.health == Health::Unavailable {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+async fn check_volumes_available(client: &Client, server: &str) -> Result<()> {
+    let query =
+        VolumeQuery { server: Some(server.into()), health: Some(Health::Unavailable), ..VolumeQuery::default() };
+    let mut volumes = client.api.search_volumes(query).await?;
+    volumes.retain(|volume| !volume.is_incomplete || volume.primary.is_none());
+    let Some(first_volume) = volumes.first() else { return Ok(()) };
+    bail!(
+        "unavailable_volume_count={} of its volumes serve no I/O, such as {:?}: `tervol status` names the next command",
+        volumes.len(),
+        first_volume.name
+    )
 }
 
 pub async fn rebalance_cluster(client: &Client) -> Result<()> {

@@ -101,6 +101,7 @@ fn format_repair_row(volume: &VolumeStatus) -> String {
     let find_replicas = |state| volume.replicas.iter().filter(move |replica| replica.state == state);
     let repair =
         match (volume.rebuilds.first(), &volume.placement_error, find_replicas(ReplicaState::Rebuilding).next()) {
+            _ if volume.needs_recovery => "needs a forced recovery".into(),
             (Some(rebuild), ..) => format_rebuild(rebuild),
             (_, Some(error), _) => format!("blocked: {error}"),
             (.., Some(target)) => format!("queued on {}", target.server),
@@ -137,6 +138,11 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
         ),
     ];
     lines.extend(volume.election_wait.iter().map(|wait| format!("Advice:\t{wait}")));
+    lines.extend(volume.needs_recovery.then(|| format!("Advice:\tRun `tervol volume recover {}`", volume.name)));
+    lines.extend(volume.retained_replicas.iter().map(|replica| {
+        let end = if replica.requires_discard { "`tervol volume discard-replicas`" } else { "the volume is rebuilt" };
+        format!("Retained:\t{} keeps replica_id={} until {end}", replica.server, replica.replica_id)
+    }));
     lines.extend(volume.io.as_ref().map(format_io));
     lines.extend(volume.usage.iter().map(|usage| format!("Per replica:\t{}", describe_usage(usage))));
     lines.extend(volume.full_servers.iter().map(|server| format!("Full disk:\t{server}")));

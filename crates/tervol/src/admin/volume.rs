@@ -103,6 +103,8 @@ pub enum VolumeCommand {
     Attachment(super::attachment::AttachmentCommand),
     /// State what continuing from one replica would lose, and do so once that is confirmed
     Recover(super::recovery::RecoverCommand),
+    /// Delete the replicas that a forced recovery has dropped. They may hold the last copy of the lost writes
+    DiscardReplicas(super::recovery::DiscardCommand),
 }
 
 impl VolumeCommand {
@@ -169,6 +171,7 @@ impl VolumeCommand {
             Self::Limits(command) => command.run_command(client).await,
             Self::Attachment(command) => command.run_command(client).await,
             Self::Recover(command) => command.run_command(client).await,
+            Self::DiscardReplicas(command) => command.run_command(client).await,
         }
     }
 }

@@ -159,7 +159,8 @@ fn keep_retained_rollback_at_the_snapshot_limit() -> Result<()> {
     }
     wait_until_detached(&cluster, "db")?;
     run("snapshot rollback db empty")?;
-    assert_error(run(&format!("snapshot import db {}", stream_path.display())), "retained_count=1");
+    assert_error(run(&format!("snapshot import db {}", stream_path.display())), "counting retained rollbacks");
+    assert_error(run("snapshot create db extra"), "purge a retained rollback");
     let error = run("snapshot undo-rollback db").unwrap_err().to_string();
     let (_, command) = error.split_once("`tervol ").expect("the error names a command");
     wait_until_detached(&cluster, "db")?;

@@ -18,7 +18,9 @@ pub fn recover_volume(scenario: &Scenario, options: &[&str]) -> Result<()> {
     let plan =
         wait_until(TIMEOUT, || scenario.run_tervol(&[&["volume", "recover", VOLUME, "--json"], options].concat()))?;
     let plan_id = serde_json::from_str::<Value>(&plan)?["plan_id"].to_string();
-    scenario.run_tervol(&["volume", "recover", VOLUME, "--confirm", plan_id.trim_matches('"')]).map(drop)
+    scenario.run_tervol(&["volume", "recover", VOLUME, "--confirm", plan_id.trim_matches('"')])?;
+    // The final comparison exports one replica from each server.
+    scenario.run_tervol(&["volume", "discard-replicas", VOLUME]).map(drop)
 }
 
 #[test]

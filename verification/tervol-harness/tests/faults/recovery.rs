@@ -39,7 +39,7 @@ fn start_scenario() -> Result<Scenario> {
 }
 
 #[test]
-fn recover_from_evicted_replica_and_clear_returning_ones() -> Result<()> {
+fn recover_from_evicted_replica_and_retain_returning_ones() -> Result<()> {
     let mut scenario = start_scenario()?;
     let (survivor, lost_servers) =
         (scenario.backups[0].clone(), [scenario.primary.clone(), scenario.backups[1].clone()]);
@@ -83,7 +83,33 @@ fn recover_from_evicted_replica_and_clear_returning_ones() -> Result<()> {
     scenario.write_extent(63 * MIB, generate_data(2, MIB))?;
     scenario.wait_for_health()?;
     scenario.set_primary(&lost_servers[0])?;
+    export_and_discard_retained_replica(&scenario, &lost_servers[1], extra_offset)?;
     scenario.finish()
+}
+
+/// The replica that `server` retains must have the lost write at `offset`.
+fn export_and_discard_retained_replica(scenario: &Scenario, server: &str, offset: u64) -> Result<()> {
+    let status: Value = serde_json::from_str(&scenario.run_tervol(&["volume", "show", VOLUME, "--json"])?)?;
+    let mut replicas = status["retained_replicas"].as_array().into_iter().flatten();
+    let replica = replicas.find(|replica| replica["server"] == server).expect("the server retains its replica");
+    let replica_id = replica["replica_id"].to_string();
+    let image_path = scenario.get_scratch_directory().join("retained.raw");
+    scenario.kill_node(server)?;
+    let mut command = scenario.create_tervol_command();
+    command.args(["replica", "export", "--volume", VOLUME, "--replica-id", &replica_id, "--data-directory"]);
+    let output = command.arg(scenario.get_node(server)?.data_directory).arg("--output").arg(&image_path).output()?;
+    ensure!(output.status.success(), "output={output:?}");
+    let mut block = [0; 4096];
+    fs::File::open(image_path)?.read_exact_at(&mut block, offset)?;
+    assert!(block == [0xee; 4096], "the retained replica lacks the lost write");
+
+    scenario.start_node(server)?;
+    scenario.wait_for_health()?;
+    let has_files =
+        || Ok::<_, anyhow::Error>(!scenario.list_files(server, &format!("replica.{replica_id}."))?.is_empty());
+    assert!(has_files()?);
+    scenario.run_tervol(&["volume", "discard-replicas", VOLUME])?;
+    wait_for_condition("the retained replica is deleted", || Ok(!has_files()?))
 }
 
 #[test]

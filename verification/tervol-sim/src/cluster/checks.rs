@@ -23,6 +23,7 @@ pub(super) struct Checker {
     pub volume_ids: BTreeMap<ReplicaId, VolumeId>,
     /// Every replica that has been a member.
     pub member_ids: BTreeSet<ReplicaId>,
+    pub protected_replicas: super::last_copies::ProtectedReplicas,
     /// When each learner's latest session was admitted.
     session_times: BTreeMap<ReplicaId, Duration>,
     /// When each learner's first session of this epoch, and since it was last a member, was admitted.
@@ -198,6 +199,7 @@ impl Simulation {
         let volume_id = change.volume_id;
         let Some(config) = self.get_cluster_state().get_volumes().get(&volume_id).map(|record| record.config.clone())
         else {
+            self.checker.protected_replicas.remove(&volume_id);
             return self.record_volume_deletion(command, volume_id);
         };
         trace!(self, "CONFIG {}", self.describe_config(&config));
@@ -207,7 +209,11 @@ impl Simulation {
         if let Err(violation) = self.check_snapshot_change(command, change.previous_config.as_ref(), &config) {
             self.report_violation(violation);
         }
-        let Some(previous) = change.previous_config else { return };
+        // After a controller recovery, the operator decides on all replicas that no config names.
+        let Some(previous) = change.previous_config else {
+            return drop(self.checker.protected_replicas.remove(&volume_id));
+        };
+        self.track_protected_replicas(command, &previous, &config);
         self.track_recovery(
             &config,
             if let Command::Elect { winner, .. } = command { Some(winner.position) } else { None },

@@ -311,6 +311,7 @@ impl Simulation {
         self.poll_until(timeouts, "all flattening ends", |simulation| {
             !simulation.iter_configs().any(VolumeConfig::is_flattening)
         })?;
+        self.discard_retained_replicas();
         self.poll_until(timeouts, "no server keeps files of a removed replica", Self::are_files_reclaimed)?;
         self.check_final_replicas()?;
         Ok(self.collect_statistics())

@@ -15,6 +15,7 @@ mod controllers;
 mod gateways;
 mod guests;
 mod healing;
+mod last_copies;
 mod messages;
 mod queues;
 mod recovery;

@@ -120,14 +120,15 @@ impl Simulation {
             let is_sole_member_damaged =
                 matches!(&members[..], [member] if self.is_replica_damaged(config, &member.location));
             let damaged_server = self.find_server(&members[0].location);
-            // Only one server is damaged at a time, so the member that was evicted last has every saved write.
+            // Only one server is damaged at a time, so one of the members that were evicted last has every saved write.
             let ledger = self.get_ledger(config.volume_id);
             ledger.required_position = former_server.map(|_| ledger.last_saved);
             let plan = match self.recover_volume(&name)? {
                 None if is_sole_member_damaged && former_server.is_some() => {
                     self.crash_server(damaged_server, crate::CrashKind::Process);
                     self.run_for(self.config.failure_timeout * 4)?;
-                    let plan = self.recover_volume_from(&name, former_server)?;
+                    let server = self.find_most_current_server(&name, former_server)?;
+                    let plan = self.recover_volume_from(&name, server)?;
                     self.start_server(damaged_server);
                     plan
                 }
@@ -141,6 +142,16 @@ impl Simulation {
             is_recovered = true;
         }
         Ok(is_recovered)
+    }
+
+    /// Returns the server that the plan for `server` names as furthest ahead, or else `server`.
+    fn find_most_current_server(&mut self, name: &str, server: Option<usize>) -> Result<Option<usize>, Violation> {
+        let plan = if self.request_recovery_plan(name, server) { self.wait_for_recovery_plan()? } else { None };
+        let replicas = plan.into_iter().flat_map(|(_, plan)| plan.dropped_replicas);
+        Ok(match replicas.filter(|replica| replica.is_ahead).max_by_key(|replica| replica.complete_lsn) {
+            Some(best) => (0..self.servers.len()).find(|server| Address::Server(*server).to_string() == best.server),
+            None => server,
+        })
     }
 
     /// Damage elsewhere on its server does not count.

@@ -386,6 +386,7 @@ impl Simulation {
             );
             state.core.as_mut().expect("a crash ends the boot").complete_disk_request(shard, completion);
             self.schedule_batch(Address::Server(server));
+            self.check_replica_deletions(server, shard);
         }
     }
 

@@ -31,6 +31,7 @@ mod fencing;
 mod gateway_shards;
 mod healing_timeout;
 mod interrupted_catch_ups;
+mod last_copies;
 mod learner_log;
 mod log_bound;
 mod lone_replicas;

@@ -117,6 +117,15 @@ define_mutation_tests! {
         besides SkipVoterWait:
         (old_disks::wait_for_holder_after_rollback, SavedWriteLost { .. });
     }
+    remove_retention_at_recovery: DeleteReplicasAtRecovery {
+        (crate::recovery::replace_lost_replicas_that_return_after_recovery, LastCopyDeleted { .. });
+    }
+    remove_retention_while_degraded: DeleteReplicaOfDegradedVolume {
+        (crate::last_copies::keep_replica_on_returning_disk_while_degraded, LastCopyDeleted { .. });
+    }
+    remove_learner_rotation: SkipLearnerRotation {
+        (crate::last_copies::promote_former_member_that_needs_no_damaged_block, Timeout { .. });
+    }
     remove_voter_wait: SkipVoterWait {
         (old_disks::lost_tails::wait_for_paused_holder_in_set_of_three, SavedWriteLost { .. });
     }

@@ -5,7 +5,6 @@ use tervol_protocol::VolumeId;
 use super::goal::validate_growth;
 use super::{AdminReply, Step};
 use crate::api::{AbortImportQuery, ApiError};
-use crate::leader::snapshots::purge_for_snapshot_limit;
 use crate::leader::view::ClusterView;
 use crate::state::ImportProgress;
 use crate::{Command, ImportCommand, ImportStep, VolumeUpdate};
@@ -24,8 +23,8 @@ pub(super) fn choose_import_step(
             _ => Err(ApiError::UnknownVolume { name: name.into() }),
         };
     };
-    match state.check_import_command(record, command) {
-        Ok(ImportProgress::Ready) => {
+    match state.check_import_command(record, command)? {
+        ImportProgress::Ready => {
             let reservations = match &command.step {
                 ImportStep::Start(request) => validate_growth(cluster, record, request.size_bytes)?,
                 _ => Vec::new(),
@@ -35,8 +34,7 @@ pub(super) fn choose_import_step(
             let command = Command::UpdateVolume { volume_id, previous_token, token, update };
             Ok(Step::Propose(command, reservations))
         }
-        Ok(ImportProgress::Waiting) => Ok(Step::Wait),
-        Ok(ImportProgress::Done) => Ok(Step::Finish(AdminReply::Done)),
-        Err(error) => purge_for_snapshot_limit(state, record, error, None),
+        ImportProgress::Waiting => Ok(Step::Wait),
+        ImportProgress::Done => Ok(Step::Finish(AdminReply::Done)),
     }
 }

@@ -35,6 +35,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(set_volume_limits))
         .routes(routes!(set_writers))
         .routes(routes!(set_protection))
+        .routes(routes!(discard_retained_replicas))
         .routes(routes!(flatten_volume))
         .routes(routes!(set_rebuild_priority))
         .routes(routes!(attach_volume))
@@ -147,6 +148,19 @@ async fn set_rebuild_priority(
     Json(request): Json<RebuildPriorityRequest>,
 ) -> ApiResult {
     update_volume(context, name, VolumeUpdate::SetRebuildPriority(request.has_rebuild_priority), query).await
+}
+
+/// Deletes retained replicas of a volume, which may hold the last copy of data that a forced recovery has lost.
+#[utoipa::path(
+    post, path = "/v1/volumes/{name}/discards", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn discard_retained_replicas(
+    context: SharedContext,
+    name: Path<String>,
+    Query(query): Query<TokenQuery>,
+    Json(request): Json<crate::api::DiscardRequest>,
+) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::DiscardReplicas(request.replica_ids), query).await
 }
 
 /// Sets whether a volume refuses deletion and rollback.

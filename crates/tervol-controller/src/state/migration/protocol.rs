@@ -68,7 +68,7 @@ convert_structs! {
         is_new, members, learners, retiring_member, attachment, standby, takeover, recovery, snapshot_operation,
         readers, origin, ancestor_ids, sharing, has_failed_proof, is_multi_writer, has_rebuild_priority, writer,
         standby_writer, timeline_id, has_unfinished_import, disputes,
-    } added { lineage_id: tervol_protocol::LineageId::MIGRATED };
+    } added { lineage_id: tervol_protocol::LineageId::MIGRATED, retained_replicas: Vec::new() };
 }
 
 convert_enums! {

@@ -55,12 +55,12 @@ convert_structs! {
 
     ServerLoad {
         volumes, config_fingerprint, provisioned_bytes, primary_count, learner_count, source_count, target_count,
-    };
+    } added { retained_replicas: Default::default() };
 
     ServerRecord {
         registration, load, mode, mode_revision, absent_disks, previous_boot_id, is_name_contested,
         logged_space_level, slow_flag, last_replica_id, removed_replicas,
-    };
+    } added { was_boot_removed: false };
 
     SlowDelay { cause, delay, peer_delay };
 

@@ -159,15 +159,6 @@ impl ImportCommand {
     /// Only snapshots can be compared, so this takes a temporary one.
     async fn check_unchanged(&self, client: &Client, base: &SnapshotStatus) -> Result<()> {
         let volume = &self.volume;
-        // The temporary snapshot must not displace a retained rollback, because the import may still be refused.
-        let volume_id = client.api.get_volume(volume).await?.volume_id;
-        let items = client.api.list_retained_items(Some(volume)).await?;
-        let retained_count = items.iter().filter(|item| item.volume_id == volume_id).count();
-        ensure!(
-            client.api.list_snapshots(volume).await?.len() + retained_count < MAX_SNAPSHOT_COUNT,
-            "its snapshots and retained_count={retained_count} rollbacks reach the limit of {MAX_SNAPSHOT_COUNT}: \
-             delete a snapshot, or run `tervol retention purge`"
-        );
         let name = format!("import-check-{:08x}", rand::random::<u32>());
         let base_name = base.name.clone();
         let uri = client.resolve_snapshot_uri(volume, &name, None, self.gateway.as_deref()).await?;

@@ -112,6 +112,33 @@ fn advise_and_complete_removal_of_awaited_server_without_a_spare() -> Result<()>
     scenario.volume.read_back().map(drop)
 }
 
+/// Of five servers, two stay absent after a power loss. Some of their volumes only wait for them, and others have lost two replicas.
+#[test]
+fn fail_removal_and_advise_recovery_while_volumes_stay_unavailable() -> Result<()> {
+    let mut scenario = Scenario::start(FaultOptions { server_count: 5, ..FaultOptions::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    for index in 0..12 {
+        scenario.run_tervol(&["volume", "create", &format!("extra-{index}"), "--size", "1MiB"])?;
+    }
+    scenario.wait_for_health()?;
+    let absent_servers = scenario.get_status()?.list_in_sync_servers()[..2].to_vec();
+    scenario.list_node_names("controller")?.iter().try_for_each(|name| scenario.kill_node(name))?;
+    scenario.kill_all_nodes()?;
+    for node in scenario.list_nodes()?.into_iter().filter(|node| !absent_servers.contains(&node.name)) {
+        scenario.start_node(&node.name)?;
+    }
+    let read_status =
+        || Ok::<_, anyhow::Error>(String::from_utf8(scenario.create_tervol_command().arg("status").output()?.stdout)?);
+    wait_for_condition("the status names a removal", || Ok(read_status()?.contains("`tervol server remove")))?;
+    for server in &absent_servers {
+        scenario.check_refusal(&["server", "remove", server], "of its volumes serve no I/O")?;
+    }
+    let status = read_status()?;
+    assert!(status.contains("Run `tervol volume recover ") && !status.contains("Restart"), "status={status}");
+    assert!(status.contains("needs a forced recovery") && !status.contains("waits for server"), "status={status}");
+    Ok(())
+}
+
 /// The operator removes the only intact holder of a write, and it returns later.
 #[test]
 fn keep_and_report_returning_replica_that_proves_a_loss() -> Result<()> {

@@ -1,0 +1,61 @@
+//! Keeps the replicas that may hold the last copy of some data.
+//!
+//! A replica that has been a member is deleted only while its volume has three voters. One that precedes a forced recovery
+//! is deleted only on the operator's request, or with its volume.
+
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{REPLICA_COUNT, ReplicaId, ReplicaLocation, RetainedReplica, VolumeConfig};
+
+use super::{Transaction, VolumeRecord};
+use crate::api::EventKind;
+
+/// A forced recovery is refused while its volume has this many, because each of its configs lists them.
+pub(crate) const MAX_RETAINED_REPLICA_COUNT: usize = 64;
+
+fn retain_location(&ReplicaLocation { replica_id, server_id, .. }: &ReplicaLocation) -> RetainedReplica {
+    RetainedReplica { replica_id, server_id, requires_discard: false }
+}
+
+impl VolumeRecord {
+    /// `self.replicas` must still describe the replicas of `previous_config`.
+    pub(super) fn update_retained_replicas(&mut self, previous_config: Option<&VolumeConfig>) {
+        let voter_count = self.config.members.iter().filter(|member| member.has_vote).count();
+        if voter_count >= REPLICA_COUNT || mutation::is_enabled(Mutation::DeleteReplicaOfDegradedVolume) {
+            return self.config.retained_replicas.retain(|replica| replica.requires_discard);
+        }
+        for location in previous_config.into_iter().flat_map(VolumeConfig::iter_locations) {
+            let replica_id = location.replica_id;
+            if self.find_server(replica_id).is_none()
+                && self.replicas.get(&replica_id).is_some_and(|replica| replica.joined_revision.is_some())
+                && self.config.retained_replicas.iter().all(|retained| retained.replica_id != replica_id)
+            {
+                self.config.retained_replicas.push(retain_location(location));
+            }
+        }
+    }
+
+    /// Must precede the forced recovery from `survivor_id`.
+    pub(super) fn retain_dropped_replicas(&mut self, survivor_id: ReplicaId) {
+        let dropped = self.config.iter_locations().filter(|location| location.replica_id != survivor_id);
+        let dropped: Vec<_> = dropped.map(retain_location).collect();
+        self.config.retained_replicas.extend(dropped);
+        for replica in &mut self.config.retained_replicas {
+            replica.requires_discard = !mutation::is_enabled(Mutation::DeleteReplicasAtRecovery);
+        }
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn discard_retained_replicas(
+        &mut self,
+        mut record: VolumeRecord,
+        replica_ids: &[ReplicaId],
+    ) -> Option<()> {
+        let config = &mut record.config;
+        for replica in config.retained_replicas.extract_if(.., |replica| replica_ids.contains(&replica.replica_id)) {
+            let detail = format!("retained replica_id={}: requested by the operator", replica.replica_id);
+            self.log_event(EventKind::Purged, Some(&config.name), Some(replica.server_id), detail);
+        }
+        self.publish_volume(record)
+    }
+}
