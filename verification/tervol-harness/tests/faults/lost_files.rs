@@ -93,15 +93,16 @@ fn recover_volume_despite_damaged_index_logs_on_all_servers() -> Result<()> {
     };
     let mut client = scenario.volume.connect()?;
     let mut checkpoint_files = Vec::new();
-    // Small writes pass through the WAL, which forces checkpoints.
-    while checkpoint_files.len() < 5 {
+    // Small writes pass through the WAL, which forces checkpoints. The first four states may precede the end of the first
+    // checkpoint, whose two frames describe the load.
+    while checkpoint_files.len() < 7 {
         client.write_at(scenario.volume.size_bytes, &generate_data(1, 64 << 10))?;
         checkpoint_files.push(list_index_files(&survivor)?);
         checkpoint_files.dedup();
     }
     drop(client);
     servers.iter().try_for_each(|server| scenario.kill_node(server))?;
-    let [(frame_offset, _)] = checkpoint_files[2][..] else { anyhow::bail!("the index was rewritten") };
+    let [(frame_offset, _)] = checkpoint_files[4][..] else { anyhow::bail!("the index was rewritten") };
     for server in &servers {
         scenario.flip_bits(server, ".index.", &[if *server == survivor { frame_offset } else { 0 }])?;
     }
