@@ -20,6 +20,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Diagnostics: latency, actors and releases](diagnostics.md)
 - [When data may be discarded](discarding-data.md)
 - [Pacing a rebuild's disk I/O](disk-pacing.md)
+- [Replicas that differ](divergence.md)
 - [The server's event loop](event-loop.md)
 - [Failure detection](failure-detection.md)
 - [Limits and fair sharing](fair-sharing.md)

@@ -79,7 +79,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 |---|---|---|
 | R1 | Digests of the learner's disk and a barrier over all versions precede a promotion | architecture |
 | R2 | Learner, primary and controller each check the epoch and the session | architecture |
-| R3† | A mismatch promotes nothing; the wrong replica is identified and recopied or loses its vote; the third mismatch replaces a learner | architecture |
+| R3† | A mismatch promotes nothing; a new learner is copied again, and its third mismatch replaces it. **Changed:** no majority decides. Replicas that pass their checksums and differ return EIO for that region, also after a failover, and nothing automatic changes or deletes a copy | architecture |
 | R4† | A catch-up transfers only what was missed, and an interrupted copy resumes. **Unstated:** at most 5% is sent again | failures, architecture |
 | R5 | The two lanes carry at most five volume sizes | flow-control |
 | R6 | Slots and the rate limit bound rebuilds, and the fewest survivors go first; a last replica may use twice the slots | failures, flow-control |
@@ -292,7 +292,7 @@ All are new, and on the page controller-recovery.
 |---|---|---|
 | H1 | `healthy` is three members on three hosts, `degraded` two or a shared host, and `unavailable` fewer or no serving primary | api |
 | H2 | Plain `Safe` means three reachable members everywhere, and `AT RISK` fewer than two somewhere | monitoring |
-| H3 | `volume verify` compares the disks online, lists damage and differences, and then fails, as it does during an undecided dispute | volumes |
+| H3 | `volume verify` compares the disks online, lists damage and differences, and then fails, as it does during a divergence | volumes |
 | H4 | The controllers keep 10,000 events, and 10,000 older ones of admins, with their actors | monitoring |
 | H5 | The number of metric series is bounded. **Weaker:** it was fixed. **Unstated:** every stale message is counted | monitoring |
 | H6 | `USED` covers one replica and its snapshots. **Unstated:** it lags at most 1 s | volumes |

@@ -20,10 +20,6 @@ Model testers and model fixers noted these. None has a test.
 - Once, a second controller recovery, from a directory older than the first, hid visible `recovered-ID` snapshots and scheduled their purge.
 - After an upgrade from node protocol 3 in a container with a time offset, a guest's write hung. That run was not repeated after [the fix for boot IDs](container-restart-counted-as-reboot.md).
 
-## Reproduced, without a test
-
-- During a rolling upgrade, a primary of e34121e [removes a dispute that its volume shares with a clone](clone-served-disputed-block.md). It then served the wrong block for 1.4 to 1.7 s.
-
 ## By reading
 
 These are the cases that fixes have left open, beyond the [known issues](../../README.md#known-issues) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).
@@ -34,12 +30,6 @@ These are the cases that fixes have left open, beyond the [known issues](../../R
 - A backup that misses both the promotion and the next eviction of a learner [keeps the epochs](eviction-in-history-gap.md) of the earlier eviction. That matters only after 128 elections of a degraded volume.
 - A returning replica with lost writes [is not reported as such](returning-replica-with-lost-writes-was-overwritten.md) if the primary's history omits their epoch.
 - A controller recovery without a directory [can confirm a stale volume](recovery-knew-no-members.md) whose replicas have applied no config since their conversion to server format 4 or later.
-
-### Wrong blocks with a valid CRC32C
-
-- A clone serves a block that is disputed in its origin if the clone has only one member, or if its majority has one source and [the origin's replicas that show this are gone](clone-counted-inherited-copy-as-source.md).
-- A former member that is replaced before it returns [is never compared](copy-outvoted-intact-replica.md) with a wrong primary and its copy.
-- A copy can count as a second source after a catch-up that [followed the former member's last return](copy-outvoted-intact-replica.md), or that [had neither a witness nor a promotion](catch-up-counted-as-unconfirmed-copy.md).
 
 ### Restored or recovered controllers
 

@@ -66,9 +66,9 @@ pub struct RepairSummary {
     /// Volumes with two members on one host.
     #[serde(default)]
     pub shared_host_volume_count: usize,
-    /// Volumes with a member that may not serve some region, because the replicas differ in it.
-    #[serde(default)]
-    pub disputed_volume_count: usize,
+    /// Volumes with `held_ranges`.
+    #[serde(default, rename = "disputed_volume_count")]
+    pub divergent_volume_count: usize,
     /// Volumes whose rebuild has a target and waits for a slot.
     pub queued_volume_count: usize,
     /// Volumes that wait for an offline server to return, or for its replacement delay to pass.

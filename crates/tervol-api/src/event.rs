@@ -139,7 +139,9 @@ pub enum EventKind {
     #[n(39)]
     BlocksRepaired,
     #[n(40)]
-    DisputesChanged,
+    #[serde(rename = "disputes_changed")]
+    #[strum(serialize = "disputes_changed")]
+    HeldRegionsChanged,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display, Encode, Decode)]

@@ -47,3 +47,10 @@ pub struct WritersRequest {
 pub struct RebuildPriorityRequest {
     pub has_rebuild_priority: bool,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResolveRequest {
+    /// The server of the in-sync replica whose content is kept.
+    pub server: String,
+}

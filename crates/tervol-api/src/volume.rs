@@ -91,6 +91,12 @@ pub struct VolumeStatus {
     pub parent: Option<ParentStatus>,
     /// The clones of the volume's snapshots, oldest first.
     pub children: Vec<String>,
+    /// Reads and partial writes of these ranges fail, also in snapshots. `health` is then not `healthy`.
+    #[serde(default)]
+    pub held_ranges: Vec<HeldRangeStatus>,
+    /// The operator has chosen between the divergent replicas, and the others are being replaced.
+    #[serde(default)]
+    pub is_resolving: bool,
     /// Why a missing replica has no target.
     pub placement_error: Option<String>,
     /// Present while the guest's requests queue.
@@ -98,6 +104,15 @@ pub struct VolumeStatus {
     /// `None` while the volume is idle, or its gateway does not report.
     #[serde(default)]
     pub io: Option<super::VolumeIo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeldRangeStatus {
+    #[schema(value_type = BTreeMap<String, u64>, example = json!({"start": 0, "end": 1048576}))]
+    pub byte_range: std::ops::Range<u64>,
+    /// The servers of one group have equal content, and no two groups have. A replica that the volume has lost appears as its ID.
+    /// `None` while the volume compares a range in which a clone or its origin has diverged.
+    pub server_groups: Option<Vec<Vec<String>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -180,7 +195,27 @@ impl AttachmentStatus {
     }
 }
 
+impl std::fmt::Display for HeldRangeStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let cause = match &self.server_groups {
+            Some(groups) => Vec::from_iter(groups.iter().map(|group| group.join(" = "))).join(" != "),
+            None => "a related volume has diverged, and the replicas are being compared".into(),
+        };
+        write!(formatter, "byte_range={:?} ({cause})", self.byte_range)
+    }
+}
+
 impl VolumeStatus {
+    /// Returns `None` unless the operator must choose between divergent replicas.
+    pub fn describe_divergence_advice(&self) -> Option<String> {
+        let range = self.held_ranges.iter().find(|range| range.server_groups.is_some() && !self.is_resolving)?;
+        let name = &self.name;
+        Some(format!(
+            "The replicas of volume {name:?} differ, first in {range}. Choose one with \
+             `tervol volume resolve {name} --keep SERVER`; see TervolProofFailed in docs/runbook.md."
+        ))
+    }
+
     pub fn list_in_sync_servers(&self) -> Vec<String> {
         let replicas = self.replicas.iter().filter(|replica| replica.state == ReplicaState::InSync);
         replicas.map(|replica| replica.server.clone()).collect()

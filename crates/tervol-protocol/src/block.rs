@@ -82,47 +82,12 @@ impl BlockVersions {
         block_count.checked_mul(BLOCK_BYTES) == Some(data.len() as u64)
             && compute_block_checksums(data, lineage_id, iter_data_offsets(&self.runs)).eq(checksums.iter().copied())
     }
-
-    /// Returns one hash of all versions for each block of the prefix of `blocks` that has versions. The result is empty if a
-    /// run lies outside `blocks`. The payload must match the runs.
-    pub fn compute_block_digests(&self, blocks: &Range<u64>) -> Vec<Digest> {
-        let mut hashers = std::collections::BTreeMap::<u64, blake3::Hasher>::new();
-        let mut data_blocks = self.payload.data.chunks(BLOCK_SIZE);
-        for run in &self.runs {
-            for block in (run.first_block..u64::MAX).take(run.block_count as usize) {
-                if !blocks.contains(&block) {
-                    return Vec::new();
-                }
-                let data = if run.has_data { data_blocks.next().unwrap_or_default() } else { &[] };
-                hashers
-                    .entry(block)
-                    .or_default()
-                    .update(&run.stamp.0.to_le_bytes())
-                    .update(&[run.has_data.into()])
-                    .update(data);
-            }
-        }
-        blocks.clone().map_while(|block| Some(Digest(hashers.get(&block)?.finalize().into()))).collect()
-    }
 }
 
-/// A BLAKE3 hash of replica content. In the digest of a range of regions, the sum of the stamps replaces the last 8 bytes.
+/// A BLAKE3 hash of replica content.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Digest(pub [u8; 32]);
-
-impl Digest {
-    pub fn with_stamp_sum(mut self, stamp_sum: u64) -> Self {
-        *self.0.last_chunk_mut().expect("a digest has 32 bytes") = stamp_sum.to_le_bytes();
-        self
-    }
-
-    /// Both digests must be results of [`Self::with_stamp_sum`]. The sums may have wrapped around.
-    pub fn has_lower_stamp_sum(self, other: Self) -> bool {
-        let get_sum = |digest: Self| i64::from_le_bytes(*digest.0.last_chunk().expect("a digest has 32 bytes"));
-        get_sum(self).wrapping_sub(get_sum(other)) < 0
-    }
-}
 
 impl std::fmt::Display for Digest {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -1,13 +1,11 @@
 //! Desired state, as the controllers publish it.
 
-mod disputes;
 mod snapshots;
 mod writers;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-pub use self::disputes::*;
 pub use self::snapshots::*;
 use crate::{
     AttachmentGeneration, ClusterId, ConfigVersion, Epoch, GatewayId, ReplicaId, Revision, ServerId, SessionId,
@@ -105,7 +103,9 @@ pub struct VolumeConfig {
     #[n(29)]
     pub has_unfinished_import: bool,
     #[n(30)]
-    pub disputes: Vec<Dispute>,
+    pub held_regions: crate::HeldRegions,
+    #[n(35)]
+    pub resolution: Option<crate::DivergenceResolution>,
 }
 
 /// A replica that has left its volume, but may hold the last copy of some data. Its server stops it and keeps its files.
@@ -162,6 +162,15 @@ pub struct Learner {
     /// Regions that failed a proof. The next session copies them in full.
     #[n(3)]
     pub recopy_regions: Option<std::ops::Range<u64>>,
+    /// Whether it had a member's data when its last session was admitted. That data is never copied again if it differs.
+    #[n(4)]
+    pub was_member: bool,
+}
+
+impl Learner {
+    pub fn new(location: ReplicaLocation) -> Self {
+        Self { location, session_id: None, source: None, recopy_regions: None, was_member: false }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
@@ -240,7 +249,8 @@ impl VolumeConfig {
             standby_writer: Default::default(),
             timeline_id: crate::TimelineId::default(),
             has_unfinished_import: false,
-            disputes: Vec::new(),
+            held_regions: crate::HeldRegions::default(),
+            resolution: None,
         }
     }
 
@@ -293,6 +303,31 @@ impl VolumeConfig {
 
     pub fn find_primary_location(&self) -> Option<&ReplicaLocation> {
         self.find_member(self.primary?.replica_id).map(|member| &member.location)
+    }
+
+    pub fn has_unresolved_divergence(&self) -> bool {
+        self.held_regions.has_divergence() && self.resolution.is_none()
+    }
+
+    /// Returns whether the operator has chosen the content of `replica_id`, which then serves the divergent regions.
+    pub fn is_replica_chosen(&self, replica_id: ReplicaId) -> bool {
+        self.resolution.as_ref().is_some_and(|resolution| resolution.kept_ids.contains(&replica_id))
+    }
+
+    /// Returns whether the operator has chosen other content than that of `replica_id`.
+    pub fn is_replica_rejected(&self, replica_id: ReplicaId) -> bool {
+        self.resolution.is_some() && !self.is_replica_chosen(replica_id)
+    }
+
+    /// Yields the ranges that forbid `replica_id` to serve some of `blocks`.
+    pub fn iter_blocking_ranges(
+        &self,
+        replica_id: ReplicaId,
+        blocks: &std::ops::Range<u64>,
+    ) -> impl Iterator<Item = &crate::HeldRange> {
+        self.held_regions.iter_ranges().filter(move |range| {
+            range.overlaps_blocks(blocks) && !(range.is_divergence() && self.is_replica_chosen(replica_id))
+        })
     }
 
     /// The XOR of this value over a server's configs shows whether the server has missed an update.

@@ -173,15 +173,23 @@ pub enum ControlRequest {
     /// From a gateway, until an `AttachmentList` omits the attachment.
     #[n(23)]
     Release(#[n(0)] crate::Release),
-    /// From a primary, until its config has `disputes`. Ignored unless `revision` is that of the current config.
+    /// From any replica, until its config covers the ranges.
     #[n(24)]
-    SetDisputes {
+    ReportDivergence {
         #[n(0)]
         volume_id: VolumeId,
         #[n(1)]
-        revision: Revision,
+        held_regions: crate::HeldRegions,
+    },
+    /// From the primary of `epoch`, whose members have just compared `range`.
+    #[n(40)]
+    ReleaseHeldRange {
+        #[n(0)]
+        volume_id: VolumeId,
+        #[n(1)]
+        epoch: Epoch,
         #[n(2)]
-        disputes: Vec<crate::Dispute>,
+        range: crate::HeldRange,
     },
 }
 
@@ -568,29 +576,6 @@ pub struct Proof {
     pub digest: Digest,
 }
 
-/// Says whether two members have confirmed what a rebuild has copied. It replaces the last 8 bytes of [`Proof::digest`],
-/// which earlier builds only display, so they can store and replicate it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ProofTag {
-    /// From the primary: two members have confirmed all data that the learner lacked when it was last complete.
-    ChangesWitnessed = 1,
-    /// From the primary: two members have confirmed all data of the learner.
-    AllDataWitnessed = 2,
-    /// From the leader: the replica is no unconfirmed copy of another, so its vote in a dispute is independent.
-    Independent = 3,
-}
-
-impl Proof {
-    pub fn with_tag(mut self, tag: ProofTag) -> Self {
-        *self.digest.0.last_chunk_mut().expect("a digest has 32 bytes") = (tag as u64).to_be_bytes();
-        self
-    }
-
-    pub fn has_tag(&self, tag: ProofTag) -> bool {
-        self.digest.0.ends_with(&(tag as u64).to_be_bytes())
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub enum SessionEndReason {
     /// The learner disconnected or lost its session.
@@ -613,7 +598,7 @@ pub enum SessionEndReason {
     /// The primary found a bad block of its own and repairs it first.
     #[n(6)]
     SourceDamaged,
-    /// The learner differs in regions that it has just copied, or is shown to be wrong by two members that agree.
+    /// The learner differs in regions that it has copied, and never held as a member.
     #[n(7)]
     DigestMismatch {
         #[n(0)]
@@ -622,13 +607,13 @@ pub enum SessionEndReason {
     /// Neither the copy nor the proof advanced, although every replica answered.
     #[n(8)]
     NoProgress,
-    /// The learner cannot read a block, or has lost writes.
+    /// The learner cannot read a block.
     #[n(9)]
     LearnerDamaged {
         #[n(0)]
         regions: Range<u64>,
     },
-    /// Replicas differ, but nothing shows that the learner is wrong.
+    /// The learner's earlier data is damaged or differs. The next session compares all data to locate that.
     #[n(10)]
     UnconfirmedMismatch {
         #[n(0)]
@@ -640,9 +625,9 @@ pub enum SessionEndReason {
         #[n(0)]
         position: Position,
     },
-    /// The learner's earlier data differs from the members', and may be the only right copy.
+    /// A former member passes its checksums and differs from the primary, first in `regions`. The config holds them.
     #[n(12)]
-    DisputedMismatch {
+    Diverged {
         #[n(0)]
         regions: Range<u64>,
     },
@@ -655,7 +640,7 @@ impl SessionEndReason {
             Self::DigestMismatch { .. }
                 | Self::LearnerDamaged { .. }
                 | Self::UnconfirmedMismatch { .. }
-                | Self::DisputedMismatch { .. }
+                | Self::Diverged { .. }
         )
     }
 }

@@ -50,8 +50,8 @@ pub enum PrimaryMessage {
     CompleteRebuild,
     /// To a backup, for a guest read that is late on the primary's disk. Answered by `HedgedBlocks`, or not at all.
     HedgedRead(HedgedRead),
-    /// To a backup whose content a comparison has shown to be wrong. It surrenders its vote.
-    MarkSuspect,
+    /// To a backup, until the config covers the ranges. It stores them in its header.
+    HoldRegions(crate::HeldRegions),
     /// From a damaged primary to a learner without a session. It applies its committed records, so that it can serve repairs.
     CommitLog {
         history: Vec<Position>,
@@ -275,8 +275,7 @@ pub enum RepairMessage {
         volume_id: VolumeId,
         replica_id: ReplicaId,
         blocks: Range<u64>,
-        /// `versions` hold all live versions of the blocks before this one. `blocks.start` is a refusal, whose `versions` are
-        /// those of a replica that a dispute excludes.
+        /// `versions` hold all live versions of the blocks before this one. `blocks.start` is a refusal.
         end_block: u64,
         current_lsn: Option<Lsn>,
         /// From the sender's watermark of the region to its applied LSN. `None` if it may lack older versions.

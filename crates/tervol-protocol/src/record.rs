@@ -51,7 +51,6 @@ pub enum RecordBody {
 pub enum DigestAudience {
     Learner(SessionId),
     Members,
-    LearnerAndMembers(SessionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -165,6 +164,9 @@ pub struct ReplicaHeader {
     #[serde(default, deserialize_with = "crate::decode_since_version_5")]
     #[n(9)]
     pub epoch_starts: Vec<Position>,
+    /// Divergent regions that no config of this replica has covered yet.
+    #[n(10)]
+    pub unreported_regions: crate::HeldRegions,
 }
 
 /// The part of a config from which a controller recovery learns which replicas it must wait for.

@@ -61,6 +61,7 @@ pub struct Counters {
     pub base_lane_bytes_received: u64,
     pub log_lane_bytes_received: u64,
     pub digest_mismatches: u64,
+    pub metadata_comparisons: u64,
     pub damaged_reads: u64,
     pub corrupt_payloads: u64,
     pub repairs: u64,

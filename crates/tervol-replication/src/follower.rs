@@ -155,7 +155,9 @@ impl Follower {
             PrimaryMessage::ServeBase(assignment) => {
                 DelegatedLane::handle_assignment(&mut self.delegated_lane, local, context.server, *assignment)
             }
-            PrimaryMessage::MarkSuspect if self.learner.is_none() => local.mark_suspect(context),
+            PrimaryMessage::HoldRegions(held_regions) => {
+                local.hold_ranges(context, held_regions.iter_divergent_ranges().cloned())
+            }
             PrimaryMessage::StopBase => self.delegated_lane = None,
             PrimaryMessage::MatchLog { .. } => self.is_reply_requested = true,
             PrimaryMessage::Append(append) => self.handle_append(local, context, upstream, append),
@@ -321,7 +323,6 @@ impl Follower {
             let is_addressed = match audience {
                 DigestAudience::Learner(session_id) => *session_id == upstream.session.id,
                 DigestAudience::Members => local.can_vote(),
-                DigestAudience::LearnerAndMembers(session_id) => *session_id == upstream.session.id || local.can_vote(),
             };
             if is_addressed && record.position.epoch == upstream.session.epoch {
                 let tag = JobTag::FollowerDigest { session: upstream.session, lsn: record.position.lsn };

@@ -1,9 +1,9 @@
 //! The state of a replica that both roles use.
 
-use std::ops::Range;
+mod held_regions;
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{Coverage, Dispute, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};
+use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};
 
 use crate::log::Log;
 use crate::{Context, Job, JobTag};
@@ -14,10 +14,6 @@ pub(crate) struct LocalState {
     pub header: ReplicaHeader,
     pub coverage: Coverage,
     pub config: VolumeConfig,
-    /// Those of `config`. A primary changes them before the controller has stored the change.
-    pub disputes: Vec<Dispute>,
-    /// The learners whose sessions have compared all regions despite a difference, since `disputes` was last empty.
-    pub scanned_learner_ids: Vec<ReplicaId>,
     pub log: Log,
     /// The last epoch in which this boot was the primary.
     pub led_epoch: Option<Epoch>,
@@ -39,15 +35,6 @@ impl LocalState {
     /// Returns whether the blocks on disk are exactly those of the applied LSN.
     pub fn is_readable(&self) -> bool {
         self.can_vote() && !self.log.is_recovering()
-    }
-
-    /// Returns whether this replica's content of `blocks` may be wrong although its checksums pass.
-    pub fn has_disputed_blocks(&self, blocks: &Range<u64>) -> bool {
-        self.disputes.iter().any(|dispute| dispute.overlaps_blocks(blocks) && dispute.excludes_replica(self.replica_id))
-    }
-
-    pub fn is_excluded_by_dispute(&self) -> bool {
-        self.disputes.iter().any(|dispute| dispute.excludes_replica(self.replica_id))
     }
 
     /// Returns whether the replica follows the log of an admitted rebuild session.

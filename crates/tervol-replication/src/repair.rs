@@ -1,7 +1,5 @@
 //! Replaces blocks that fail their checksums with a peer's copies.
 
-mod disputes;
-
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -9,7 +7,7 @@ use std::time::Duration;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     BLOCKS_PER_REGION, BlockVersions, Lane, Lsn, Message, NodeId, RecordBody, RepairMessage, ReplicaLocation, ServerId,
-    Timestamp, get_region_blocks,
+    Timestamp,
 };
 
 use crate::local_state::LocalState;
@@ -44,7 +42,6 @@ struct Repair {
     due_peers: Vec<ServerId>,
     /// A peer has damage in `blocks` too, or is not in sync. It may be able to serve only parts of them.
     is_refused: bool,
-    excluded_replies: disputes::ExcludedReplies,
 }
 
 impl Repair {
@@ -108,12 +105,6 @@ fn find_watermark_lsn(local: &LocalState, region: u64) -> Option<Lsn> {
     (lsn > Lsn(0) && !local.header.is_suspect && !local.log.is_recovering()).then_some(lsn)
 }
 
-/// A dispute that no comparison has confirmed excludes no source of a repair, because that comparison needs the repair.
-fn is_excluded_source(local: &LocalState, replica_id: tervol_protocol::ReplicaId, blocks: &Range<u64>) -> bool {
-    (local.disputes.iter().filter(|dispute| !dispute.is_uncompared()))
-        .any(|dispute| dispute.overlaps_blocks(blocks) && dispute.excludes_replica(replica_id))
-}
-
 fn iter_peers(local: &LocalState) -> impl Iterator<Item = &ReplicaLocation> {
     local.config.iter_locations().filter(|peer| peer.replica_id != local.replica_id)
 }
@@ -135,7 +126,6 @@ pub(crate) struct Repairer {
     /// The peers for whose budget this volume is queued.
     busy_peers: BTreeSet<ServerId>,
     pub read_backs: ReadBackHistory,
-    next_dispute_repair_time: Timestamp,
 }
 
 impl Repairer {
@@ -173,7 +163,6 @@ impl Repairer {
                 backoff: Duration::ZERO,
                 due_peers: Vec::new(),
                 is_refused: false,
-                excluded_replies: Default::default(),
             });
         }
     }
@@ -246,45 +235,8 @@ impl Repairer {
             repair.request_time = None;
             repair.backoff = Duration::ZERO;
             repair.is_refused = false;
-            repair.excluded_replies = Default::default();
             !repair.blocks.is_empty()
         });
-    }
-
-    /// Each round takes the first regions of each dispute. The next comparison removes them from it.
-    fn start_dispute_repairs(&mut self, local: &LocalState, context: &Context) {
-        if context.server.now < self.next_dispute_repair_time || !local.is_readable() {
-            return;
-        }
-        for regions in disputes::iter_outvoted_regions(local) {
-            self.next_dispute_repair_time = context.server.now + context.server.timeouts.dispute_comparison_interval;
-            let mut next_region = regions.start;
-            while !self.is_busy()
-                && let Some(region) =
-                    context.io.find_allocated_region(next_region).filter(|region| *region < regions.end)
-            {
-                next_region = region + 1;
-                self.start_repair(local, get_region_blocks(region..next_region));
-            }
-        }
-    }
-
-    /// Turns the reply of an excluded peer into a refusal, or reduces it to the blocks that other peers confirm.
-    fn filter_excluded_reply(&mut self, local: &LocalState, message: &mut RepairMessage) {
-        let RepairMessage::Reply { replica_id, blocks, end_block, versions, .. } = message else { return };
-        // A primary knows of a dispute before its peers do, so both sides check.
-        if *end_block != blocks.start && !is_excluded_source(local, *replica_id, blocks) {
-            return;
-        }
-        *end_block = blocks.start;
-        if let Some(repair) = self.repairs.iter_mut().find(|repair| repair.blocks == *blocks)
-            && versions.is_valid(local.get_lineage_id())
-        {
-            *end_block = repair.excluded_replies.record_reply(local, blocks, *replica_id, versions);
-        }
-        if *end_block > blocks.start {
-            *versions = versions::filter_blocks(versions, |block, _| block < *end_block);
-        }
     }
 
     /// Returns true if a repair waits for the budget.
@@ -293,7 +245,6 @@ impl Repairer {
             self.cancel_repairs();
         }
         self.merge_replies(local, context);
-        self.start_dispute_repairs(local, context);
         let previous_peers = std::mem::take(&mut self.busy_peers);
         let held_count = self.repairs.iter().filter(|repair| repair.reply.is_some()).count();
         if context.server.repair_budget.can_write() && held_count < MAX_HELD_REPLIES {
@@ -310,7 +261,7 @@ impl Repairer {
         local: &LocalState,
         context: &mut Context,
         source: ServerId,
-        mut message: RepairMessage,
+        message: RepairMessage,
         is_readable: bool,
     ) {
         if let RepairMessage::Reply { volume_id, blocks, .. } = &message {
@@ -321,7 +272,6 @@ impl Repairer {
             return;
         }
         let applied_lsn = local.log.get_applied_lsn();
-        self.filter_excluded_reply(local, &mut message);
         match message {
             // Even a learner answers: after the set has shrunk to one member, no one else has an intact copy.
             RepairMessage::Request { blocks, .. } => {
@@ -333,7 +283,10 @@ impl Repairer {
             }
             RepairMessage::Reply { replica_id, .. }
                 if local.config.iter_locations().all(|peer| peer.replica_id != replica_id) => {}
-            RepairMessage::Reply { blocks, end_block, .. } if end_block == blocks.start => {
+            // Either side may be the first to learn of a divergence, so both check.
+            RepairMessage::Reply { replica_id, blocks, end_block, .. }
+                if end_block == blocks.start || !local.can_repair_from(replica_id, &blocks) =>
+            {
                 for repair in self.repairs.iter_mut().filter(|repair| repair.blocks == blocks && !repair.is_refused) {
                     repair.is_refused = true;
                     repair.due_peers =
@@ -384,11 +337,9 @@ impl Repairer {
         match (tag, output) {
             (JobTag::RepairRead { requester, blocks, current_lsn, known_lsns }, output) => {
                 let (versions, end_block) = match output {
-                    // This is a refusal. The requester may compare its versions with those of other peers.
-                    JobOutput::Versions { versions, .. } if is_excluded_source(local, local.replica_id, &blocks) => {
-                        (versions, blocks.start)
+                    JobOutput::Versions { versions, end_block } if local.can_repair_from(local.replica_id, &blocks) => {
+                        (versions, end_block)
                     }
-                    JobOutput::Versions { versions, end_block } => (versions, end_block),
                     _ => (BlockVersions::default(), blocks.start),
                 };
                 let reply = RepairMessage::Reply {

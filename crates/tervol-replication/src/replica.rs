@@ -9,7 +9,7 @@ use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
     Epoch, Fenced, FollowerMessage, GatewayShard, GuestReplyBody, GuestRequest, InventoryEntry, NodeId, PrimaryMessage,
     REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaId, ServerId, SnapshotId, StoredReplica, VolumeConfig,
-    VolumeReport, insert_dispute, mutation,
+    VolumeReport, mutation,
 };
 
 use crate::follower::Follower;
@@ -33,6 +33,7 @@ pub struct Replica {
     repairer: Repairer,
     inspection: Option<Inspection>,
     snapshot_reads: SnapshotReads,
+    divergence_report_interval: Option<u64>,
     /// This replica's part of `ServerState::memory`.
     memory: MemoryUsage,
 }
@@ -47,8 +48,6 @@ impl Replica {
             header: stored.header,
             coverage: stored.coverage,
             config,
-            disputes: Vec::new(),
-            scanned_learner_ids: Vec::new(),
             log,
             led_epoch: None,
             is_confirmed: !is_recovered,
@@ -61,6 +60,7 @@ impl Replica {
             repairer: Repairer::default(),
             inspection: None,
             snapshot_reads: SnapshotReads::default(),
+            divergence_report_interval: None,
             memory: MemoryUsage::default(),
         };
         replica.apply_config(context);
@@ -70,7 +70,6 @@ impl Replica {
     /// Returns the replica's share of the retention budget.
     pub fn close(self, server: &mut ServerState) {
         server.memory.replace_part(self.memory, MemoryUsage::default());
-        server.excluded_replica_ids.remove(&self.local.replica_id);
         self.repairer.close(&self.local, server);
     }
 
@@ -96,8 +95,10 @@ impl Replica {
     /// recovery may have yet to delete an incomplete one.
     pub fn has_intact_snapshot(&self, id: SnapshotId) -> bool {
         let snapshot = self.local.log.get_applied_state().catalog.find_content(id);
-        let is_disputed = self.local.is_excluded_by_dispute();
-        snapshot.is_some() && self.is_readable() && !is_disputed && self.local.config.recovery.is_none()
+        snapshot.is_some()
+            && self.is_readable()
+            && !self.local.has_held_regions()
+            && self.local.config.recovery.is_none()
     }
 
     /// Returns whether the replica has no timer that needs a resolution finer than a quarter of the failure timeout.
@@ -115,12 +116,6 @@ impl Replica {
 
     pub fn handle_config(&mut self, context: &mut Context, config: VolumeConfig) {
         if config.revision > self.local.config.revision {
-            // A primary keeps its own list. The controller adds only this kind of dispute.
-            for dispute in config.disputes.iter().filter(|dispute| dispute.is_uncompared()) {
-                if !self.local.config.disputes.iter().any(|known| known.implies_dispute(dispute)) {
-                    insert_dispute(&mut self.local.disputes, dispute.clone());
-                }
-            }
             self.local.config = config;
             self.apply_config(context);
         }
@@ -129,7 +124,12 @@ impl Replica {
     fn apply_config(&mut self, context: &mut Context) {
         self.local.accept_recovery(context);
         let LocalState { header, config, log, .. } = &mut self.local;
-        if header.config_position != config.get_timeline_position() || header.membership.is_none() {
+        let has_reported_ranges =
+            header.unreported_regions.remove_ranges(|range| config.held_regions.covers_range(range));
+        if has_reported_ranges
+            || header.config_position != config.get_timeline_position()
+            || header.membership.is_none()
+        {
             header.membership = Some(Box::new((&*config).into()));
             header.config_position = config.get_timeline_position();
             header.has_unfinished_import = config.has_unfinished_import;
@@ -144,9 +144,6 @@ impl Replica {
         let local = &mut self.local;
         if local.config.find_member(local.replica_id).is_some_and(|member| !member.has_vote) {
             local.mark_suspect(context);
-        }
-        if let Role::Follower(_) = self.role {
-            local.disputes.clone_from(&local.config.disputes);
         }
         let elected = tervol_protocol::Primary { replica_id: local.replica_id, boot_id: context.server.boot_id };
         let is_elected = local.config.primary == Some(elected) && local.config.epoch == local.header.sealed_epoch;
@@ -393,11 +390,7 @@ impl Replica {
             Role::Follower(follower) => follower.run_due_work(&mut self.local, context),
         };
         self.resign_if_suspect(context);
-        if self.local.is_excluded_by_dispute() {
-            context.server.excluded_replica_ids.insert(self.local.replica_id);
-        } else {
-            context.server.excluded_replica_ids.remove(&self.local.replica_id);
-        }
+        self.local.report_divergence(context, &mut self.divergence_report_interval);
         let is_repair_waiting = self.repairer.drive_repairs(&self.local, context);
         let memory = self.measure_memory();
         context.server.memory.replace_part(self.memory, memory);

@@ -76,7 +76,7 @@ impl SnapshotReads {
                 );
             }
         };
-        if local.has_disputed_blocks(&get_touched_blocks(offset, length)) {
+        if local.has_held_blocks(&get_touched_blocks(offset, length)) {
             return send_reply(context, gateway, volume_id, tag, Some(Err(OperationError::Unreadable)));
         }
         context.server.counters.snapshot_reads += 1;

@@ -36,8 +36,8 @@ pub struct Timeouts {
     pub max_repair_backoff: Duration,
     /// How long a read waits for the repair of its blocks.
     pub damaged_read: Duration,
-    /// Between two comparisons of the disputed regions.
-    pub dispute_comparison_interval: Duration,
+    /// Between two comparisons of the held regions.
+    pub held_region_interval: Duration,
     pub scrub_retry_delay: Duration,
     pub clone_poll_interval: Duration,
     /// The least time between two tasks for one replica.
@@ -92,7 +92,7 @@ impl Timeouts {
             full_disk_purge: failure_timeout * 10,
             max_repair_backoff: period * 5,
             damaged_read: failure_timeout * 30,
-            dispute_comparison_interval: period * 2,
+            held_region_interval: period * 2,
             scrub_retry_delay: period,
             clone_poll_interval: period / 2,
             clone_task_interval: period * 10,

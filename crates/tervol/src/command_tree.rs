@@ -23,7 +23,7 @@ mod tests {
     const ACTION_NAMES: &str = "accept admit discard start protect purge restore undo-rollback unprotect \
         activate add attach clone completions controller cordon create create-authority delete \
         demo detach down drain export gateway grant handoff import issue maintenance multi-writer rebalance recover \
-        adopt-files flatten priority remove renew resize revoke rollback rotate set-primary start-node trust up web";
+        adopt-files flatten priority remove renew resize resolve revoke rollback rotate set-primary start-node trust up web";
 
     fn list_leaves(path: &str, command: &Command) -> Vec<(String, Command)> {
         let path = format!("{path} {}", command.get_name());

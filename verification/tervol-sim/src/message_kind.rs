@@ -77,7 +77,7 @@ impl MessageKind {
                 PrimaryMessage::BaseChunk { .. } => Self::BaseChunk,
                 PrimaryMessage::ServeBase(_)
                 | PrimaryMessage::StopBase
-                | PrimaryMessage::MarkSuspect
+                | PrimaryMessage::HoldRegions(_)
                 | PrimaryMessage::CommitLog { .. } => Self::Other,
                 PrimaryMessage::HedgedRead(_) => Self::HedgedRead,
                 PrimaryMessage::Verified { .. } | PrimaryMessage::SaveProgress { .. } => Self::Verified,

@@ -6,7 +6,7 @@ use serde::Serialize;
 use super::{ApiClient, ClientError, format_volume_path};
 use crate::{
     AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest, RecoverRequest,
-    RecoveryStatus, ResizeRequest, VolumeStatus, WritersRequest,
+    RecoveryStatus, ResizeRequest, ResolveRequest, VolumeStatus, WritersRequest,
 };
 
 type UpdateResult = Result<VolumeStatus, ClientError>;
@@ -58,6 +58,11 @@ impl ApiClient {
     ) -> UpdateResult {
         let body = crate::DiscardRequest { replica_ids };
         self.update_volume(Method::POST, name, "/discards", |request| request.json(&body)).await
+    }
+
+    /// Returns when the replacement of the other replicas has started.
+    pub async fn resolve_divergence(&self, name: &str, server: &str) -> UpdateResult {
+        self.put_volume_resource(name, "/resolution", ResolveRequest { server: server.into() }).await
     }
 
     /// Returns when the flattening has started.

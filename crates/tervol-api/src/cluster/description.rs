@@ -37,7 +37,7 @@ impl ClusterStatus {
             (repair.one_replica_volume_count, "has", "have", "only 1 of 3 replicas"),
             (repair.two_replica_volume_count, "has", "have", "2 of 3 replicas"),
             (repair.shared_host_volume_count, "has", "have", "two replicas on one host"),
-            (repair.disputed_volume_count, "has", "have", "replicas that differ"),
+            (repair.divergent_volume_count, "has", "have", "replicas that differ"),
             (self.unavailable_volume_count, "serves", "serve", "no I/O"),
             (self.space.out_of_space_volume_count, "fails", "fail", "writes for lack of space"),
         ];
@@ -49,7 +49,7 @@ impl ClusterStatus {
         let verdict = match self.health {
             Health::Unavailable if findings.is_empty() => return "UNKNOWN: the controllers lack volumes".into(),
             _ if repair.no_replica_volume_count + repair.one_replica_volume_count > 0 => "AT RISK",
-            _ if repair.shared_host_volume_count + repair.disputed_volume_count > 0 => "AT RISK",
+            _ if repair.shared_host_volume_count + repair.divergent_volume_count > 0 => "AT RISK",
             Health::Unavailable if self.state_problem.is_some() => "UNKNOWN",
             Health::Unavailable => "Safe, but unavailable",
             Health::Degraded if self.space.out_of_space_volume_count > 0 => "Safe, but OUT OF SPACE",
@@ -119,7 +119,8 @@ impl ClusterStatus {
         // Servers that outdated controllers refuse only seem offline, and their restart would fence the guests.
         let is_outdated = self.state_problem.is_some() && 2 * self.online_server_count < self.server_count;
         let volume_advice = self.describe_volume_advice(volumes).filter(|_| !is_outdated);
-        state_advice.chain(volume_advice).reduce(|first, second| format!("{first} {second}"))
+        let divergence_advice = volumes.iter().find_map(VolumeStatus::describe_divergence_advice);
+        state_advice.chain(volume_advice).chain(divergence_advice).reduce(|first, second| format!("{first} {second}"))
     }
 
     /// Answers what to do about the unavailable ones of `volumes`. Returns `None` if there are none.

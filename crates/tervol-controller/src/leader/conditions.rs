@@ -31,7 +31,7 @@ pub(super) struct Condition {
     pub in_sync_count: usize,
     pub is_incomplete: bool,
     pub has_shared_host: bool,
-    pub has_disputed_member: bool,
+    pub has_held_regions: bool,
 }
 
 #[derive(Default)]

@@ -45,7 +45,9 @@ impl HandoverPlanner {
 }
 
 fn may_lead(view: &VolumeView, location: &ReplicaLocation) -> bool {
-    view.get_mode(location).allows_primaries() && view.config.retiring_member != Some(location.replica_id)
+    view.get_mode(location).allows_primaries()
+        && view.config.retiring_member != Some(location.replica_id)
+        && !view.config.is_replica_rejected(location.replica_id)
 }
 
 /// Iterates over the backups that could become the primary.
@@ -68,8 +70,10 @@ pub(super) fn find_required_target<'a>(view: &VolumeView<'a>) -> Option<&'a Repl
     let primary = view.config.find_primary_location().filter(|_| view.is_primary_online());
     let primary = primary.filter(|primary| !may_lead(view, primary) || is_blocking_writes(primary))?;
     // Moves wait for the end of a maintenance, so a draining server must be able to let that maintenance start.
-    let is_substitute =
-        |backup| (view.get_mode(primary), view.get_mode(backup)) == (ServerMode::Maintenance, ServerMode::Draining);
+    let is_substitute = |backup: &ReplicaLocation| {
+        (view.get_mode(primary), view.get_mode(backup)) == (ServerMode::Maintenance, ServerMode::Draining)
+            || view.config.is_replica_rejected(primary.replica_id) && view.config.is_replica_chosen(backup.replica_id)
+    };
     iter_writable_backups(view).filter(|backup| may_lead(view, backup) || is_substitute(backup)).min_by_key(|backup| {
         (
             !may_lead(view, backup),

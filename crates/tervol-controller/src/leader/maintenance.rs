@@ -39,6 +39,13 @@ pub(super) fn find_retained_blocker(state: &ClusterState, server_id: ServerId) -
 
 /// Returns why the volume's replica cannot leave a server in `mode`.
 pub(super) fn find_move_blocker(view: &VolumeView, mode: ServerMode) -> Option<String> {
+    if view.config.has_unresolved_divergence() && !mode.allows_replicas() {
+        let remedy = if view.record.is_deleted() { "tervol retention purge" } else { "tervol volume resolve" };
+        return Some(format!(
+            "the replicas of volume {:?} differ, so none moves until you run `{remedy}`",
+            view.config.name
+        ));
+    }
     // No status shows the health of a deleted volume, so it is named in every mode.
     let is_deleted = view.record.is_deleted();
     let has_online_learner = view.config.learners.iter().any(|learner| view.get_server(&learner.location).is_online());

@@ -33,7 +33,6 @@ mod resend_budget;
 mod retention;
 mod server_gate;
 mod servers;
-mod shared_disputes;
 mod slow_replicas;
 mod snapshots;
 mod space_status;
@@ -80,7 +79,6 @@ pub(crate) struct Leader {
     operations: OperationTable,
     admin_replies: VecDeque<(u64, Result<AdminReply, ApiError>)>,
     verifications: VerificationTable,
-    shared_disputes: shared_disputes::SharedDisputes,
     recoveries: RecoveryPlanner,
     outbox: Outbox,
     activity: activity::ActivityTable,
@@ -106,7 +104,6 @@ impl Leader {
             operations: OperationTable::default(),
             admin_replies: VecDeque::new(),
             verifications: VerificationTable::default(),
-            shared_disputes: Default::default(),
             recoveries: RecoveryPlanner::default(),
             outbox: Outbox::default(),
             activity: Default::default(),
@@ -180,9 +177,6 @@ impl Leader {
         if let Command::SetServerMode { server_id, .. } = command {
             self.mark_server_dirty(state, *server_id);
         }
-        if let Command::SetDisputes { volume_id, .. } = command {
-            self.shared_disputes.propose_pending_disputes(state, &mut self.outbox, *volume_id);
-        }
         self.balancer.record_command(now, command);
         self.operations.record_update(state, command);
         self.operations.release_operation(&mut self.servers, command);
@@ -217,8 +211,6 @@ impl Leader {
             self.run_balancer(now, state, Balancer::plan_due_round);
         }
         self.run_operations(now, state);
-        let cluster = ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
-        self.verifications.start_required_verifications(cluster, &mut self.ids);
         let Self { timeouts, servers, outbox, .. } = self;
         let context = &mut LeaderContext { now, timeouts, state, servers, outbox };
         let deadlines = [

@@ -143,7 +143,9 @@ impl Repair {
             SessionEndReason::SourceDamaged => failures.last_source_failure_at = Some(now),
             _ => failures.failure_count += 1,
         }
-        failures.failed_proof_count += u32::from(reason.is_failed_proof());
+        // Each further session would read the whole volume to find the same divergence.
+        let is_divergence = matches!(reason, SessionEndReason::Diverged { .. });
+        failures.failed_proof_count += if is_divergence { MAX_FAILURE_COUNT } else { reason.is_failed_proof().into() };
         failures.last_failure_at = now;
         failures.is_disk_full = is_disk_full;
         failures.backoff = (failures.backoff * 2).clamp(timeouts.min_session_backoff, timeouts.max_session_backoff);
@@ -161,7 +163,10 @@ impl Repair {
     pub fn choose_step(&mut self, view: &VolumeView) -> Option<RepairStep> {
         let config = view.config;
         self.failures.retain(|replica_id, _| config.find_learner(*replica_id).is_some());
-        if let Some(step) = abandon_oversized_copy(view).or_else(|| end_orphaned_session(view)) {
+        if let Some(step) = abandon_oversized_copy(view)
+            .or_else(|| end_orphaned_session(view))
+            .or_else(|| self.remove_rejected_learner(view))
+        {
             return Some(step);
         }
         if view.count_in_sync() + count_partitioned_leaving_members(view) >= REPLICA_COUNT {
@@ -170,14 +175,6 @@ impl Repair {
         // Without the primary's reports, the controller cannot tell a dead server from its own partition.
         if !view.is_primary_online() {
             return None;
-        }
-        // Without a spare server, no third member would ever allow the removal that ends the dispute.
-        let is_discarded = |learner: &&Learner| {
-            view.record.replicas[&learner.location.replica_id].is_disputing()
-                && view.get_mode(&learner.location) == ServerMode::Draining
-        };
-        if let Some(learner) = config.learners.iter().find(is_discarded).filter(|_| view.count_in_sync() >= 2) {
-            return Some(build_removal(view, learner));
         }
         let survivor_count = view.count_survivors();
         let delay = if survivor_count < 2 { Duration::ZERO } else { view.timeouts.replacement_delay };
@@ -215,12 +212,27 @@ impl Repair {
         if config.learners.len() >= MAX_LEARNER_COUNT {
             return expired_learners
                 .iter()
-                .rfind(|learner| !is_kept_for_dispute(view, learner))
+                .rfind(|learner| !is_kept_for_operator(view, learner))
                 .map(|learner| build_removal(view, learner));
         }
         let command =
             Command::PlaceLearner { volume_id: config.volume_id, config_version: config.config_version, server_id };
         Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
+    }
+
+    /// With one in-sync member, guest I/O waits, so a rejected learner first gets a chance to catch up.
+    fn remove_rejected_learner(&self, view: &VolumeView) -> Option<RepairStep> {
+        view.config
+            .primary
+            .filter(|primary| view.config.is_replica_chosen(primary.replica_id) && view.is_primary_online())?;
+        let is_removable = |learner: &&Learner| {
+            let replica_id = learner.location.replica_id;
+            was_member(view, learner)
+                && view.config.is_replica_rejected(replica_id)
+                && (view.count_in_sync() >= 2
+                    || self.failures.get(&replica_id).is_some_and(|failures| failures.failed_proof_count > 0))
+        };
+        view.config.learners.iter().find(is_removable).map(|learner| build_removal(view, learner))
     }
 
     /// An expired learner no longer counts toward the three replicas. It stays, in case it recovers first.
@@ -435,9 +447,10 @@ fn was_member(view: &VolumeView, learner: &Learner) -> bool {
     view.record.replicas[&learner.location.replica_id].was_member()
 }
 
-/// Only the operator discards a learner that may have the only right copy, by draining or removing its server.
-fn is_kept_for_dispute(view: &VolumeView, learner: &Learner) -> bool {
-    view.record.has_disputed_content(learner.location.replica_id) && view.get_mode(&learner.location).allows_replicas()
+/// Only the operator discards a learner that may have the only right copy, at the latest by removing its server.
+fn is_kept_for_operator(view: &VolumeView, learner: &Learner) -> bool {
+    view.record.is_kept_for_operator(learner.location.replica_id)
+        && view.get_mode(&learner.location) != ServerMode::Removed
 }
 
 fn build_removal(view: &VolumeView, learner: &Learner) -> RepairStep {

@@ -226,10 +226,9 @@ impl Leader {
                 self.outbox.propose(Command::SurrenderVote { volume_id, replica_id, revision });
             }
             // A stale proposal goes through the log too, so that its refusal is on record.
-            ControlRequest::ProposeMembers(mut proposal) if !is_proposal_resolved(record, &proposal) => {
+            ControlRequest::ProposeMembers(proposal) if !is_proposal_resolved(record, &proposal) => {
                 let is_current = proposal.config_version == config.config_version;
                 if is_primary || !is_current {
-                    proposal.proof = proposal.proof.map(|proof| record.classify_proof(proof));
                     self.outbox.propose(Command::ProposeMembers { sender, proposal });
                 }
                 return is_current.then_some(());
@@ -256,19 +255,15 @@ impl Leader {
                         state.get_servers().len(),
                     );
                 }
-                let reason = record.classify_session_end(replica_id, reason);
                 self.outbox.propose(Command::EndSession { volume_id, replica_id, session, reason, has_progressed });
             }
-            ControlRequest::SetDisputes { volume_id, revision, mut disputes }
-                if is_primary && revision == config.revision =>
+            ControlRequest::ReportDivergence { volume_id, held_regions }
+                if held_regions.iter_divergent_ranges().any(|range| !config.held_regions.covers_range(range)) =>
             {
-                let related_ids = self.shared_disputes.share_new_disputes(state, &mut self.outbox, record, &disputes);
-                self.verifications.require_verifications(related_ids);
-                record.classify_disputes(state, &mut disputes);
-                // A primary keeps repeating a dispute to which the leader has added a replica.
-                if disputes != config.disputes {
-                    self.outbox.propose(Command::SetDisputes { volume_id, revision, disputes });
-                }
+                self.outbox.propose(Command::HoldRegions { volume_id, held_regions });
+            }
+            ControlRequest::ReleaseHeldRange { volume_id, epoch, range } if is_primary && epoch == config.epoch => {
+                self.outbox.propose(Command::ReleaseHeldRange { volume_id, epoch, range });
             }
             ControlRequest::HandoverReady { volume_id, epoch, target } if is_primary && epoch == config.epoch => {
                 let target_server = record.find_server(target)?;
@@ -428,7 +423,8 @@ fn find_volume_id(request: &ControlRequest) -> Option<VolumeId> {
         ControlRequest::SuspectPrimary { volume_id, .. }
         | ControlRequest::SurrenderVote { volume_id, .. }
         | ControlRequest::SizeSaved { volume_id, .. }
-        | ControlRequest::SetDisputes { volume_id, .. }
+        | ControlRequest::ReportDivergence { volume_id, .. }
+        | ControlRequest::ReleaseHeldRange { volume_id, .. }
         | ControlRequest::SessionEnded { volume_id, .. }
         | ControlRequest::HandoverReady { volume_id, .. } => Some(*volume_id),
         _ => None,

@@ -190,7 +190,7 @@ pub(super) fn place_clone(cluster: ClusterView, goal: &CloneGoal, name: &str, to
     if source.is_being_deleted(origin) {
         return Ok(Step::Wait);
     }
-    if source.config.disputes.iter().any(|dispute| !dispute.is_decided && !dispute.is_uncompared()) {
+    if source.config.held_regions.has_divergence() {
         let reason =
             format!("the replicas of source={} differ; see TervolProofFailed in docs/runbook.md", goal.source_name);
         return Err(ApiError::PlacementImpossible { name: name.into(), reason });

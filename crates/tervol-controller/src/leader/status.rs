@@ -281,6 +281,12 @@ impl<'a> StatusReader<'a> {
             children: (self.state.iter_clones(config.volume_id).filter(|clone| !clone.is_deleted()))
                 .map(|clone| clone.config.name.clone())
                 .collect(),
+            held_ranges: config
+                .held_regions
+                .iter_ranges()
+                .map(|range| self.state.describe_held_range(record, range))
+                .collect(),
+            is_resolving: config.resolution.is_some(),
             is_multi_writer: config.is_multi_writer,
             has_rebuild_priority: config.has_rebuild_priority,
             is_protected: record.is_protected,

@@ -49,7 +49,7 @@ impl<'a> StatusReader<'a> {
             one_replica_volume_count: count_replicas(1),
             two_replica_volume_count: count_replicas(2),
             shared_host_volume_count: conditions.count_volumes(|condition| condition.has_shared_host),
-            disputed_volume_count: conditions.count_volumes(|condition| condition.has_disputed_member),
+            divergent_volume_count: conditions.count_volumes(|condition| condition.has_held_regions),
             queued_volume_count: count_stage(RepairStage::Queued),
             blocked_volume_count: count_stage(RepairStage::Blocked),
             waiting_volume_count: count_stage(RepairStage::Waiting),

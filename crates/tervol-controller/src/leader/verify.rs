@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tervol_protocol::{
-    ControlCommand, Epoch, NodeId, REGION_BYTES, ReplicaDifference, Timestamp, VerifyOutcome, VerifyReport, VolumeId,
+    ControlCommand, Epoch, NodeId, ReplicaDifference, Timestamp, VerifyOutcome, VerifyReport, VolumeId,
 };
 
 use super::context::{LeaderContext, UniqueIds};
@@ -12,8 +12,6 @@ use crate::api::{ApiError, DifferentRange, VerifyResult, VerifyStatus};
 use crate::{ClusterState, VolumeRecord};
 
 const VERIFICATION_CAPACITY: usize = 1024;
-/// Required verifications wait while this many are running, because each reads a whole volume.
-const MAX_REQUIRED_RUNNING_COUNT: usize = 16;
 
 struct Verification {
     volume_id: VolumeId,
@@ -27,9 +25,6 @@ struct Verification {
 pub(super) struct VerificationTable {
     /// Keyed by `verify_id`.
     verifications: BTreeMap<u64, Verification>,
-    /// The volumes that may share blocks with a disputed one, each with the `verify_id` of its last attempt.
-    required_volumes: BTreeMap<VolumeId, Option<u64>>,
-    next_start_at: Timestamp,
 }
 
 impl VerificationTable {
@@ -80,34 +75,6 @@ impl VerificationTable {
         Ok(status)
     }
 
-    /// Repeats the verification of each of `volume_ids` until one is complete.
-    pub fn require_verifications(&mut self, volume_ids: impl IntoIterator<Item = VolumeId>) {
-        self.required_volumes.extend(volume_ids.into_iter().map(|volume_id| (volume_id, None)));
-    }
-
-    pub fn start_required_verifications(&mut self, cluster: ClusterView, ids: &mut UniqueIds) {
-        if self.required_volumes.is_empty() || cluster.now < self.next_start_at {
-            return;
-        }
-        self.next_start_at = cluster.now + cluster.timeouts.retry_interval;
-        let mut running_count = self.iter_running_volumes().count();
-        let mut required_volumes = Vec::from_iter(std::mem::take(&mut self.required_volumes));
-        // Volumes whose attempts keep failing must not starve the others.
-        required_volumes.sort_by_key(|(_, verify_id)| *verify_id);
-        for (volume_id, mut verify_id) in required_volumes {
-            let Some(record) = cluster.state.get_volumes().get(&volume_id) else { continue };
-            match verify_id.and_then(|id| self.verifications.get(&id)).map(|attempt| &attempt.status.outcome) {
-                Some(Some(VerifyResult::Identical { .. } | VerifyResult::Different { .. })) => continue,
-                None | Some(Some(VerifyResult::Interrupted)) if running_count < MAX_REQUIRED_RUNNING_COUNT => {
-                    verify_id = self.start_verification(cluster, ids, record).ok().map(|status| status.verify_id);
-                    running_count += usize::from(verify_id.is_some());
-                }
-                _ => {}
-            }
-            self.required_volumes.insert(volume_id, verify_id);
-        }
-    }
-
     pub fn record_verify_report(
         &mut self,
         now: Timestamp,
@@ -124,7 +91,7 @@ impl VerificationTable {
                 total_bytes: report.total_bytes,
                 outcome: report
                     .outcome
-                    .map(|outcome| describe_outcome(state, record, add_disputed_regions(record, outcome))),
+                    .map(|outcome| describe_outcome(state, record, add_held_regions(record, outcome))),
             };
         }
     }
@@ -154,27 +121,20 @@ impl VerificationTable {
     }
 }
 
-/// A verification compares only the members. Their agreement does not end a dispute with a former member.
-fn add_disputed_regions(record: &VolumeRecord, outcome: VerifyOutcome) -> VerifyOutcome {
+/// A verification compares only the members. Their agreement does not end a divergence from another replica.
+fn add_held_regions(record: &VolumeRecord, outcome: VerifyOutcome) -> VerifyOutcome {
     let VerifyOutcome::Identical { replicas, lsn, .. } = &outcome else { return outcome };
     let mut differences = Vec::new();
-    for dispute in
-        record.config.disputes.iter().filter(|dispute| replicas.iter().all(|id| dispute.excludes_replica(*id)))
-    {
-        let omitted_ids =
-            dispute.iter_replica_ids().filter(|id| !replicas.contains(id) && record.find_server(*id).is_some());
+    for range in record.config.held_regions.iter_ranges() {
+        let omitted_ids = range.iter_replica_ids().filter(|id| !replicas.contains(id));
         differences
-            .extend(omitted_ids.map(|replica_id| ReplicaDifference { replica_id, regions: dispute.regions.clone() }));
+            .extend(omitted_ids.map(|replica_id| ReplicaDifference { replica_id, regions: range.regions.clone() }));
     }
     if differences.is_empty() { outcome } else { VerifyOutcome::Different { differences, lsn: *lsn } }
 }
 
 fn describe_outcome(state: &ClusterState, record: &VolumeRecord, outcome: VerifyOutcome) -> VerifyResult {
-    let describe_replica = |replica_id| match record.find_server(replica_id) {
-        Some(server_id) => state.get_server_name(server_id).to_owned(),
-        None => format!("replica_id={replica_id}"),
-    };
-    let compute_offset = |region: u64| region.saturating_mul(REGION_BYTES).min(record.config.size_bytes);
+    let describe_replica = |replica_id| state.describe_replica(record, replica_id);
     match outcome {
         VerifyOutcome::Identical { replicas, lsn, digest } => {
             let servers = replicas.into_iter().map(describe_replica).collect();
@@ -183,7 +143,7 @@ fn describe_outcome(state: &ClusterState, record: &VolumeRecord, outcome: Verify
         VerifyOutcome::Different { differences, lsn } => {
             let describe_difference = |ReplicaDifference { replica_id, regions }| DifferentRange {
                 server: describe_replica(replica_id),
-                byte_range: compute_offset(regions.start)..compute_offset(regions.end),
+                byte_range: record.compute_byte_range(&regions),
             };
             let differences: Vec<_> = differences.into_iter().map(describe_difference).collect();
             let DifferentRange { server, byte_range } = differences.first().cloned().unwrap_or_default();

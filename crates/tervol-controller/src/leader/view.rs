@@ -164,11 +164,6 @@ impl<'a> VolumeView<'a> {
         self.iter_voters().any(|voter| self.get_server(voter).unconfirmed_volumes.contains(&self.config.volume_id))
     }
 
-    pub fn has_disputed_member(&self) -> bool {
-        let is_excluded = |id| self.config.disputes.iter().any(|dispute| dispute.excludes_replica(id));
-        self.config.members.iter().any(|member| is_excluded(member.location.replica_id))
-    }
-
     pub fn compute_health(&self) -> Health {
         let in_sync_count = self.count_in_sync();
         if !self.is_primary_online() || in_sync_count < 2 || self.find_report().is_some_and(|report| !report.is_serving)
@@ -178,7 +173,7 @@ impl<'a> VolumeView<'a> {
             || self.has_unconfirmed_voter()
             || self.is_out_of_space()
             || self.has_shared_host()
-            || self.has_disputed_member()
+            || !self.config.held_regions.is_empty()
         {
             Health::Degraded
         } else {

@@ -162,12 +162,7 @@ impl Transaction<'_> {
         record.config.ancestor_ids = ancestor_ids;
         // As a former member, an absent server gets the replacement delay to return and clone its own replica.
         for member in record.config.members.split_off(*member_count) {
-            record.config.learners.push(Learner {
-                location: member.location,
-                session_id: None,
-                source: None,
-                recopy_regions: None,
-            });
+            record.config.learners.push(Learner::new(member.location));
         }
         self.log_event(EventKind::VolumeCloned, Some(name), None, detail);
         for replica_id in record.config.learners.iter().map(|learner| learner.location.replica_id) {

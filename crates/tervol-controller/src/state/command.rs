@@ -408,13 +408,20 @@ pub enum Command {
         timeline_id: tervol_protocol::TimelineId,
     },
     #[n(54)]
-    SetDisputes {
+    HoldRegions {
         #[n(0)]
         volume_id: VolumeId,
         #[n(1)]
-        revision: Revision,
+        held_regions: tervol_protocol::HeldRegions,
+    },
+    #[n(70)]
+    ReleaseHeldRange {
+        #[n(0)]
+        volume_id: VolumeId,
+        #[n(1)]
+        epoch: Epoch,
         #[n(2)]
-        disputes: Vec<tervol_protocol::Dispute>,
+        range: tervol_protocol::HeldRange,
     },
     /// Like `RevokeCredentials`, and releases the gateway's volumes unless it has used newer credentials.
     #[n(55)]

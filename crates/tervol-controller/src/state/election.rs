@@ -77,7 +77,7 @@ impl Transaction<'_> {
             for Member { location, .. } in record.config.members.extract_if(.., is_absent) {
                 let detail = format!("replica_id={}: it missed the first election", location.replica_id);
                 self.log_event(EventKind::LearnerPlaced, Some(&record.config.name), Some(location.server_id), detail);
-                record.config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
+                record.config.learners.push(Learner::new(location));
             }
         }
         record.last_elected = record.config.primary;

@@ -1,7 +1,5 @@
 //! Changes of the in-sync set, of the learners and of their sessions.
 
-mod disputes;
-
 use std::collections::BTreeSet;
 
 use tervol_protocol::mutation::{self, Mutation};
@@ -14,8 +12,8 @@ use super::{MoveCause, ReplicaRecord, Transaction, VolumeRecord};
 use crate::api::{EventKind, ProofRecord};
 
 /// A learner with this many digest mismatches is removed, so that a new replica starts from nothing. Those of a former
-/// member count only if two members contradict it.
-pub(super) const MAX_MISMATCH_COUNT: u32 = 3;
+/// member count only in regions that it has copied in full.
+const MAX_MISMATCH_COUNT: u32 = 3;
 /// Each session finds only the first damage of a learner, so the next one copies this many times more regions.
 const RECOPY_GROWTH_FACTOR: u64 = 16;
 
@@ -102,17 +100,21 @@ impl Transaction<'_> {
         let retiring_member = record.config.retiring_member.take_if(|_| is_move_ended);
         for Member { location, .. } in evicted_members {
             let detail = format!("epoch={} replica_id={}", proposal.epoch, location.replica_id);
-            if retiring_member == Some(location.replica_id) && proposal.members.len() == REPLICA_COUNT {
+            let is_retired = retiring_member == Some(location.replica_id) && proposal.members.len() == REPLICA_COUNT;
+            if is_retired && !record.is_kept_for_operator(location.replica_id) {
                 self.log_event(EventKind::Retirement, Some(&record.config.name), Some(location.server_id), detail);
                 continue;
             }
             let detail = match proposal.evictions.iter().find(|eviction| eviction.replica_id == location.replica_id) {
                 Some(eviction) => format!("{detail}: {}", eviction.cause),
+                None if record.config.is_replica_rejected(location.replica_id) => {
+                    format!("{detail}: the operator has kept another replica")
+                }
                 None => detail,
             };
             self.log_event(EventKind::Eviction, Some(&record.config.name), Some(location.server_id), detail);
             if !record.replicas[&location.replica_id].is_disk_replaced {
-                record.config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
+                record.config.learners.push(Learner::new(location));
             }
         }
     }
@@ -129,6 +131,7 @@ impl Transaction<'_> {
             ReplicaRecord { joined_revision, proof: Some(proof), ..ReplicaRecord::default() },
         );
         record.config.has_failed_proof = false;
+        record.extend_resolution(proof.replica_id);
         let proof = ProofRecord::from(proof);
         let event = self.log_replica_event(EventKind::Promotion, record, proof.replica_id, proof.to_string());
         event.proof = Some(proof);
@@ -142,7 +145,7 @@ impl Transaction<'_> {
         let location = self.allocate_replica(server_id);
         let replica_id = location.replica_id;
         record.replicas.insert(replica_id, ReplicaRecord::default());
-        record.config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
+        record.config.learners.push(Learner::new(location));
         record.increment_config_version();
         self.log_replica_event(EventKind::LearnerPlaced, &record, replica_id, format!("replica_id={replica_id}"));
         self.publish_volume(record)
@@ -195,6 +198,7 @@ impl Transaction<'_> {
         for learner in &mut record.config.learners {
             learner.session_id = (learner.location.replica_id == replica_id).then_some(session_id);
             learner.source = source;
+            learner.was_member = record.replicas[&learner.location.replica_id].was_member();
         }
         record.increment_config_version();
         self.log_replica_event(
@@ -245,12 +249,9 @@ impl Transaction<'_> {
         if reason.is_failed_proof() {
             record.config.has_failed_proof = true;
             let replica = record.replicas.get_mut(&replica_id)?;
-            if let SessionEndReason::DisputedMismatch { .. } = reason {
-                replica.mismatch_count = MAX_MISMATCH_COUNT;
-            }
             let is_counted = !replica.was_member() || matches!(reason, SessionEndReason::DigestMismatch { .. });
             replica.mismatch_count += u32::from(is_counted);
-            if is_counted && replica.mismatch_count >= MAX_MISMATCH_COUNT {
+            if is_counted && replica.mismatch_count >= MAX_MISMATCH_COUNT && !record.is_kept_for_operator(replica_id) {
                 return self.remove_learner(record, replica_id, &format!("mismatch_count={MAX_MISMATCH_COUNT}"));
             }
         }

@@ -4,6 +4,7 @@
 
 mod api;
 pub(super) mod convert;
+mod disputes;
 mod protocol;
 mod records;
 mod writers;

@@ -5,6 +5,7 @@ mod attachment;
 mod attribution;
 mod clone;
 mod command;
+mod divergence;
 mod election;
 mod event_log;
 mod fence;

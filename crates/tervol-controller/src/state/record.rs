@@ -164,6 +164,12 @@ pub(crate) struct ReplicaRecord {
     pub proof: Option<tervol_protocol::Proof>,
 }
 
+impl ReplicaRecord {
+    pub fn was_member(&self) -> bool {
+        self.joined_revision.is_some() && !self.is_disk_replaced
+    }
+}
+
 /// The disk that held a replica when its server started with another one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct AbsentDisk {
@@ -207,6 +213,7 @@ impl VolumeRecord {
         let config = &self.config;
         config.primary.is_some()
             && config.learners.is_empty()
+            && config.held_regions.is_empty()
             && config.members.len() == REPLICA_COUNT
             && config.members.iter().all(|member| member.has_vote)
     }

@@ -65,6 +65,7 @@ impl Transaction<'_> {
         let joined_revision = Some(Revision(self.allocate_id()));
         record.replicas.insert(order.survivor_id, ReplicaRecord { joined_revision, ..ReplicaRecord::default() });
         record.retain_dropped_replicas(order.survivor_id);
+        record.clear_divergence();
         let config = &mut record.config;
         config.members = vec![Member { location, has_vote: true }];
         config.learners = Vec::new();

@@ -99,9 +99,8 @@ impl Transaction<'_> {
             Command::EndSession { volume_id, replica_id, session, reason, has_progressed } => {
                 self.end_session(*volume_id, *replica_id, *session, reason, *has_progressed)
             }
-            Command::SetDisputes { volume_id, revision, disputes } => {
-                self.set_disputes(*volume_id, *revision, disputes)
-            }
+            Command::HoldRegions { volume_id, held_regions } => self.hold_regions(*volume_id, held_regions),
+            Command::ReleaseHeldRange { volume_id, epoch, range } => self.release_held_range(*volume_id, *epoch, range),
             Command::Attach(command) => self.attach_volume(command),
             Command::StartTimeline { timeline_id } => self.start_timeline(*timeline_id),
             Command::RecordSerial { holder, serial } => self.record_serial(holder, *serial),
@@ -160,6 +159,7 @@ impl Transaction<'_> {
     /// Stores `record` under a new revision.
     pub(super) fn publish_volume(&mut self, mut record: VolumeRecord) -> Option<()> {
         self.resolve_handoff(&mut record);
+        self.finish_resolution(&mut record);
         let volume_id = record.config.volume_id;
         let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
         record.config.revision = Revision(self.allocate_id());

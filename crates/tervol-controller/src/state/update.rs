@@ -61,6 +61,12 @@ pub enum VolumeUpdate {
     /// Whether the volume refuses deletion and rollback.
     #[n(10)]
     SetProtection(#[n(0)] bool),
+    /// Keeps the content of the member on `server`, and replaces the replicas that diverge from it.
+    #[n(20)]
+    ResolveDivergence {
+        #[n(0)]
+        server: String,
+    },
     /// Like `SetHandoff` without a gateway, but also fences a destination that has not connected yet.
     #[n(11)]
     CancelHandoff,
@@ -179,6 +185,7 @@ impl VolumeRecord {
                     });
                 }
             }
+            VolumeUpdate::ResolveDivergence { ref server } => drop(self.build_resolution(server)?),
             VolumeUpdate::Recover(ref order) => order.validate(self)?,
             VolumeUpdate::SetMultiWriter(is_enabled) => {
                 // The gateway assigns the right to write when a connection opens.
@@ -285,6 +292,7 @@ impl Transaction<'_> {
                 (EventKind::LimitsChanged, format!("is_protected={is_enabled}"))
             }
             VolumeUpdate::Flatten => return self.drop_image(record, tervol_protocol::Sharing::Flattened),
+            VolumeUpdate::ResolveDivergence { server } => return self.start_resolution(record, server),
             VolumeUpdate::Recover(order) => return self.recover_volume(record, order),
             VolumeUpdate::Import(command) => return self.execute_import_command(record, command),
             VolumeUpdate::SetMultiWriter(is_enabled) => {

@@ -1,7 +1,6 @@
 //! The reconstruction of a volume from inventories.
 
 mod absent_members;
-mod disputes;
 mod divergence;
 mod names;
 mod restored_controllers;

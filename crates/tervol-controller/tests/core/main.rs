@@ -3,7 +3,7 @@
 mod activity;
 mod admin;
 mod controller_recovery;
-mod disputes;
+mod divergence;
 mod drains;
 mod election;
 mod events;

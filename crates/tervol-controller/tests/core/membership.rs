@@ -104,57 +104,6 @@ fn recopy_mismatched_regions_and_replace_learner_on_third_mismatch() {
 }
 
 #[test]
-fn keep_disputing_former_member_until_its_server_is_drained() {
-    let (mut fixture, [primary, backup, former_member]) = Fixture::with_volume(4);
-    fixture.propose_members(&[primary, backup]);
-    let replica_id = fixture.get_replica(former_member);
-    for _ in 0..3 {
-        fixture.end_session(SessionEndReason::UnconfirmedMismatch { regions: 0..1 });
-        fixture.run_for(TIMEOUT * 2);
-    }
-    let (spare, _) = fixture.find_session().unwrap();
-    assert_ne!(spare, former_member);
-    fixture.propose_members(&[primary, backup, spare]);
-    fixture.replace_leader();
-    fixture.run_for(REPLACEMENT_DELAY * 2);
-    assert_eq!(fixture.get_config().members.len(), 3);
-    assert!(fixture.get_config().find_learner(replica_id).is_some());
-    assert!(fixture.get_status().placement_error.unwrap().contains("has other content"));
-    crate::operations::set_mode(&mut fixture, former_member, tervol_controller::api::ServerMode::Draining).unwrap();
-    assert_eq!(fixture.get_config().learners, []);
-}
-
-#[test]
-fn recopy_no_former_member_that_only_a_copy_and_its_source_contradict() {
-    let (mut fixture, [primary, former_member, copy]) = Fixture::with_volume(3);
-    for backup in [former_member, copy] {
-        fixture.propose_members(&[primary, backup]);
-        fixture.propose_members(&[primary, former_member, copy]);
-    }
-    fixture.propose_members(&[primary, copy]);
-    let replica_id = fixture.get_replica(former_member);
-    fixture.end_session(SessionEndReason::UnconfirmedMismatch { regions: 0..1 });
-    for _ in 0..4 {
-        fixture.run_for(REPLACEMENT_DELAY);
-        fixture.end_session(SessionEndReason::DisputedMismatch { regions: 0..1 });
-        assert_eq!(fixture.get_config().find_learner(replica_id).unwrap().recopy_regions, None);
-    }
-}
-
-#[test]
-fn count_replacement_as_copy_after_its_catch_up() {
-    let (mut fixture, [primary, former_member, copy]) = Fixture::with_volume(3);
-    fixture.restart_server(copy, |registration| registration.disk_id = DiskId(2));
-    for backup in [former_member, copy, former_member] {
-        fixture.propose_members(&[primary, backup]);
-        fixture.propose_members(&[primary, former_member, copy]);
-    }
-    fixture.propose_members(&[primary, copy]);
-    fixture.end_session(SessionEndReason::DisputedMismatch { regions: 0..1 });
-    assert_eq!(fixture.get_config().learners[0].recopy_regions, None);
-}
-
-#[test]
 fn send_member_changes_to_snapshot_readers() {
     let (mut fixture, members) = Fixture::with_volume(3);
     let gateway_id = GatewayId(2);

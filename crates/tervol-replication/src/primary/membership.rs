@@ -28,6 +28,7 @@ pub(super) struct Membership {
     members: Vec<ReplicaId>,
     change: Option<Change>,
     was_sole_voter: bool,
+    pub is_retirement_allowed: bool,
 }
 
 /// Returns the greatest value that two of `members` have reached, or the value of a sole member.
@@ -62,7 +63,7 @@ fn list_evictions(server: &ServerState, peers: &[Peer]) -> Vec<Eviction> {
 
 impl Membership {
     pub fn new(election_time: Timestamp) -> Self {
-        Self { election_time, members: Vec::new(), change: None, was_sole_voter: false }
+        Self { election_time, members: Vec::new(), change: None, was_sole_voter: false, is_retirement_allowed: false }
     }
 
     pub fn apply_config(&mut self, config: &VolumeConfig) {
@@ -191,8 +192,15 @@ impl Membership {
             return Some(([&self.members[..], &[proof.replica_id]].concat(), Some(proof)));
         }
         if iter_backups().find(has_failed).is_none() {
+            // Rejected members leave one at a time, so that guest I/O continues.
+            if local.config.is_replica_chosen(local.replica_id) {
+                let rejected_id = self.members.iter().find(|id| local.config.is_replica_rejected(**id))?;
+                let members = self.members.iter().filter(|id| *id != rejected_id).copied().collect();
+                return (self.members.len() >= REPLICA_COUNT).then_some((members, None));
+            }
             // A retiring primary stays until the controller has handed its role over.
-            let retiring_id = local.config.retiring_member.filter(|id| *id != local.replica_id)?;
+            let retiring_id =
+                local.config.retiring_member.filter(|id| *id != local.replica_id && self.is_retirement_allowed)?;
             let members: Vec<_> = self.members.iter().copied().filter(|id| *id != retiring_id).collect();
             return (members.len() >= REPLICA_COUNT).then_some((members, None));
         }

@@ -3,7 +3,8 @@
 mod admission;
 pub(crate) mod authorization;
 mod bypass;
-mod disputes;
+mod comparison;
+mod divergence;
 mod frontend;
 mod guest_requests;
 mod hedging;
@@ -36,7 +37,6 @@ pub(crate) use self::writes::get_touched_blocks;
 use crate::link::{Announcement, FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::rebuild::delegation::BackupSource;
-use crate::rebuild::disputes::are_disputes_stored;
 use crate::rebuild::proof::Prover;
 use crate::rebuild::source::{CommitProgress, Rebuild};
 use crate::{Context, Job, JobOutput, JobTag, ServerState, StreamRole};
@@ -80,7 +80,7 @@ pub(crate) struct Primary {
     size: size::VolumeSize,
     size_queries: size_queries::SizeQueries,
     verification: Option<Verification>,
-    dispute_monitor: disputes::DisputeMonitor,
+    divergence_monitor: divergence::DivergenceMonitor,
     snapshot_operation: Option<snapshots::SequencedOperation>,
     handover: Option<Handover>,
     handover_time: Option<Timestamp>,
@@ -126,7 +126,7 @@ impl Primary {
             size: size::VolumeSize::new(local, epoch_start_lsn),
             size_queries: size_queries::SizeQueries::default(),
             verification: None,
-            dispute_monitor: disputes::DisputeMonitor::default(),
+            divergence_monitor: divergence::DivergenceMonitor::new(local, context.server.now),
             snapshot_operation: None,
             handover: None,
             handover_time: None,
@@ -258,10 +258,10 @@ impl Primary {
 
     fn iter_provers(&mut self) -> impl Iterator<Item = &mut Prover> {
         let rebuilds =
-            self.peers.iter_mut().filter_map(|peer| peer.rebuild.as_mut()).map(|rebuild| &mut rebuild.prover);
+            self.peers.iter_mut().filter_map(|peer| peer.rebuild.as_mut()).map(|rebuild| &mut rebuild.proof.prover);
         rebuilds
-            .chain(self.verification.as_mut().map(|verification| &mut verification.prover))
-            .chain(self.dispute_monitor.iter_provers())
+            .chain(self.verification.as_mut().map(|verification| &mut verification.comparison.prover))
+            .chain(self.divergence_monitor.find_prover())
     }
 
     fn record_digest(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>) {
@@ -279,8 +279,7 @@ impl Primary {
                 frontend.reads.handle_job_result(local, context.server, read_id, output);
             }
             JobTag::PartialWriteRead { epoch, block, read_id } if epoch == current_epoch => {
-                let output =
-                    if local.has_disputed_blocks(&(block..block + 1)) { JobOutput::Unrepairable } else { output };
+                let output = if local.has_held_blocks(&(block..block + 1)) { JobOutput::Unrepairable } else { output };
                 self.frontend.writes.handle_job_result(context.server, block, read_id, output);
             }
             JobTag::PrimaryDigest { epoch, lsn } if epoch == current_epoch => {
@@ -327,6 +326,7 @@ impl Primary {
     pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
         self.update_bypass(context.server);
+        self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local);
         self.membership.propose_due_change(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
         self.commit_records(local, context);
         let confirmed_probe_sequence = match self.membership.is_redundant() {
@@ -345,7 +345,10 @@ impl Primary {
             self.sample_throttle(local, context.server, throttle);
         }
         let is_rebuild_waiting = self.advance_proofs(local, context);
-        self.advance_disputes(local, context, is_heartbeat);
+        if self.handover.is_none() && self.is_epoch_committed(local) {
+            self.divergence_monitor.advance_comparisons(local, context, &self.peers);
+        }
+        self.divergence_monitor.announce_regions(local, context, &self.peers, is_heartbeat);
         let probe_sequence = self.frontend.reads.take_probe_sequence();
         let is_probe_waiting =
             self.probe_router.route_probe(context.server, &self.peers, probe_sequence, confirmed_probe_sequence);
@@ -402,7 +405,7 @@ impl Primary {
                 && peer.is_healthy_backup(server)
                 && peer.link.acknowledged_lsn == local.log.get_last_lsn()
         });
-        if is_ready && are_disputes_stored(local) && (!handover.is_reported || is_heartbeat) {
+        if is_ready && local.header.unreported_regions.is_empty() && (!handover.is_reported || is_heartbeat) {
             handover.is_reported = true;
             let volume_id = local.header.volume_id;
             let epoch = local.header.sealed_epoch;
@@ -424,8 +427,7 @@ impl Primary {
     /// Advances the rebuilds and the verification. Returns true if a base lane waits for the pacer.
     fn advance_proofs(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         if let Some(verification) = self.verification.as_mut().filter(|_| self.handover.is_none()) {
-            let wrong_member = verification.continue_comparison(local, context, &self.peers);
-            self.mark_member_suspect(local, context, wrong_member);
+            verification.continue_comparison(local, context, &self.peers);
         }
         if self.peers.iter().all(|peer| peer.rebuild.is_none()) {
             return false;
@@ -443,28 +445,13 @@ impl Primary {
         let sources: Vec<_> = prompt_backups
             .map(|Peer { link, .. }| BackupSource { endpoint: link.endpoint, lane_count: link.base_lane_count })
             .collect();
-        let healthy_backups = self.peers.iter().filter(|peer| peer.is_healthy_backup(server));
-        let witnesses: Vec<_> = healthy_backups.map(|peer| peer.link.endpoint.replica_id).collect();
         let mut is_waiting = false;
-        let mut wrong_member = None;
         for peer in &mut self.peers {
             if let Some(rebuild) = &mut peer.rebuild {
-                rebuild.prover.set_witnesses(&witnesses);
                 is_waiting |= rebuild.drive_session(local, context, &mut peer.link, progress, &sources);
-                wrong_member = wrong_member.or(rebuild.wrong_member.take());
             }
         }
-        self.mark_member_suspect(local, context, wrong_member);
         is_waiting
-    }
-
-    /// Makes `wrong_member` surrender its vote. It keeps its data, and returns through a proof of all of it.
-    fn mark_member_suspect(&self, local: &mut LocalState, context: &mut Context, wrong_member: Option<ReplicaId>) {
-        if wrong_member == Some(local.replica_id) {
-            local.mark_suspect(context);
-        } else if let Some(peer) = self.peers.iter().find(|peer| Some(peer.link.endpoint.replica_id) == wrong_member) {
-            peer.link.endpoint.send(context, Lane::Foreground, PrimaryMessage::MarkSuspect);
-        }
     }
 
     fn send_to_followers(&mut self, local: &LocalState, context: &mut Context, is_heartbeat: bool) {

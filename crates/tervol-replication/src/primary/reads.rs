@@ -179,8 +179,9 @@ impl ReadQueue {
             let read_id = self.examined_read_id + 1;
             let read =
                 self.started.get_mut(&read_id).or_else(|| self.deferred.iter_mut().find(|read| read.id == read_id));
-            let is_disputed = |read: &Read| local.disputes.iter().any(|dispute| dispute.overlaps_blocks(&read.blocks));
-            if let Some(read) = read.filter(|read| !read.is_allocation_query && !is_disputed(read)) {
+            if let Some(read) =
+                read.filter(|read| !read.is_allocation_query && !local.may_replicas_differ(&read.blocks))
+            {
                 // A read without credit waits for it, or it would queue on the disk behind all abandoned reads.
                 if context.server.now - read.arrival_time < self.hedge_policy.get_delay()
                     || !self.hedge_policy.has_credit(read.get_data_bytes())
@@ -239,7 +240,7 @@ impl ReadQueue {
         if read.arrival_time < server.now {
             self.hedge_policy.record_latency(server.now - read.arrival_time);
         }
-        let output = if local.has_disputed_blocks(&read.blocks) { JobOutput::Unrepairable } else { output };
+        let output = if local.has_held_blocks(&read.blocks) { JobOutput::Unrepairable } else { output };
         let result = match output {
             JobOutput::Blocks(payload) => Ok(OperationOutput::Blocks(payload)),
             JobOutput::Allocation(runs) => Ok(OperationOutput::Allocation(runs)),

@@ -77,6 +77,10 @@ impl Learner {
         let recopy_regions = start.recopy_regions.unwrap_or_default();
         let is_copy_trusted = recopy_regions.is_empty() && !local.config.has_failed_proof;
         let watermarks = watermarks::freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), recopy_regions);
+        if would_overwrite_divergent_copy(local, &watermarks) {
+            upstream.send(local, context, FollowerMessage::SessionUnknown);
+            return None;
+        }
         let copied_watermarks = if is_copy_trusted { local.coverage.copied_watermarks.clone() } else { Vec::new() };
         let is_resumed = !local.coverage.is_complete
             && watermarks.iter().chain(&copied_watermarks).any(|watermark| watermark.lsn.0 > 0);
@@ -243,6 +247,18 @@ impl Learner {
     }
 }
 
+/// The replica would then equal the primary, which would release the held regions without an operator.
+fn would_overwrite_divergent_copy(local: &LocalState, watermarks: &[Watermark]) -> bool {
+    let is_copied_again = |region| watermarks::find_watermark(watermarks, region).lsn == Lsn(0);
+    let mut own_ranges = local.config.held_regions.iter_ranges().filter(|range| range.has_replica(local.replica_id));
+    local.config.resolution.is_none()
+        && own_ranges.any(|range| {
+            let step_starts =
+                watermarks.iter().map(|step| step.end_region).filter(|region| range.regions.contains(region));
+            local.header.is_suspect || step_starts.chain([range.regions.start]).any(is_copied_again)
+        })
+}
+
 fn advance_verified_region(local: &mut LocalState, context: &mut Context, end_region: u64) {
     local.coverage.verified_region = end_region.clamp(local.coverage.verified_region, END_REGION);
     context.io.set_coverage(local.coverage.clone());
@@ -251,7 +267,10 @@ fn advance_verified_region(local: &mut LocalState, context: &mut Context, end_re
 /// Starts an empty learner from the volume's oldest content, if its server has that for another volume. That copy has
 /// passed a proof, so its LSN is a watermark like any other, and the barrier compares its stamps and checksums again.
 fn inherit_local_snapshot(local: &mut LocalState, context: &mut Context) {
-    if local.config.has_failed_proof || local.config.sharing == Sharing::Flattened {
+    if local.config.has_failed_proof
+        || !local.config.held_regions.is_empty()
+        || local.config.sharing == Sharing::Flattened
+    {
         return;
     }
     let root_id =
@@ -260,10 +279,6 @@ fn inherit_local_snapshot(local: &mut LocalState, context: &mut Context) {
     let mut snapshot_ids = root_id.into_iter().chain(origin_id).chain(local.config.ancestor_ids.iter().rev().copied());
     if let Some(lsn) = snapshot_ids.find_map(|snapshot_id| context.io.inherit_snapshot(snapshot_id)) {
         context.server.counters.cloned_replicas += 1;
-        // The inherited files may hold a wrong block with a valid checksum. The proof of a suspect replica hashes all data.
-        if context.server.excluded_replica_ids.iter().any(|id| *id != local.replica_id) {
-            local.mark_suspect(context);
-        }
         local.coverage.verified_watermarks = vec![Watermark { end_region: END_REGION, lsn }];
         local.coverage.copied_watermarks.clear();
         context.io.set_coverage(local.coverage.clone());

@@ -1,6 +1,6 @@
-//! Compares followers with the primary through digest records. Rebuilds and `volume verify` share it.
+//! Compares followers with the primary through digest records. Rebuilds and the comparisons of members share it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use tervol_protocol::mutation::{self, Mutation};
@@ -16,6 +16,8 @@ const MAX_REGIONS_PER_DIGEST: u64 = 4;
 /// The learner reads unchanged regions too. This bounds what it reads again after damage or an interruption.
 const MAX_UNCHANGED_REGIONS_PER_DIGEST: u64 = 1024;
 const MAX_COMPUTING_DIGESTS: usize = 6;
+/// A range of several regions in which replicas diverge is compared again in this many parts.
+const SPLIT_PART_COUNT: u64 = 16;
 
 struct Comparison {
     lsn: Lsn,
@@ -24,20 +26,10 @@ struct Comparison {
     allocated_region_count: u64,
     /// One entry per replica that has answered; `None` if it found a damaged block.
     answers: Vec<(ReplicaId, Option<Digest>)>,
-    /// The backups whose answers a rebuild waits for.
-    witnesses: Vec<ReplicaId>,
-    /// The primary may have sent the regions, so its answer does not confirm them.
-    needs_witness: bool,
 }
 
-impl Comparison {
-    fn has_answers(&self, replicas: &[ReplicaId]) -> bool {
-        replicas.iter().all(|id| self.answers.iter().any(|answer| answer.0 == *id))
-    }
-}
-
-pub(crate) enum Verdict {
-    RegionsMatch { end_region: u64 },
+pub(crate) enum ComparisonResult {
+    RegionsMatch { end_region: u64, lsn: Lsn, digest: Digest },
     BarrierMatches { lsn: Lsn, digest: Digest },
     Differs(Mismatch),
 }
@@ -51,44 +43,41 @@ pub(crate) struct Prover {
     next_region: u64,
     comparisons: VecDeque<Comparison>,
     has_sequenced_barrier: bool,
-    /// The barrier reads every table page instead of using stored hashes: in a verification, and after those have differed.
-    is_table_scanned: bool,
-    /// The healthy backups. In a rebuild they answer the barrier, and with `DigestAudience::LearnerAndMembers` every digest.
-    witnesses: Vec<ReplicaId>,
-    /// A backup that does not answer must not stop the rebuild.
-    has_witness_timed_out: bool,
+    /// The barrier reads every table page instead of using stored hashes. It does after those have differed.
+    pub is_table_scanned: bool,
+    /// Whether a divergence is narrowed down to single regions before it is reported.
+    pub locates_divergence: bool,
+    /// No digest spans one of these regions and its predecessor.
+    split_regions: BTreeSet<u64>,
     step_counts: BTreeMap<ReplicaId, u64>,
     delivered_lsn: Lsn,
     progress_count: u64,
     watchdog: Watchdog<u64>,
     pub total_region_count: u64,
     pub verified_region_count: u64,
-    /// All regions before this one have matched.
+    /// All regions before this one are compared.
     pub verified_region: u64,
-    /// Some regions have matched no member but their source.
-    pub has_unwitnessed_match: bool,
 }
 
 impl Prover {
     pub fn new(context: &Context, audience: DigestAudience, replicas: Vec<ReplicaId>) -> Self {
         Self {
             audience,
-            witnesses: Vec::new(),
-            has_witness_timed_out: false,
+            locates_divergence: false,
+            split_regions: BTreeSet::new(),
             step_counts: BTreeMap::new(),
             replicas,
             watermarks: Vec::new(),
             next_region: 0,
             comparisons: VecDeque::new(),
             has_sequenced_barrier: false,
-            is_table_scanned: audience == DigestAudience::Members,
+            is_table_scanned: false,
             delivered_lsn: Lsn(0),
             progress_count: 0,
             watchdog: Watchdog::new(),
             total_region_count: context.io.count_allocated_regions(),
             verified_region_count: 0,
             verified_region: 0,
-            has_unwitnessed_match: false,
         }
     }
 
@@ -99,24 +88,6 @@ impl Prover {
 
     pub fn get_replicas(&self) -> &[ReplicaId] {
         &self.replicas
-    }
-
-    /// Makes the backups answer all further digests.
-    pub fn include_witnesses(&mut self) {
-        if let DigestAudience::Learner(id) = self.audience {
-            self.audience = DigestAudience::LearnerAndMembers(id);
-        }
-    }
-
-    /// Stops waiting for the backups that are not among `witnesses`.
-    pub fn set_witnesses(&mut self, witnesses: &[ReplicaId]) {
-        let witnesses = if self.has_witness_timed_out { &[] } else { witnesses };
-        if self.witnesses != witnesses {
-            self.witnesses = witnesses.to_vec();
-            for comparison in &mut self.comparisons {
-                comparison.witnesses.retain(|id| witnesses.contains(id));
-            }
-        }
     }
 
     /// Sequences digests of the regions before `end_region`, with at most `max_pending` unanswered.
@@ -151,6 +122,8 @@ impl Prover {
             let max_end = if is_idle { watermark.end_region.min(end_region) } else { watermark.end_region };
             let first_region = context.io.find_allocated_region(self.next_region).filter(|_| watermark.lsn > Lsn(0));
             let max_end = first_region.map_or(max_end, |region| max_end.min(region + MAX_UNCHANGED_REGIONS_PER_DIGEST));
+            let max_end =
+                self.split_regions.range(self.next_region + 1..).next().map_or(max_end, |region| max_end.min(*region));
             while changed_count < group_size && group_end < max_end {
                 let (region, unchanged_count) = context.io.find_changed_region(group_end..max_end, watermark.lsn);
                 group_end = region.map_or(max_end, |region| region + 1);
@@ -189,22 +162,9 @@ impl Prover {
         allocated_region_count: u64,
     ) {
         let regions = if let DigestScope::Content { regions, .. } = &scope { Some(regions.clone()) } else { None };
-        let (audience, witnesses) = match self.audience {
-            DigestAudience::Learner(_) if regions.is_some() => (self.audience, Vec::new()),
-            DigestAudience::Learner(id) => (DigestAudience::LearnerAndMembers(id), self.witnesses.clone()),
-            audience => (audience, self.witnesses.clone()),
-        };
-        let needs_witness = matches!(audience, DigestAudience::LearnerAndMembers(_));
-        let body = RecordBody::Digest { audience, scope };
+        let body = RecordBody::Digest { audience: self.audience, scope };
         let lsn = local.log.sequence_record(context, local.header.sealed_epoch, body);
-        self.comparisons.push_back(Comparison {
-            lsn,
-            regions,
-            allocated_region_count,
-            answers: Vec::new(),
-            witnesses,
-            needs_witness,
-        });
+        self.comparisons.push_back(Comparison { lsn, regions, allocated_region_count, answers: Vec::new() });
     }
 
     pub fn is_waiting_for(&self, lsn: Lsn) -> bool {
@@ -213,7 +173,7 @@ impl Prover {
 
     pub fn record_answer(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>) {
         if let Some(comparison) = self.comparisons.iter_mut().find(|comparison| comparison.lsn == lsn)
-            && (self.replicas.contains(&replica_id) || comparison.witnesses.contains(&replica_id))
+            && self.replicas.contains(&replica_id)
             && comparison.answers.iter().all(|answer| answer.0 != replica_id)
         {
             comparison.answers.push((replica_id, digest));
@@ -222,32 +182,39 @@ impl Prover {
     }
 
     /// Returns the result of the oldest comparison, once all replicas have answered it.
-    pub fn poll_verdict(&mut self) -> Option<Verdict> {
-        let is_answered =
-            |first: &mut Comparison| first.has_answers(&self.replicas) && first.has_answers(&first.witnesses);
-        let comparison = self.comparisons.pop_front_if(is_answered)?;
+    pub fn poll_result(&mut self) -> Option<ComparisonResult> {
+        let comparison = self.comparisons.pop_front_if(|first| first.answers.len() == self.replicas.len())?;
         let Comparison { lsn, regions, mut answers, .. } = comparison;
-        // A damaged witness abstains.
-        answers.retain(|(id, digest)| digest.is_some() || self.replicas.contains(id));
-        answers.sort_by_key(|(id, _)| self.replicas.iter().position(|other| other == id).unwrap_or(usize::MAX));
+        answers.sort_by_key(|(id, _)| self.replicas.iter().position(|other| other == id));
         let expected = answers[0].1;
         let is_compared = !mutation::is_enabled(Mutation::SkipDigestComparison);
         let is_different = is_compared && answers.iter().any(|(_, digest)| *digest != expected);
         Some(match (expected, is_different, regions) {
-            (Some(digest), false, None) => Verdict::BarrierMatches { lsn, digest },
-            (Some(_), false, Some(regions)) => {
+            (Some(digest), false, None) => ComparisonResult::BarrierMatches { lsn, digest },
+            (Some(digest), false, Some(regions)) => {
                 self.verified_region_count += comparison.allocated_region_count;
                 self.verified_region = regions.end;
-                self.has_unwitnessed_match |= comparison.needs_witness && answers.len() == self.replicas.len();
-                Verdict::RegionsMatch { end_region: regions.end }
+                ComparisonResult::RegionsMatch { end_region: regions.end, lsn, digest }
             }
             (_, _, None) if !self.is_table_scanned => {
                 self.is_table_scanned = true;
                 self.has_sequenced_barrier = false;
                 return None;
             }
-            (_, _, regions) => Verdict::Differs(Mismatch { lsn, regions, answers }),
+            (_, _, regions) => ComparisonResult::Differs(self.narrow_mismatch(Mismatch { lsn, regions, answers })?),
         })
+    }
+
+    /// Returns `None` if parts of the range of `mismatch` are compared instead.
+    fn narrow_mismatch(&mut self, mismatch: Mismatch) -> Option<Mismatch> {
+        let Range { start, end } = mismatch.regions.clone().unwrap_or_default();
+        if !self.locates_divergence || end - start <= 1 || !mismatch.is_divergence() {
+            return Some(mismatch);
+        }
+        self.split_regions.retain(|region| *region > start);
+        self.split_regions.extend((start..end).step_by((end - start).div_ceil(SPLIT_PART_COUNT) as usize).chain([end]));
+        self.rewind_to(&mismatch);
+        None
     }
 
     /// Sequences the digests again from that of `mismatch` on.
@@ -259,8 +226,8 @@ impl Prover {
 
     /// `step_count` is a replica's result of [`crate::ReplicaIo::count_digest_steps`].
     pub fn record_steps(&mut self, replica_id: ReplicaId, step_count: u64) {
-        let Some(first) = self.comparisons.front() else { return };
-        if (self.replicas.contains(&replica_id) || first.witnesses.contains(&replica_id))
+        if !self.comparisons.is_empty()
+            && self.replicas.contains(&replica_id)
             && step_count > self.step_counts.get(&replica_id).copied().unwrap_or(0)
         {
             self.step_counts.insert(replica_id, step_count);
@@ -282,12 +249,6 @@ impl Prover {
         self.delivered_lsn = delivered_lsn;
         let is_answer_due = first_lsn.is_some_and(|lsn| lsn <= delivered_lsn);
         self.watchdog.record_progress(context.server.now, is_answer_due.then_some(self.progress_count));
-        let is_expired = self.watchdog.is_expired(context.server, context.server.timeouts.digest);
-        if is_expired && self.comparisons.front().is_some_and(|first| first.has_answers(&self.replicas)) {
-            self.has_witness_timed_out = true;
-            self.progress_count += 1;
-            return false;
-        }
-        is_expired
+        self.watchdog.is_expired(context.server, context.server.timeouts.digest)
     }
 }

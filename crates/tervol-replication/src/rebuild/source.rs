@@ -4,32 +4,22 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use tervol_protocol::{
-    BaseImage, BaseLimits, BaseProgress, BlockVersions, Bottleneck, ControlRequest, DigestAudience, DigestScope,
-    END_REGION, FollowerMessage, Lane, Learner, Lsn, Member, PrimaryMessage, Proof, ProofTag, REGION_BYTES,
-    RebuildPhase, RebuildReport, RebuildState, ReplicaId, Session, SessionEndReason, StartRebuild, Watermark,
+    BaseImage, BaseProgress, BlockVersions, Bottleneck, ControlRequest, DigestScope, END_REGION, FollowerMessage, Lane,
+    Learner, Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, RebuildState, SessionEndReason,
+    StartRebuild,
 };
 
 use super::checkpoints::LearnerCheckpoints;
 use super::delegation::{BackupSource, BaseCopy};
-use super::disputes::{are_disputes_stored, record_dispute};
-use super::log_lane::Coalescer;
-use super::mismatch::Mismatch;
-use super::proof::{Prover, Verdict};
+use super::pacing::SessionPacer;
+use super::proof::Prover;
 use super::repair_wait::RepairWait;
+use super::session_proof::{ProofDecision, SessionProof};
 use super::watchdog::Watchdog;
-use super::watermarks::{compute_copy_watermarks, find_watermark};
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::log::contradicts_history;
 use crate::{Context, JobOutput};
-
-/// How far the copy may run ahead of the proof while records commit.
-const MAX_UNVERIFIED_REGIONS: u64 = 256;
-/// At least one digest's regions, or the proof could never start.
-const MIN_UNVERIFIED_REGIONS: u64 = 4;
-
-const MIN_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
-const BACKLOG_STEP_BYTES: u64 = 8 << 10;
 
 /// Under an operator's rate limit, a lane may wait for this much of the server's other lanes.
 const RATE_LIMIT_QUEUE_BYTES: u64 = 16 * REGION_BYTES;
@@ -53,11 +43,6 @@ enum Phase {
     /// The learner makes its completeness durable.
     Completing(Proof),
     Proven(Proof),
-    /// Has ended. It reports that once the controller has stored the disputes, so that no failover forgets a reported one.
-    StoringDisputes {
-        reason: SessionEndReason,
-        wrong_member: Option<ReplicaId>,
-    },
     Ended(SessionEndReason),
 }
 
@@ -65,22 +50,10 @@ pub(crate) struct Rebuild {
     phase: Phase,
     recopy_regions: Option<std::ops::Range<u64>>,
     base_lsn: Lsn,
-    pub prover: Prover,
-    /// An earlier proof has failed. So the primary sends the base lane, and all members hash all data.
-    is_witnessed: bool,
-    learner_watermarks: Vec<Watermark>,
-    copied_watermarks: Vec<Watermark>,
-    /// A member whose content the proof has shown to be wrong.
-    pub wrong_member: Option<ReplicaId>,
-    /// Set while the session only looks for further differences between a former member and the members.
-    deferred_end_reason: Option<SessionEndReason>,
-    initial_members: Vec<Member>,
+    pub proof: SessionProof,
+    pacer: SessionPacer,
     checkpoints: LearnerCheckpoints,
     copy_wait: RepairWait,
-    proof_wait: RepairWait,
-    coalescer: Coalescer,
-    /// The guest wrote faster than the lane could carry, and the lane has not caught up since.
-    is_guest_limited: bool,
     base_progress: BaseProgress,
     peak_retained_bytes: u64,
     watchdog: Watchdog<SessionProgress>,
@@ -95,29 +68,15 @@ impl Rebuild {
         is_epoch_committed: bool,
     ) -> Self {
         context.server.counters.rebuilds_started += 1;
-        let learner_id = learner.location.replica_id;
-        let is_outvoted = (local.disputes.iter())
-            .filter(|dispute| dispute.is_decided && dispute.excludes_replica(learner_id))
-            .any(|dispute| dispute.minority_ids.is_empty() || dispute.minority_ids.contains(&learner_id));
-        let is_witnessed = local.config.has_failed_proof || is_outvoted;
-        let create_audience = if is_witnessed { DigestAudience::LearnerAndMembers } else { DigestAudience::Learner };
-        let audience = create_audience(link.endpoint.session.id);
+        let proof = SessionProof::new(local, context, learner, link.endpoint.session.id);
         let mut rebuild = Self {
             phase: Phase::AwaitingCommit,
             recopy_regions: learner.recopy_regions.clone(),
             base_lsn: Lsn(0),
-            prover: Prover::new(context, audience, vec![local.replica_id, learner.location.replica_id]),
-            is_witnessed,
-            learner_watermarks: Vec::new(),
-            copied_watermarks: Vec::new(),
-            wrong_member: None,
-            deferred_end_reason: None,
-            initial_members: local.config.members.clone(),
+            pacer: SessionPacer::new(proof.prover.total_region_count),
+            proof,
             copy_wait: RepairWait::default(),
-            proof_wait: RepairWait::default(),
             checkpoints: LearnerCheckpoints::default(),
-            coalescer: Coalescer::default(),
-            is_guest_limited: false,
             base_progress: BaseProgress::default(),
             peak_retained_bytes: 0,
             watchdog: Watchdog::new(),
@@ -173,29 +132,15 @@ impl Rebuild {
         if !self.has_ended() {
             context.server.counters.rebuilds_interrupted += 1;
             context.server.counters.rebuilds_stalled += u64::from(reason == SessionEndReason::NoProgress);
-            self.phase = match self.deferred_end_reason.take() {
-                Some(reason) => Phase::StoringDisputes { reason, wrong_member: None },
-                None => Phase::Ended(reason),
-            };
-            self.coalescer = Coalescer::default();
+            self.phase = Phase::Ended(reason);
+            self.pacer = SessionPacer::new(0);
             link.detach();
             self.send_phase_request(context, link);
         }
     }
 
     fn has_ended(&self) -> bool {
-        matches!(self.phase, Phase::StoringDisputes { .. } | Phase::Ended(_))
-    }
-
-    /// Returns `None` unless two of the current members have confirmed all that the learner has copied so far.
-    fn find_proof_tag(&self, local: &LocalState) -> Option<ProofTag> {
-        match self.prover.watermarks[..] {
-            _ if self.prover.has_unwitnessed_match || self.initial_members != local.config.members => None,
-            [] | [Watermark { lsn: Lsn(0), .. }] => Some(ProofTag::AllDataWitnessed),
-            [_] => Some(ProofTag::ChangesWitnessed),
-            // An earlier session has proved some regions.
-            _ => None,
-        }
+        matches!(self.phase, Phase::Ended(_))
     }
 
     pub fn get_proof(&self) -> Option<Proof> {
@@ -211,14 +156,9 @@ impl Rebuild {
         !matches!(self.phase, Phase::Starting(_)) && !self.has_ended() && !self.is_copying()
     }
 
-    /// The lag beyond which the guest is paced. If the guest outruns the lane, it is small at the end, so that the
-    /// learner catches up.
+    /// The lag beyond which the guest is paced.
     pub fn get_lag_target(&self, retention_bytes: u64, window_bytes: u64) -> u64 {
-        if self.is_copying() || !self.is_guest_limited {
-            retention_bytes / 2
-        } else {
-            window_bytes.min(retention_bytes / 2)
-        }
+        self.pacer.compute_lag_target(self.is_copying(), retention_bytes, window_bytes)
     }
 
     /// `backup` is the backup that the controller chose to serve the base lane, if it is healthy.
@@ -234,22 +174,13 @@ impl Rebuild {
                 Phase::Starting(_),
                 FollowerMessage::RebuildStarted { verified_watermarks, copied_watermarks, is_suspect },
             ) => {
-                if !is_suspect && !self.is_witnessed {
-                    self.prover.watermarks = verified_watermarks.clone();
-                }
-                self.learner_watermarks = verified_watermarks;
-                self.copied_watermarks = copied_watermarks;
-                // The primary may have been the source of an unproved copy.
-                if !self.copied_watermarks.is_empty() {
-                    self.prover.include_witnesses();
-                }
-                let watermarks = match self.is_witnessed {
-                    true => self.learner_watermarks.clone(),
-                    false => compute_copy_watermarks(&self.learner_watermarks, &self.copied_watermarks),
+                let watermarks = self.proof.accept_watermarks(verified_watermarks, copied_watermarks, is_suspect);
+                let backup = backup.filter(|_| !self.proof.requires_primary_source());
+                let image = BaseImage {
+                    base_lsn: self.base_lsn,
+                    watermarks,
+                    region_count: self.proof.prover.total_region_count,
                 };
-                let backup = backup.filter(|_| !self.is_witnessed);
-                let image =
-                    BaseImage { base_lsn: self.base_lsn, watermarks, region_count: self.prover.total_region_count };
 
                 self.phase = Phase::Copying(Box::new(BaseCopy::new(context.server, link.endpoint, image, backup)));
                 link.restart(context.server, LinkState::Streaming, self.base_lsn);
@@ -299,7 +230,7 @@ impl Rebuild {
             return None;
         };
         let known_versions = copy.get_local_lane()?.known_versions.as_mut()?;
-        self.prover.is_waiting_for(lsn).then(|| known_versions.take_versions(regions.clone()))
+        self.proof.prover.is_waiting_for(lsn).then(|| known_versions.take_versions(regions.clone()))
     }
 
     pub fn handle_base_progress(&mut self, context: &mut Context, progress: Option<BaseProgress>) {
@@ -319,26 +250,19 @@ impl Rebuild {
     ) -> bool {
         match self.phase {
             Phase::AwaitingCommit if progress.is_epoch_committed => self.set_base_lsn(local, context, link, true),
-            Phase::AwaitingCommit | Phase::StoringDisputes { .. } | Phase::Ended(_) => {}
+            Phase::AwaitingCommit | Phase::Ended(_) => {}
             _ if link.is_disk_full && link.had_free_space => {
                 self.end_session(context, link, SessionEndReason::LearnerDiskFull)
             }
             _ if link.has_failed(context.server) => self.end_session(context, link, SessionEndReason::LearnerStalled),
             _ => self.peak_retained_bytes = self.peak_retained_bytes.max(local.log.get_retained_bytes()),
         }
-        self.handle_verdicts(local, context, link);
-        if let Phase::StoringDisputes { reason, wrong_member } = &self.phase
-            && are_disputes_stored(local)
-        {
-            self.wrong_member = self.wrong_member.or(*wrong_member);
-            self.phase = Phase::Ended(reason.clone());
-            self.send_phase_request(context, link);
-        }
-        let backups = if self.is_witnessed { &[] } else { backups };
+        self.apply_proof_decisions(local, context, link);
+        let backups = if self.proof.requires_primary_source() { &[] } else { backups };
         let is_waiting = self.advance_copy(local, context, link, progress, backups);
         self.advance_proof(local, context, link, progress);
         self.check_progress(context, link, progress.can_commit);
-        let is_repair_pending = self.copy_wait.is_waiting() || self.proof_wait.is_waiting();
+        let is_repair_pending = self.copy_wait.is_waiting() || self.proof.is_waiting_for_repair();
         is_waiting || is_repair_pending && matches!(self.phase, Phase::Copying(_))
     }
 
@@ -349,7 +273,7 @@ impl Rebuild {
             phase: discriminant(&self.phase),
             copied_region: self.base_progress.copied_region,
             written_bytes: self.base_progress.written_bytes,
-            proof_progress_count: self.prover.get_progress_count(),
+            proof_progress_count: self.proof.prover.get_progress_count(),
             log_lane_bytes: link.is_congested(server).then_some(link.acknowledged_bytes),
         };
         self.watchdog.record_progress(server.now, can_commit.then_some(progress));
@@ -369,32 +293,14 @@ impl Rebuild {
         backups: &[BackupSource],
     ) -> bool {
         let Phase::Copying(copy) = &mut self.phase else { return false };
-        // An interruption resends what is unverified, so that is 3% of the volume unless the log lane delays the proof.
-        let is_proof_delayed = self.is_guest_limited || self.coalescer.is_delaying();
-        let max_unverified_count = match (progress.can_commit, is_proof_delayed) {
-            (false, _) => u64::MAX,
-            (true, true) => MAX_UNVERIFIED_REGIONS,
-            (true, false) => {
-                (self.prover.total_region_count * 3 / 100).clamp(MIN_UNVERIFIED_REGIONS, MAX_UNVERIFIED_REGIONS)
-            }
-        };
-        let limits = BaseLimits {
-            log_lane_bytes: link.acknowledged_bytes,
-            is_log_lane_congested: link.is_congested(context.server),
-            is_urgent: local.config.has_rebuild_priority || !progress.can_commit || local.config.members.len() < 2,
-            verified_region: self.checkpoints.find_oldest_region().unwrap_or(self.prover.verified_region),
-            max_unverified_count,
-        };
+        let verified_region = self.checkpoints.find_oldest_region().unwrap_or(self.proof.prover.verified_region);
+        let limits = self.pacer.compute_base_limits(local, context, link, progress.can_commit, verified_region);
         // Without commits the proof waits for the whole copy, so keeping the first reads would only hold memory.
         if let Some(lane) = copy.get_local_lane().filter(|_| !progress.can_commit) {
             lane.known_versions = None;
         }
         let is_waiting = copy.drive_sender(local, context, limits, backups);
         self.base_progress = copy.progress;
-        // A copy must agree with a member other than its source, or the two could later outvote an intact one.
-        if copy.get_local_lane().is_some() {
-            self.prover.include_witnesses();
-        }
         let is_retry_due = self.copy_wait.poll_retry(context.server.now);
         match copy.get_local_lane() {
             Some(lane) if is_retry_due => lane.repeat_failed_reads(context),
@@ -423,37 +329,23 @@ impl Rebuild {
     ) {
         let Phase::Copying(copy) = &self.phase else { return };
         let delivered_lsn = link.acknowledged_lsn.min(local.log.get_applied_lsn());
-        let is_timed_out = self.prover.poll_timeout(context, delivered_lsn);
+        let is_timed_out = self.proof.prover.poll_timeout(context, delivered_lsn);
         if is_timed_out {
             return self.end_session(context, link, SessionEndReason::ProofTimeout);
         }
-        self.proof_wait.poll_retry(context.server.now);
-        if progress.can_sequence && !self.proof_wait.is_waiting() {
-            // Digests queued behind a long log lane, or behind writes that wait for overwrites, need a deeper
-            // pipeline to keep up with the copy.
-            let lag_bytes = local.log.count_bytes_after(link.acknowledged_lsn);
-            let is_delayed = lag_bytes > context.server.limits.window_bytes || self.coalescer.is_delaying();
-            let max_pending = if is_delayed { MAX_UNVERIFIED_REGIONS as usize } else { 6 };
-            self.prover.sequence_digests(local, context, copy.progress.copied_region, max_pending);
-            if self.prover.is_barrier_due() {
-                self.prover.sequence_barrier(local, context);
-            }
+        if progress.can_sequence {
+            let max_pending_count = self.pacer.compute_max_pending_digests(local, context, link);
+            self.proof.sequence_digests(local, context, copy.progress.copied_region, max_pending_count);
         }
     }
 
-    fn handle_verdicts(&mut self, local: &mut LocalState, context: &mut Context, link: &mut FollowerLink) {
+    fn apply_proof_decisions(&mut self, local: &mut LocalState, context: &mut Context, link: &mut FollowerLink) {
         while matches!(self.phase, Phase::Copying(_))
-            && let Some(verdict) = self.prover.poll_verdict()
+            && let Some(decision) = self.proof.poll_decision(local, context)
         {
-            let (replica_id, session): (_, Session) = (link.endpoint.replica_id, link.endpoint.session);
-            match verdict {
-                Verdict::RegionsMatch { end_region } if self.deferred_end_reason.is_some() => {
-                    self.continue_scan(local, context, link, end_region)
-                }
-                Verdict::RegionsMatch { end_region } => {
-                    // The learner keeps two watermarks, so the next session does not take this one for witnessed.
-                    let end_region = end_region.min(END_REGION - u64::from(self.find_proof_tag(local).is_none()));
-                    let Prover { verified_region_count, total_region_count, .. } = self.prover;
+            match decision {
+                ProofDecision::RegionsProved { end_region } => {
+                    let Prover { verified_region_count, total_region_count, .. } = self.proof.prover;
                     let is_checkpoint_due =
                         self.checkpoints.record_verified_region(end_region, verified_region_count, total_region_count);
                     if is_checkpoint_due {
@@ -462,82 +354,17 @@ impl Rebuild {
                         link.endpoint.send(context, Lane::Foreground, PrimaryMessage::Verified { end_region });
                     }
                 }
-                Verdict::BarrierMatches { lsn: target_lsn, digest } => {
-                    let proof = Proof { replica_id, session, base_lsn: self.base_lsn, target_lsn, digest };
-                    self.phase = Phase::Completing(self.find_proof_tag(local).map_or(proof, |tag| proof.with_tag(tag)));
+                ProofDecision::Complete { target_lsn, digest } => {
+                    let FollowerEndpoint { replica_id, session, .. } = link.endpoint;
+                    self.phase =
+                        Phase::Completing(Proof { replica_id, session, base_lsn: self.base_lsn, target_lsn, digest });
                     self.send_phase_request(context, link);
                 }
-                Verdict::Differs(mismatch) => self.handle_mismatch(local, context, link, &mismatch),
+                ProofDecision::Failed(reason) => self.end_session(context, link, reason),
             }
         }
     }
 
-    fn handle_mismatch(
-        &mut self,
-        local: &mut LocalState,
-        context: &mut Context,
-        link: &mut FollowerLink,
-        mismatch: &Mismatch,
-    ) {
-        let is_new_copy = find_watermark(&self.learner_watermarks, mismatch.get_regions().start).lsn == Lsn(0);
-        // Any other digest omits old data and may span many regions. A witnessed session follows it.
-        if is_new_copy {
-            record_dispute(local, context, &mismatch.exclude_learner());
-        } else if self.is_witnessed {
-            record_dispute(local, context, mismatch);
-        }
-        let is_primary_damaged = mismatch.answers[0].1.is_none();
-        context.server.counters.digest_mismatches += u64::from(!is_primary_damaged);
-        // A learner that cannot read what it has just written fails its proof. Other damage has started a repair.
-        let unproved_watermarks = &self.copied_watermarks;
-        let is_earlier_copy =
-            !is_new_copy || find_watermark(unproved_watermarks, mismatch.get_regions().start).lsn > Lsn(0);
-        let is_repairable =
-            is_primary_damaged || mismatch.answers[1].1.is_none() && (self.is_witnessed || is_earlier_copy);
-        if is_repairable && self.proof_wait.schedule_retry(context.server, self.prover.verified_region) {
-            return self.prover.rewind_to(mismatch);
-        }
-        let (reason, wrong_member) = match self.is_witnessed {
-            true => mismatch.judge_witnessed_proof(is_new_copy),
-            false => (mismatch.judge_first_proof(is_new_copy), None),
-        };
-        self.deferred_end_reason.get_or_insert(reason);
-        if wrong_member.is_none() && self.is_witnessed && !is_new_copy {
-            return self.continue_scan(local, context, link, mismatch.get_regions().end);
-        }
-        self.end_session(context, link, SessionEndReason::Interrupted);
-        // A member that has lost writes must stop serving even if no controller answers.
-        if mismatch.find_dispute().is_none_or(|dispute| dispute.is_decided) {
-            self.wrong_member = wrong_member;
-        } else if let Phase::StoringDisputes { wrong_member: pending_member, .. } = &mut self.phase {
-            *pending_member = wrong_member;
-        }
-    }
-
-    /// A learner in an undecided dispute may have the only right copy of further regions. So one of its sessions compares
-    /// those after `end_region` too, without advancing its watermarks. Any other session ends with `deferred_end_reason`.
-    fn continue_scan(
-        &mut self,
-        local: &mut LocalState,
-        context: &mut Context,
-        link: &mut FollowerLink,
-        end_region: u64,
-    ) {
-        let learner_id = link.endpoint.replica_id;
-        let is_scan_due = !local.scanned_learner_ids.contains(&learner_id)
-            && local.disputes.iter().any(|dispute| !dispute.is_decided && dispute.has_replica(learner_id));
-        self.prover.verified_region = end_region;
-        if is_scan_due && end_region == END_REGION {
-            local.scanned_learner_ids.retain(|id| local.config.find_learner(*id).is_some());
-            local.scanned_learner_ids.push(learner_id);
-        }
-        if !is_scan_due || end_region == END_REGION {
-            self.end_session(context, link, SessionEndReason::Interrupted);
-        }
-    }
-
-    /// Sends the log lane's records. Only overwrites found during the copy cause an omission, so every omitted
-    /// record and its overwrite precede the barrier.
     pub fn send_log(
         &mut self,
         local: &LocalState,
@@ -545,33 +372,8 @@ impl Rebuild {
         link: &mut FollowerLink,
         retention_bytes: u64,
     ) {
-        self.is_guest_limited |= link.get_lag_bytes(&local.log) > retention_bytes / 2;
-        self.is_guest_limited &= link.acknowledged_lsn < local.log.get_commit_lsn();
-        let mut sendable_lsn = local.log.get_last_lsn();
-        if self.is_copying() && context.server.settings.is_coalescing_enabled {
-            self.coalescer.scan_committed_records(&local.log, link.sent_lsn);
-            let max_delay_bytes = (retention_bytes / 3).min(self.prover.total_region_count * REGION_BYTES / 16);
-            sendable_lsn = self.coalescer.get_sendable_lsn(&local.log, context.server, link.sent_lsn, max_delay_bytes);
-        }
-        // A backlog, such as the writes that waited for overwrites, drains in small steps while the link is free.
-        // It is not held back once it has grown so long that the guest is paced.
-        let server = &*context.server;
-        let step_limit_bytes = match server.is_link_paced() {
-            false => u64::MAX,
-            true if server.link_shaper.has_spare_egress(server.now) => {
-                link.get_in_flight_bytes() + 2 * BACKLOG_STEP_BYTES
-            }
-            true => BACKLOG_STEP_BYTES,
-        };
-        let backlog_window_bytes = match &self.phase {
-            Phase::Copying(copy) if !self.is_guest_limited => {
-                (copy.progress.window_bytes / 2).max(MIN_BACKLOG_WINDOW_BYTES).min(step_limit_bytes)
-            }
-            _ => u64::MAX,
-        };
-        link.send_records(&local.log, context, sendable_lsn, backlog_window_bytes, |record| {
-            self.coalescer.reduce_record(record)
-        });
+        let copy = if let Phase::Copying(copy) = &self.phase { Some(&copy.progress) } else { None };
+        self.pacer.send_log(local, context, link, copy, retention_bytes);
     }
 
     pub fn get_report(&self, local: &LocalState, link: &FollowerLink, is_guest_paced: bool) -> Option<RebuildReport> {
@@ -580,7 +382,7 @@ impl Rebuild {
             Phase::Copying(_) if self.is_copying() => RebuildPhase::Copying,
             Phase::Copying(_) | Phase::Completing(_) => RebuildPhase::Proving,
             Phase::Proven(_) => RebuildPhase::Promoting,
-            Phase::StoringDisputes { .. } | Phase::Ended(_) => return None,
+            Phase::Ended(_) => return None,
         };
         Some(RebuildReport {
             replica_id: link.endpoint.replica_id,
@@ -591,7 +393,8 @@ impl Rebuild {
                 transferred_bytes: self.base_progress.written_bytes,
                 log_lane_bytes: link.acknowledged_bytes,
                 completed_bytes: self.base_progress.sent_region_count * REGION_BYTES,
-                total_bytes: self.prover.total_region_count.max(self.base_progress.sent_region_count) * REGION_BYTES,
+                total_bytes: self.proof.prover.total_region_count.max(self.base_progress.sent_region_count)
+                    * REGION_BYTES,
                 retained_log_bytes: local.log.get_retained_bytes(),
                 peak_retained_log_bytes: self.peak_retained_bytes,
                 is_guest_paced,

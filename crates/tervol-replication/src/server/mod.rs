@@ -43,8 +43,6 @@ pub struct ServerState {
     pub(crate) link_shaper: LinkShaper,
     pub(crate) repair_budget: RepairBudget,
     pub(crate) reserve: ReserveAccount,
-    /// The local replicas that a dispute excludes.
-    pub(crate) excluded_replica_ids: std::collections::BTreeSet<tervol_protocol::ReplicaId>,
     controller_probe: ControllerProbe,
     /// When the disk last had free space.
     free_space_time: Timestamp,
@@ -82,7 +80,6 @@ impl ServerState {
             operator_limit: OperatorLimit::new(),
             repair_budget: RepairBudget::default(),
             reserve: ReserveAccount::default(),
-            excluded_replica_ids: Default::default(),
             controller_probe: ControllerProbe::default(),
             free_space_time: Timestamp::default(),
             retention_time: None,

@@ -406,8 +406,7 @@ impl<'a> Generator<'a> {
         };
         let (revision, session_id) = (Revision(self.revision), Some(SessionId(self.revision)));
         let member_indexes = (0..3).filter(|index| Some(*index) != self.learner_index);
-        let create_learner =
-            |index| Learner { location: get_location(index), session_id, source: None, recopy_regions: None };
+        let create_learner = |index| Learner { session_id, ..Learner::new(get_location(index)) };
         let members = member_indexes.map(|index| Member { location: get_location(index), has_vote: true }).collect();
         let config = VolumeConfig {
             snapshot_operation: action.map(|action| SnapshotOperation { id: Revision(1), action }),

@@ -1,6 +1,5 @@
 //! Digests that depend only on the live versions of a view.
 
-use std::num::Wrapping;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -34,8 +33,6 @@ struct RegionSummary {
     /// `None` if the page is lost.
     page_hash: Option<u128>,
     has_changed: bool,
-    /// Of the live versions.
-    stamp_sum: Wrapping<u64>,
     /// The versions whose data the digest covers.
     data_versions: Vec<BlockEntry>,
 }
@@ -86,7 +83,6 @@ impl View {
         let known_blocks = &index_versions(known_versions);
         // Separate, because the steps differ between replicas.
         let mut hashers = [(); 2].map(|()| blake3::Hasher::new_derive_key("tervol content digest 1"));
-        let mut stamp_sum = Wrapping(0);
         let is_selective = self.can_skip_old_regions(watermark);
         loop {
             let is_old = |summary: GroupSummary| is_selective && summary.max_stamp <= watermark;
@@ -109,7 +105,6 @@ impl View {
                     .filter(|summary| summary.has_changed)
                 {
                     hashers[0].update(&summary.live_hash.to_le_bytes());
-                    stamp_sum += summary.stamp_sum;
                     jobs.extend(
                         summary
                             .data_versions
@@ -128,7 +123,7 @@ impl View {
             self.release_before(end_region);
         }
         let [mut hasher, data_hasher] = hashers;
-        Ok(Digest(hasher.update(data_hasher.finalize().as_bytes()).finalize().into()).with_stamp_sum(stamp_sum.0))
+        Ok(Digest(hasher.update(data_hasher.finalize().as_bytes()).finalize().into()))
     }
 
     /// Hashes the volume state and the XOR of the hashes of all regions. A group knows that XOR for its table pages, so only
@@ -264,7 +259,6 @@ fn summarize_region(
         live_hash: hash_compared_versions(region, versions, last_crc_lsn),
         page_hash: if content.own.is_page_lost() { None } else { Some(page_hash.unwrap_or(0)) },
         has_changed: new_versions.clone().next().is_some(),
-        stamp_sum: live.versions.iter().map(|(_, version)| Wrapping(version.stamp.0)).sum(),
         data_versions: new_versions.filter(BlockEntry::has_data).collect(),
     })
 }

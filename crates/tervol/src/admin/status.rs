@@ -143,6 +143,9 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
         let end = if replica.requires_discard { "`tervol volume discard-replicas`" } else { "the volume is rebuilt" };
         format!("Retained:\t{} keeps replica_id={} until {end}", replica.server, replica.replica_id)
     }));
+    lines.extend(volume.held_ranges.iter().map(|range| format!("Reads fail:\t{range}")));
+    lines.extend(volume.describe_divergence_advice().map(|advice| format!("Advice:\t{advice}")));
+    lines.extend(volume.is_resolving.then(|| "Resolving:\tthe rejected replicas are being replaced".into()));
     lines.extend(volume.io.as_ref().map(format_io));
     lines.extend(volume.usage.iter().map(|usage| format!("Per replica:\t{}", describe_usage(usage))));
     lines.extend(volume.full_servers.iter().map(|server| format!("Full disk:\t{server}")));
@@ -190,6 +193,7 @@ fn format_health(volume: &VolumeStatus) -> String {
     match volume {
         VolumeStatus { is_incomplete: true, health, .. } => format!("{health} (incomplete import)"),
         VolumeStatus { is_out_of_space: true, health, .. } => format!("{health} (out of space)"),
+        VolumeStatus { health, held_ranges, .. } if !held_ranges.is_empty() => format!("{health} (replicas differ)"),
         VolumeStatus { health, .. } => health.to_string(),
     }
 }

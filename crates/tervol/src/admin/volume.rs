@@ -86,6 +86,13 @@ pub enum VolumeCommand {
         #[command(flatten)]
         format: Format,
     },
+    /// Choose between replicas that have diverged, online. Those that differ from it are deleted and rebuilt
+    Resolve {
+        name: String,
+        /// The server of the in-sync replica whose content is right
+        #[arg(long, value_name = "SERVER")]
+        keep: String,
+    },
     /// Create a volume from a raw image. Holes and blocks of zeros stay unallocated
     Import(super::image::ImportCommand),
     /// Write a volume to a new sparse raw image
@@ -160,6 +167,12 @@ impl VolumeCommand {
                 print_line(format_args!("{server} is the primary of {name}"))
             }
             Self::Verify { name, format } => verify_volume(client, &name, format).await,
+            Self::Resolve { name, keep } => {
+                api.resolve_divergence(&name, &keep).await?;
+                print_line(format_args!(
+                    "{name} keeps the content of {keep}; the replicas that differ are being replaced"
+                ))
+            }
             Self::Import(command) => command.run_command(client).await,
             Self::Export(command) => command.run_command(client).await,
             Self::Resize { name, size } => {
@@ -235,8 +248,8 @@ pub async fn verify_volume(client: &Client, name: &str, format: Format) -> Resul
             });
             lines
                 .chain([
-                    "A block that fails its checksum is repaired if a peer has an undisputed copy. ".into(),
-                    "Run the command again; if it still fails, see TervolProofFailed in docs/runbook.md".into(),
+                    "A block that fails its checksum is repaired from a peer. ".into(),
+                    "Run the command again; if it still fails, see `tervol volume show` and TervolProofFailed in docs/runbook.md".into(),
                 ])
                 .collect::<String>()
         }

@@ -12,6 +12,7 @@ mod corruption;
 mod deletion;
 mod disk_errors;
 mod disk_full;
+mod divergence;
 mod fencing;
 mod images;
 mod late_messages;

@@ -36,6 +36,7 @@ pub(super) struct Checker {
     pub snapshots: super::snapshots::SnapshotChecker,
     /// A disk was replaced or corrupted at some time.
     has_seen_damage: bool,
+    pub has_injected_divergence: bool,
     max_write_bytes: u64,
 }
 
@@ -203,6 +204,7 @@ impl Simulation {
             return self.record_volume_deletion(command, volume_id);
         };
         trace!(self, "CONFIG {}", self.describe_config(&config));
+        self.check_held_regions(&config);
         self.checker.volume_ids.extend(config.iter_locations().map(|location| (location.replica_id, volume_id)));
         self.checker.member_ids.extend(config.members.iter().map(|member| member.location.replica_id));
         self.checker.ledgers.entry(volume_id).or_default();

@@ -13,13 +13,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_COUNT: usize = 60_000;
 
 impl Simulation {
-    fn get_replica_store(&self, server: usize, volume: usize) -> (Store, ReplicaId) {
+    pub(super) fn get_replica_store(&self, server: usize, volume: usize) -> (Store, ReplicaId) {
         let store = self.servers[server].find_store(self.get_volume_config(volume).volume_id).cloned();
         let replica = store.zip(self.find_replica_id(server, volume));
         replica.unwrap_or_else(|| panic!("server={server} runs no replica of volume={volume}"))
     }
 
-    fn resolve_store_future<Output>(&mut self, future: impl Future<Output = Output>) -> Result<Output, Violation> {
+    pub(super) fn resolve_store_future<Output>(
+        &mut self,
+        future: impl Future<Output = Output>,
+    ) -> Result<Output, Violation> {
         let mut future = std::pin::pin!(future);
         for _ in 0..MAX_POLL_COUNT {
             if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {

@@ -12,6 +12,7 @@ macro_rules! trace {
 mod checks;
 mod checksums;
 mod controllers;
+mod divergence;
 mod gateways;
 mod guests;
 mod healing;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tervol_controller::api::ServerMode;
+use tervol_protocol::{FollowerMessage, Message};
 use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, SimulationConfig};
 
 use crate::support::*;
@@ -26,13 +27,19 @@ fn drain_primary_without_eviction(seed: u64) -> Outcome {
 fn wait_for_holder_among_four_members(seed: u64) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
     simulation.request_server_mode(b, ServerMode::Draining);
-    // Without the write, nothing would keep B from retiring just after the promotion.
     let proposal_rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::PromotionProposal);
     simulation.wait_for_held_message(proposal_rule)?;
     let d = simulation.list_learners(0)[0];
+    // Without the write, nothing would keep B from retiring just after the comparison of the four members.
+    let digest_rule = simulation.add_rule(RuleAction::Hold, |envelope| {
+matches!(&envelope.message, Message::Follower(fenced) if matches!(fenced.body, FollowerMessage::Digest { .. }))
+});
+    simulation.release_messages(proposal_rule);
+    simulation
+        .wait_until(TIMEOUT, "all backups answer", |simulation| simulation.get_held_messages(digest_rule).len() == 3)?;
     let rules = [simulation.drop_appends_to(c), simulation.drop_appends_to(d)];
     let expected = simulation.write_block(client, 1)?;
-    simulation.release_messages(proposal_rule);
+    simulation.release_messages(digest_rule);
     simulation.run_for(SETTLE_DURATION)?;
     assert_eq!(simulation.list_members(0).len(), 4);
     assert!(simulation.get_last_lsn(c).max(simulation.get_last_lsn(d)) < simulation.get_last_lsn(b));

@@ -3,6 +3,7 @@
 use tervol_protocol::mutation::{Mutation, set_mutations};
 use tervol_sim::Violation::*;
 
+use crate::divergence::{clones, detection, kept_copies};
 use crate::support::{Outcome, list_seeds};
 use crate::{
     checksums, elections, fencing, old_disks, proof, read_probes, repairs, snapshots, stale_sessions, writers, writes,
@@ -148,6 +149,30 @@ define_mutation_tests! {
     }
     remove_repair_delay: MergeRepairFromLaterState {
         (snapshots::hold_repair_until_log_catches_up, ReplicaDiffers { .. });
+    }
+    remove_hold: ServeHeldRegions {
+        (detection::hold_region_of_any_member_despite_majority, CorruptRead { .. });
+    }
+    remove_hold_in_header: SkipHoldInHeader {
+        (detection::hold_unreported_region_after_power_loss, CorruptRead { .. });
+    }
+    remove_hold_of_related_volumes: SkipHoldOfRelatedVolumes {
+        (clones::hold_shared_region_of_nested_clones, CorruptRead { .. });
+    }
+    remove_release_condition: ReleaseHoldWithoutAllReplicas {
+        (kept_copies::hold_region_after_loss_of_the_right_copy, CorruptRead { .. });
+    }
+    remove_repair_source_check: RepairFromDivergentReplica {
+        (kept_copies::repair_no_block_from_divergent_replica, CorruptRead { .. });
+    }
+    remove_protection_of_former_members: RecopyDivergentReplica {
+        (kept_copies::copy_nothing_over_former_member_that_differs, ReplicaDiffers { .. });
+    }
+    remove_retention_of_divergent_replicas: RemoveDivergentReplica {
+        (kept_copies::keep_replaced_member_despite_drain, Timeout { .. });
+    }
+    remove_comparison_before_retirement: RetireWithoutComparison {
+        (kept_copies::retire_no_member_with_undetected_divergence, Timeout { .. });
     }
     remove_digest_comparison: SkipDigestComparison {
         besides SkipLearnerRepair:

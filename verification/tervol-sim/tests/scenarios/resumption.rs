@@ -171,7 +171,7 @@ fn resume_copy_with_damaged_metadata(seed: u64) -> Outcome {
     simulation.start_server(d);
     simulation.wait_until(TIMEOUT, "D is promoted", |simulation| {
         let config = simulation.get_volume_config(0);
-        assert!(config.disputes.is_empty() && config.members.iter().all(|member| member.has_vote), "{config:?}");
+        assert!(config.held_regions.is_empty() && config.members.iter().all(|member| member.has_vote), "{config:?}");
         [a, b, d].iter().all(|server| simulation.list_members(0).contains(server))
     })?;
     simulation.finish().map(drop)

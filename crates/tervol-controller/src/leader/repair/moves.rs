@@ -3,7 +3,7 @@
 use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaLocation, ServerId};
 
 use super::{
-    MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, is_kept_for_dispute,
+    MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, is_kept_for_operator,
     is_learner_usable,
 };
 use crate::api::{ServerMode, SpaceLevel};
@@ -22,14 +22,7 @@ impl Repair {
         let is_copying = config.retiring_member.is_some() && config.members.len() == REPLICA_COUNT;
         match config.learners.iter().max_by_key(|learner| learner.session_id) {
             Some(learner) if is_copying => self.advance_move(view, learner),
-            Some(_) if config.learners.iter().all(|learner| is_kept_for_dispute(view, learner)) => {
-                let server = view.state.get_server_name(config.learners[0].location.server_id);
-                self.placement_error = Some(format!(
-                    "its former member on {server} has other content, which may be right; see TervolProofFailed in docs/runbook.md"
-                ));
-                None
-            }
-            Some(_) => (config.learners.iter().filter(|learner| !is_kept_for_dispute(view, learner)))
+            Some(_) => (config.learners.iter().filter(|learner| !is_kept_for_operator(view, learner)))
                 .max_by_key(|learner| learner.session_id)
                 .map(|learner| build_removal(view, learner)),
             None => match find_member_to_move(view).filter(|_| view.record.is_settled()) {

@@ -54,7 +54,7 @@ impl VolumeReconciler {
             in_sync_count,
             is_incomplete,
             has_shared_host: view.has_shared_host(),
-            has_disputed_member: view.has_disputed_member(),
+            has_held_regions: !view.config.held_regions.is_empty(),
         })
     }
 }

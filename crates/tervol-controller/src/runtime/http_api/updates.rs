@@ -13,7 +13,7 @@ use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
 use crate::api::{
     ApiError, AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest,
-    RecoverRequest, RecoveryStatus, ResizeRequest, TokenQuery, VolumeStatus, WritersRequest,
+    RecoverRequest, RecoveryStatus, ResizeRequest, ResolveRequest, TokenQuery, VolumeStatus, WritersRequest,
 };
 use crate::{AdminRequest, VolumeRecord, VolumeUpdate};
 
@@ -37,6 +37,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(set_protection))
         .routes(routes!(discard_retained_replicas))
         .routes(routes!(flatten_volume))
+        .routes(routes!(resolve_divergence))
         .routes(routes!(set_rebuild_priority))
         .routes(routes!(attach_volume))
         .routes(routes!(detach_volume))
@@ -174,6 +175,19 @@ async fn set_protection(
     Json(request): Json<ProtectionRequest>,
 ) -> ApiResult {
     update_volume(context, name, VolumeUpdate::SetProtection(request.is_protected), query).await
+}
+
+/// Keeps the content of one in-sync replica, and starts to replace the replicas that diverge from it.
+#[utoipa::path(
+    put, path = "/v1/volumes/{name}/resolution", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn resolve_divergence(
+    context: SharedContext,
+    name: Path<String>,
+    Query(query): Query<TokenQuery>,
+    Json(request): Json<ResolveRequest>,
+) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::ResolveDivergence { server: request.server }, query).await
 }
 
 /// Starts to copy the blocks that a clone shares into its own files. `parent` is null once that has finished.

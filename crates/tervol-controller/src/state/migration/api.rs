@@ -28,8 +28,8 @@ convert_enums! {
         ServerModeChanged, MoveStarted, Retirement, VolumeResized, LimitsChanged, Handoff, ForcedRecovery,
         SnapshotCreated, SnapshotDeleted, RolledBack, VolumeCloned, StaleSessionRefused, GrantAdded, GrantRemoved,
         CredentialsRevoked, SpaceLevelChanged, ServerFull, VolumeFlattened, ServerSlow, SlowFlagCleared,
-        VolumeRestored, Purged, GuestThrottled, ControllerRecovery, BlocksRepaired, DisputesChanged,
-    };
+        VolumeRestored, Purged, GuestThrottled, ControllerRecovery, BlocksRepaired,
+    } renamed { DisputesChanged: HeldRegionsChanged };
 
     ServerMode { Active, Cordoned, Maintenance, Draining, Removed };
 

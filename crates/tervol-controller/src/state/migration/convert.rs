@@ -37,11 +37,13 @@ macro_rules! convert_structs {
     )*};
 }
 
+/// `Name { KeptVariant } renamed { LegacyVariant: CurrentVariant };`
 macro_rules! convert_enums {
-    ($($name:ident { $($variant:ident $(($value:ident))? $({ $($field:ident),* })?),* $(,)? };)*) => {$(
+    ($($name:ident { $($variant:ident $(($value:ident))? $({ $($field:ident),* })?),* $(,)? }
+      $(renamed { $($legacy_variant:ident: $current_variant:ident),* })?;)*) => {$(
         impl Convert<$name> for legacy::$name {
             fn convert(self) -> $name {
-                match self {$(
+                match self {$($(Self::$legacy_variant => $name::$current_variant,)*)? $(
                     Self::$variant $(($value))? $({ $($field),* })? => {
                         $name::$variant $(($value.convert()))? $({ $($field: $field.convert()),* })?
                     }

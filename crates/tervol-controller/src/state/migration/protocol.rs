@@ -17,8 +17,6 @@ convert_structs! {
 
     Damage { blocks, snapshot_ids };
 
-    Dispute { regions, majority_ids, minority_ids, is_decided };
-
     ForcedRecovery { epoch, position, damage };
 
     GatewayInstance { installation_id, kernel_boot_id };
@@ -30,7 +28,7 @@ convert_structs! {
 
     IoLimits { max_iops, max_bytes_per_second, is_sharing_disabled };
 
-    Learner { location, session_id, source, recopy_regions };
+    Learner { location, session_id, source, recopy_regions } added { was_member: true };
 
     Member { location, has_vote };
 
@@ -67,8 +65,13 @@ convert_structs! {
         cluster_id, volume_id, name, size_bytes, pending_size_bytes, limits, revision, epoch, config_version, primary,
         is_new, members, learners, retiring_member, attachment, standby, takeover, recovery, snapshot_operation,
         readers, origin, ancestor_ids, sharing, has_failed_proof, is_multi_writer, has_rebuild_priority, writer,
-        standby_writer, timeline_id, has_unfinished_import, disputes,
-    } added { lineage_id: tervol_protocol::LineageId::MIGRATED, retained_replicas: Vec::new() };
+        standby_writer, timeline_id, has_unfinished_import,
+    } removed { disputes } added {
+        lineage_id: tervol_protocol::LineageId::MIGRATED,
+        retained_replicas: Vec::new(),
+        held_regions: super::disputes::convert_regions(&disputes),
+        resolution: super::disputes::convert_decisions(&disputes),
+    };
 }
 
 convert_enums! {

@@ -216,12 +216,12 @@ impl<'a> Evidence<'a> {
             if config.members.is_empty() || is_equal && config.members.len() < config.get_max_member_count() {
                 config.members.push(Member { location, has_vote: entry.can_vote });
             } else {
-                config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
+                config.learners.push(Learner::new(location));
             }
         }
         if let Some(previous) = self.find_settings_config() {
             config.limits = previous.limits;
-            config.disputes = previous.disputes.clone();
+            config.held_regions = previous.held_regions.clone();
             config.is_multi_writer = previous.is_multi_writer;
             config.has_rebuild_priority = previous.has_rebuild_priority;
             config.origin = previous.origin;

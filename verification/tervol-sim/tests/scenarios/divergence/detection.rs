@@ -1,0 +1,124 @@
+//! Each kind of comparison finds all divergent regions, and no failure makes the volume serve them again.
+
+use tervol_protocol::{ControlRequest, Message, REGION_BYTES};
+use tervol_sim::{RuleAction, RuleId};
+
+use super::*;
+
+define_tests!(
+    hold_region_of_any_member_despite_majority,
+    hold_exactly_the_divergent_regions,
+    find_divergence_after_election_and_periodically,
+    hold_every_region_in_which_former_member_differs,
+    copy_new_learner_again_and_compare_its_source,
+    hold_unreported_region_after_power_loss,
+    hold_unreported_region_after_failover,
+    report_verification_only_after_divergence_is_stored,
+);
+
+pub fn hold_region_of_any_member_despite_majority(seed: u64) -> Outcome {
+    for index in 0..3 {
+        let (mut simulation, client, members) = start_without_audits(seed, 3)?;
+        let config = simulation.get_volume_config(0).clone();
+        start_divergence(&mut simulation, members[index])?;
+        assert_region_held(&mut simulation, client)?;
+        assert_eq!(simulation.get_volume_config(0).members, config.members);
+        let status = simulation.find_cluster_status().unwrap();
+        assert_eq!(status.describe_safety(), "AT RISK: 1 volume has replicas that differ");
+    }
+    Ok(())
+}
+
+/// Only B has data in the last region, as if the others had dropped it from their maps.
+fn hold_exactly_the_divergent_regions(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, _]) = start_without_audits(seed, 3)?;
+    let last_region = simulation.get_config().volume_bytes / REGION_BYTES - 1;
+    for (server, region) in [(a, 0), (b, 2), (b, last_region)] {
+        simulation.inject_divergence(server, 0, region * BLOCKS_PER_REGION)?;
+    }
+    verify_volume(&mut simulation)?;
+    wait_for_held_regions(&mut simulation, 0, &[0, 2, last_region])
+}
+
+fn find_divergence_after_election_and_periodically(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_without_audits(seed, 3)?;
+    for (index, timeout) in [Duration::from_mins(16), Duration::from_mins(61)].into_iter().enumerate() {
+        simulation.inject_divergence(b, 0, 0)?;
+        simulation.wait_until(timeout, "region 0 is held", |simulation| list_held_regions(simulation, 0) == [0])?;
+        simulation.write_block(client, 0)?;
+        wait_for_held_regions(&mut simulation, 0, &[])?;
+        assert_eq!(simulation.get_count("server.metadata_comparisons"), index as u64 + 1);
+    }
+    Ok(())
+}
+
+fn hold_every_region_in_which_former_member_differs(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_without_audits(seed, 3)?;
+    evict_server(&mut simulation, b)?;
+    for region in [0, 3] {
+        simulation.inject_divergence(a, 0, region * BLOCKS_PER_REGION)?;
+    }
+    simulation.start_server(b);
+    simulation.run_for(TIMEOUT / 6)?;
+    let replica_id = simulation.find_replica_id(b, 0).unwrap();
+    let ranges =
+        simulation.get_volume_config(0).held_regions.iter_ranges().filter(|range| range.has_replica(replica_id));
+    assert_eq!(Vec::from_iter(ranges.map(|range| range.regions.clone())), [0..1, 3..4]);
+    assert_region_held(&mut simulation, client)
+}
+
+/// C copies from a backup with an even seed, and then fails its first proof.
+fn copy_new_learner_again_and_compare_its_source(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, b, c]) = start_without_audits(2 * seed, 3)?;
+    simulation.inject_divergence(b, 0, 0)?;
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    simulation.wait_until_healthy(TIMEOUT)
+}
+
+fn drop_divergence_reports(simulation: &mut Simulation) -> RuleId {
+    simulation.add_rule(RuleAction::Drop, |envelope| {
+        matches!(&envelope.message, Message::ControlRequest(request) if matches!(**request, ControlRequest::ReportDivergence { .. }))
+    })
+}
+
+pub fn hold_unreported_region_after_power_loss(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [a, ..]) = start_without_audits(seed, 3)?;
+    let rule = drop_divergence_reports(&mut simulation);
+    start_divergence(&mut simulation, a)?;
+    members.into_iter().for_each(|server| simulation.restart_server(server, CrashKind::PowerLoss));
+    simulation.run_for(TIMEOUT / 6)?;
+    // Any member can win the election.
+    simulation.inject_divergence(simulation.find_primary(0).unwrap(), 0, 0)?;
+    assert_region_held(&mut simulation, client)?;
+    simulation.disable_rule(rule);
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    simulation.run_for(SETTLE_DURATION)?;
+    assert!(members.iter().all(|server| simulation.get_replica(*server).header.unreported_regions.is_empty()));
+    Ok(())
+}
+
+fn hold_unreported_region_after_failover(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_without_audits(seed, 3)?;
+    let rule = drop_divergence_reports(&mut simulation);
+    start_divergence(&mut simulation, b)?;
+    evict_server(&mut simulation, a)?;
+    assert_region_held(&mut simulation, client)?;
+    simulation.disable_rule(rule);
+    wait_for_held_regions(&mut simulation, 0, &[0])
+}
+
+fn report_verification_only_after_divergence_is_stored(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, ..]) = start_without_audits(seed, 3)?;
+    let drop_rule = drop_divergence_reports(&mut simulation);
+    let outcome_rule = simulation.add_rule(RuleAction::Copy, |envelope| {
+        let Message::ControlRequest(request) = &envelope.message else { return false };
+        matches!(&**request, ControlRequest::VerifyReport(report) if report.outcome.is_some())
+    });
+    start_divergence(&mut simulation, a)?;
+    simulation.disable_rule(drop_rule);
+    simulation.wait_for_held_message(outcome_rule)?;
+    assert_eq!(list_held_regions(&simulation, 0), [0]);
+    Ok(())
+}
