@@ -69,8 +69,12 @@ fn restart_gateway(simulation: &mut Simulation, gateway: usize) {
 /// Asserts that a new process on gateway 0 cannot write, and that `guest` then can.
 fn check_sole_writer(simulation: &mut Simulation, guest: GuestId) -> Outcome {
     let other_guest = simulation.start_guest(0, 0, GuestKind::Process);
-    let results = [connect_and_write(simulation, other_guest)?, connect_and_write(simulation, guest)?];
-    assert_eq!(results, [false, true]);
+    let other_client = connect_writer(simulation, other_guest)?;
+    if let Some(client) = other_client {
+        simulation.write_block(client, 0)?;
+        simulation.release_client(client);
+    }
+    assert!(connect_and_write(simulation, guest)? && other_client.is_none());
     Ok(())
 }
 
