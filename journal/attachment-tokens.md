@@ -40,7 +40,7 @@ Only the chosen options were built. The others were rejected by argument.
 |---|---|
 | Tokens only; a plain name is read-only | The smallest code, but it breaks `qemu-io "$(tervol volume uri db)"` and every fixed libvirt definition |
 | A process keeps a plain name until it exits | A script could not close a volume and then roll it back or delete it |
-| The same, but only after a lost connection | **Chosen.** It counts nothing. A process that outlives a gateway's restart and then closes the volume still holds it, until a forced command |
+| The same, but only after a lost connection | **Chosen.** It counts nothing. A process that outlives a gateway's restart and then closes the volume still holds it, until a forced command. The soak test and the history check needed that command |
 | Release such a process at its last close, and refuse it for good once another has written | Safe, but it needs a list that follows the volume's name, a bound for it, and the old guess about which connection has returned. A stray tool could then take a paused guest's disk |
 | Keep the file of writers beside the socket | It admits a new writer without the controllers, but only while a reader holds the attachment. It needed a replay protocol, and let a handoff's source admit a second writer |
 | The controllers are the only record | **Chosen.** A new writer's handshake waits for a second commit, which used to run in the background. The attach request could carry the first writer, if mass starts need that |

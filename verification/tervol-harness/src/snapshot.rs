@@ -6,11 +6,13 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::prelude::*;
 use rand::rngs::SmallRng;
+use rustix::process::Pid;
 use tervol_nbd::client::Command;
 
 use crate::cluster::nbd_export::{TIMEOUT, compare_content};
 use crate::{LocalCluster, wait_until};
 
+const GATEWAY: &str = "gateway-1";
 const MODEL_BYTES: u64 = 4 << 20;
 const MAX_SNAPSHOT_COUNT: usize = 5;
 const MAX_VOLUME_COUNT: usize = 3;
@@ -19,6 +21,23 @@ const MAX_VOLUME_COUNT: usize = 3;
 struct VolumeModel {
     content: Vec<u8>,
     snapshots: BTreeMap<String, Vec<u8>>,
+    /// The gateway's process before the first connection to the volume.
+    gateway_pid: Option<Pid>,
+}
+
+impl VolumeModel {
+    /// This process keeps a volume after it has lost a connection to it. An attachment that a running gateway leaks stays.
+    fn release_after_gateway_restart(&mut self, cluster: &LocalCluster, volume: &str) -> Result<()> {
+        let gateway_pid = cluster.find_running_pid(GATEWAY)?;
+        if std::mem::replace(&mut self.gateway_pid, gateway_pid) == gateway_pid {
+            return Ok(());
+        }
+        // The last two commands lift the fence.
+        let commands = [&["detach", volume, "--force"][..], &["attach", volume], &["detach", volume]];
+        commands
+            .iter()
+            .try_for_each(|command| run_until_done(cluster, &[&["volume"], *command].concat(), "does not exist"))
+    }
 }
 
 /// Repeats each step until it succeeds, so the expected content stays exact under any fault.
@@ -34,8 +53,9 @@ impl SnapshotUser {
     pub const STEP_NAMES: [&str; 6] = ["create", "delete", "rollback", "clone", "delete_volume", "read"];
 
     pub fn new(cluster: &LocalCluster, seed: u64) -> Result<Self> {
+        let gateway_pid = cluster.find_running_pid(GATEWAY)?;
         cluster.create_volume("image", MODEL_BYTES)?;
-        let model = VolumeModel { content: vec![0; MODEL_BYTES as usize], snapshots: BTreeMap::new() };
+        let model = VolumeModel { content: vec![0; MODEL_BYTES as usize], snapshots: BTreeMap::new(), gateway_pid };
         let random = SmallRng::seed_from_u64(seed);
         let volumes = [("image".to_owned(), model)].into();
         Ok(Self { random, volumes, name_count: 0, step_counts: BTreeMap::new() })
@@ -60,28 +80,32 @@ impl SnapshotUser {
                 "read"
             }
             (1 | 2, Some(snapshot)) => {
-                // A gateway that was killed still holds the attachment, until it attaches and detaches again.
                 wait_until(TIMEOUT, || {
-                    let result = cluster.run_tervol(&["snapshot", "rollback", &volume, &snapshot]);
-                    result.inspect_err(|_| drop(cluster.connect_export(&volume)))
+                    model.release_after_gateway_restart(cluster, &volume)?;
+                    cluster.run_tervol(&["snapshot", "rollback", &volume, &snapshot])
                 })?;
                 model.content.clone_from(&model.snapshots[&snapshot]);
                 check_until_read(cluster, &volume, &model.content)?;
                 "rollback"
             }
             (3 | 4, Some(snapshot)) if volume_count < MAX_VOLUME_COUNT => {
+                let gateway_pid = cluster.find_running_pid(GATEWAY)?;
                 // A clone that an earlier attempt has left without a primary may yet be abandoned.
                 wait_until(TIMEOUT, || {
                     run_once(cluster, &["volume", "clone", &volume, &snapshot, &new_name], "already exists")?;
                     cluster.connect_export(&new_name)
                 })?;
-                let clone = VolumeModel { content: model.snapshots[&snapshot].clone(), snapshots: BTreeMap::new() };
+                let clone = VolumeModel {
+                    content: model.snapshots[&snapshot].clone(),
+                    snapshots: BTreeMap::new(),
+                    gateway_pid,
+                };
                 self.volumes.insert(new_name, clone);
                 "clone"
             }
             (3, Some(_)) => {
                 wait_until(TIMEOUT, || {
-                    let _ = cluster.connect_export(&volume);
+                    model.release_after_gateway_restart(cluster, &volume)?;
                     wait_until(Duration::from_secs(2), || {
                         run_once(
                             cluster,

@@ -1,7 +1,7 @@
 //! Stops a connection between requests, so that this or another process can continue it.
 
 use std::future::poll_fn;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::task::Poll;
 use std::time::Duration;
@@ -127,8 +127,19 @@ impl<E: Export> IdleConnection<E> {
     /// Serves requests until the connection has drained. Returns `None` if the client disconnected.
     pub(crate) async fn serve_requests(
         mut self,
-        mut phases: watch::Receiver<Phase>,
+        phases: watch::Receiver<Phase>,
     ) -> Result<Option<Self>, ConnectionError> {
+        let result = self.serve_until_drained(phases).await;
+        // An error of this process, such as ENOMEM, closes the connection of a client that will reconnect.
+        if matches!(&result, Err(ConnectionError::Io(error)) if !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset))
+        {
+            self.get_export().mark_client_unreachable();
+        }
+        Ok(result?.then_some(self))
+    }
+
+    /// Returns false if the client disconnected.
+    async fn serve_until_drained(&mut self, mut phases: watch::Receiver<Phase>) -> Result<bool, ConnectionError> {
         let mut hangup_checks = tokio::time::interval(HANGUP_CHECK_INTERVAL);
         hangup_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -137,7 +148,7 @@ impl<E: Export> IdleConnection<E> {
             let transmission = &mut self.transmission;
             // Requests that waited for a new phase or process could overwrite the writes of the client's next connection.
             if transmission.stream.is_peer_closed()? {
-                return Ok(None);
+                return Ok(false);
             }
             transmission.request_limit = match phase {
                 Phase::Draining => 0,
@@ -166,9 +177,9 @@ impl<E: Export> IdleConnection<E> {
                 biased;
                 result = phases.changed() => match result {
                     Ok(()) => self.is_slow |= phase == Phase::Draining,
-                    Err(_) => return Ok(None),
+                    Err(_) => return Ok(false),
                 },
-                is_drained = poll_transmission => return Ok(is_drained?.then_some(self)),
+                is_drained = poll_transmission => return is_drained,
             }
         }
     }

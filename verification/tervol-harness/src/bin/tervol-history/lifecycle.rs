@@ -68,6 +68,7 @@ struct Volume {
     /// The content at the start of the current or next phase, and the current size.
     image: Image,
     snapshots: Vec<(String, Image)>,
+    creation_time: SystemTime,
 }
 
 struct Lifecycle<'a> {
@@ -84,7 +85,7 @@ pub fn check_lifecycle(options: &LifecycleOptions) -> Result<()> {
         let arguments = ["volume", "create", &name, "--size", &INITIAL_SIZE_BYTES.to_string()];
         run_until_effective(&arguments, || Ok(find_volume(&name)?.is_some()))?;
         let image = Image { content: Vec::new(), size_bytes: INITIAL_SIZE_BYTES };
-        lifecycle.release_volume(Volume { name, image, snapshots: Vec::new() });
+        lifecycle.release_volume(Volume { name, image, snapshots: Vec::new(), creation_time: SystemTime::now() });
     }
     thread::scope(|scope| {
         for _ in 0..WORKER_COUNT {
@@ -127,22 +128,22 @@ impl Lifecycle<'_> {
                 let index = rng.random_range(0..volumes.len());
                 volumes.swap_remove(index)
             };
-            let start_time = SystemTime::now();
+            let creation_time = volume.creation_time;
             self.run_phase(&mut volume, PHASE_DURATION)?;
             if let Some(snapshot) = volume.snapshots.choose(&mut rng).cloned()
                 && rng.random_bool(ROLLBACK_PROBABILITY)
             {
-                self.check_rollback(&mut volume, snapshot, start_time)?;
+                self.check_rollback(&mut volume, snapshot, creation_time)?;
             }
             if rng.random_bool(RESTORATION_PROBABILITY) {
-                self.check_restoration(&mut volume, start_time)?;
+                self.check_restoration(&mut volume, creation_time)?;
             }
             let mut volumes = self.idle_volumes.lock().unwrap();
             if volumes.len() <= self.options.idle_volumes {
                 volumes.push(volume);
             } else {
                 drop(volumes);
-                self.purge_volume(&volume.name, start_time)?;
+                self.purge_volume(&volume.name, creation_time)?;
                 print_command("delete_volume", &volume.name, "");
             }
         }
@@ -154,10 +155,10 @@ impl Lifecycle<'_> {
         &self,
         volume: &mut Volume,
         (name, image): (String, Image),
-        attach_time: SystemTime,
+        creation_time: SystemTime,
     ) -> Result<()> {
         let previous_id = list_retained_items(&volume.name)?.last().map_or(0, |item| item.retention_id);
-        self.roll_back_volume(&volume.name, &name, attach_time)?;
+        self.roll_back_volume(&volume.name, &name, creation_time)?;
         print_command("rollback", &volume.name, &name);
         let previous_content = std::mem::replace(&mut volume.image.content, image.content);
         // The load would overwrite part of the content before any read.
@@ -177,24 +178,24 @@ impl Lifecycle<'_> {
         // A second `undo-rollback` would undo the first, so a retry names the snapshot.
         let undo_result = (items.len() == 1).then(|| run_command(&["snapshot", "undo-rollback", &volume.name]));
         if undo_result.is_none_or(|result| result.is_err()) {
-            self.roll_back_volume(&volume.name, snapshot, attach_time)?;
+            self.roll_back_volume(&volume.name, snapshot, creation_time)?;
         }
         print_command("undo_rollback", &volume.name, snapshot);
         volume.image.content = previous_content;
         self.run_phase(volume, Duration::ZERO).map(drop)
     }
 
-    fn roll_back_volume(&self, name: &str, snapshot: &str, attach_time: SystemTime) -> Result<()> {
+    fn roll_back_volume(&self, name: &str, snapshot: &str, creation_time: SystemTime) -> Result<()> {
         retry_until_success(|| {
             let result = run_command(&["snapshot", "rollback", name, snapshot]);
-            result.map(drop).inspect_err(|_| self.release_crashed_attachment(name, attach_time))
+            result.map(drop).inspect_err(|_| self.release_crashed_attachment(name, creation_time))
         })
     }
 
     /// Deletes the volume, leaves it exposed to the faults, and restores it under a new name.
-    fn check_restoration(&self, volume: &mut Volume, attach_time: SystemTime) -> Result<()> {
+    fn check_restoration(&self, volume: &mut Volume, creation_time: SystemTime) -> Result<()> {
         let deleted_name = std::mem::replace(&mut volume.name, self.allocate_name());
-        self.delete_volume(&deleted_name, &[], attach_time)?;
+        self.delete_volume(&deleted_name, &[], creation_time)?;
         thread::sleep(PHASE_DURATION.mul_f64(rand::random()));
         let arguments = ["volume", "restore", &deleted_name, "--as", &volume.name];
         run_until_effective(&arguments, || Ok(find_volume(&volume.name)?.is_some()))?;
@@ -202,22 +203,28 @@ impl Lifecycle<'_> {
         self.run_phase(volume, Duration::ZERO).map(drop)
     }
 
-    /// A gateway that crashes keeps its attachments until a client has connected and left. Does nothing unless the socket
-    /// is newer than `attach_time`, so that an attachment which a running gateway leaks still fails the check.
-    fn release_crashed_attachment(&self, volume: &str, attach_time: SystemTime) {
+    /// This process keeps a volume after it has lost a connection to it. Does nothing unless the socket is newer than `creation_time`,
+    /// so that an attachment which a running gateway leaks still fails the check.
+    fn release_crashed_attachment(&self, volume: &str, creation_time: SystemTime) {
         let socket = &self.options.socket;
-        if fs::metadata(socket).and_then(|metadata| metadata.modified()).is_ok_and(|time| time > attach_time) {
-            let _ = read_export(volume, socket);
+        if fs::metadata(socket).and_then(|metadata| metadata.modified()).is_ok_and(|time| time > creation_time) {
+            // The last two commands lift the fence, which the volume's name would otherwise keep.
+            let commands = [&["detach", volume, "--force"][..], &["attach", volume], &["detach", volume]];
+            for command in commands {
+                exit_on_error(run_until_effective(&[&["volume"], command].concat(), || {
+                    Ok(find_volume(volume)?.is_none())
+                }));
+            }
         }
     }
 
-    fn purge_volume(&self, name: &str, attach_time: SystemTime) -> Result<()> {
-        self.delete_volume(name, &["--purge"], attach_time)
+    fn purge_volume(&self, name: &str, creation_time: SystemTime) -> Result<()> {
+        self.delete_volume(name, &["--purge"], creation_time)
     }
 
-    fn delete_volume(&self, name: &str, options: &[&str], attach_time: SystemTime) -> Result<()> {
+    fn delete_volume(&self, name: &str, options: &[&str], creation_time: SystemTime) -> Result<()> {
         run_until_effective(&[&["volume", "delete", name, "--with-snapshots"], options].concat(), || {
-            self.release_crashed_attachment(name, attach_time);
+            self.release_crashed_attachment(name, creation_time);
             Ok(find_volume(name)?.is_none())
         })
     }
@@ -335,7 +342,12 @@ impl Lifecycle<'_> {
             return self.purge_volume(&name, SystemTime::now());
         }
         print_command("clone", &name, &format!("{}@{snapshot}", source.name));
-        self.release_volume(Volume { name, image: image.clone(), snapshots: Vec::new() });
+        self.release_volume(Volume {
+            name,
+            image: image.clone(),
+            snapshots: Vec::new(),
+            creation_time: SystemTime::now(),
+        });
         Ok(())
     }
 
@@ -359,7 +371,12 @@ impl Lifecycle<'_> {
             }
         }
         print_command("restore_streams", &name, &source.name);
-        self.release_volume(Volume { name, image: snapshots[snapshots.len() - 1].1.clone(), snapshots });
+        self.release_volume(Volume {
+            name,
+            image: snapshots[snapshots.len() - 1].1.clone(),
+            snapshots,
+            creation_time: SystemTime::now(),
+        });
         Ok(())
     }
 
