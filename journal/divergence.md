@@ -48,6 +48,11 @@ Its effect on guest latency was not measured. A difference is located by reading
 | A clone's majority, or a copy after a catch-up, counted as independent | No majority decides: `hold_region_of_any_member_despite_majority`, `copy_nothing_over_former_member_that_differs` |
 | A replaced member was never compared with a wrong primary and its copy | A block with only a valid CRC32C fails its checksum, so it is not copied |
 
+## Evidence that disk faults cause no divergence
+
+The simulator now loses and misdirects flushed writes to every kind of file, all its guest blocks have the same CRC32C, and any held region is a violation. With CRC32C as the block
+checksum, 24 of 500 seeds failed, 12 of them with a wrong read. With the 128-bit checksum, the first 2,000 passed.
+
 ## Mistakes
 
 - In the first draft, a resolution outlived the eviction of the chosen replica, and then neither ended nor asked for another choice.

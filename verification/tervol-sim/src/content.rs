@@ -2,6 +2,9 @@
 //!
 //! A cell is the smallest range that a guest writes. Cells are the 512-byte sectors of a block, two of which are
 //! split at odd offsets so that writes can also be unaligned.
+//!
+//! Each cell ends in its own CRC32C, like an ext4 superblock. All fully written blocks therefore have the same CRC32C, and a
+//! store that relies on that checksum detects no stale, misplaced or torn block.
 
 use std::ops::Range;
 
@@ -9,6 +12,7 @@ use bytes::Bytes;
 use tervol_protocol::BLOCK_BYTES;
 
 const CELL_BOUNDARIES: [u64; 11] = [0, 512, 1001, 1024, 1536, 2048, 2560, 2603, 3072, 3584, 4096];
+const TRAILER_SIZE: usize = 4;
 pub const CELLS_PER_BLOCK: u64 = CELL_BOUNDARIES.len() as u64 - 1;
 
 /// Identifies the guest write that filled a cell.
@@ -42,7 +46,11 @@ pub fn find_cell(offset: u64) -> u64 {
     offset / BLOCK_BYTES * CELLS_PER_BLOCK + index as u64
 }
 
-/// The content of a cell is this pattern, repeated. It includes the cell, so misplaced data is detected.
+fn compute_trailer(body: &[u8]) -> [u8; TRAILER_SIZE] {
+    (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, body) as u32).to_le_bytes()
+}
+
+/// The body of a cell is this pattern, repeated. It includes the cell, so misplaced data is detected.
 fn get_pattern(write_id: WriteId, cell: u64) -> [u8; 16] {
     if write_id == WriteId::ZERO {
         return [0; 16];
@@ -56,11 +64,15 @@ pub fn generate_content(write_id: WriteId, cells: Range<u64>) -> Bytes {
     let mut content = Vec::with_capacity((bytes.end - bytes.start) as usize + 16);
     for cell in cells {
         let pattern = get_pattern(write_id, cell);
-        let end = (get_cell_offset(cell + 1) - bytes.start) as usize;
+        let (start, end) = (content.len(), (get_cell_offset(cell + 1) - bytes.start) as usize);
         while content.len() < end {
             content.extend_from_slice(&pattern);
         }
         content.truncate(end);
+        if write_id != WriteId::ZERO {
+            let (body, trailer) = content[start..].split_last_chunk_mut().expect("a cell is longer than its trailer");
+            *trailer = compute_trailer(body);
+        }
     }
     content.into()
 }
@@ -72,7 +84,11 @@ pub fn decode_content(content: &[u8], cells: Range<u64>) -> Result<Vec<WriteId>,
         let bytes =
             content.get((get_cell_offset(cell) - start) as usize..(get_cell_offset(cell + 1) - start) as usize)?;
         let write_id = WriteId(u64::from_le_bytes(*bytes.first_chunk()?));
-        let is_valid = bytes[..16] == get_pattern(write_id, cell) && bytes[16..] == bytes[..bytes.len() - 16];
+        let (body, trailer) = bytes.split_last_chunk()?;
+        let expected_trailer = if write_id == WriteId::ZERO { [0; TRAILER_SIZE] } else { compute_trailer(body) };
+        let is_valid = body[..16] == get_pattern(write_id, cell)
+            && body[16..] == body[..body.len() - 16]
+            && *trailer == expected_trailer;
         is_valid.then_some(write_id)
     };
     cells.map(|cell| decode_cell(cell).ok_or(cell)).collect()
@@ -87,6 +103,14 @@ mod tests {
         for offset in (0..3 * BLOCK_BYTES).step_by(512) {
             assert_eq!(get_cell_offset(find_cell(offset)), offset);
         }
+    }
+
+    #[test]
+    fn generate_blocks_with_equal_crc32c() {
+        let first = generate_content(WriteId(7), get_block_cells(0..1));
+        let second = generate_content(WriteId(8), get_block_cells(5..6));
+        assert_ne!(first, second);
+        assert_eq!(compute_trailer(&first), compute_trailer(&second));
     }
 
     #[test]

@@ -9,8 +9,10 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tervol_protocol::{Position, Record, ReplicaId};
 use tervol_storage::{
-    DiskCompletion, DiskOperation, DiskOutput, DiskRequest, FileName, MemoryDisk, WalEntry, decode_wal_frame,
+    DiskCompletion, DiskOperation, DiskOutput, DiskRequest, FileName, MemoryDisk, PAGE_SIZE, WalEntry, decode_wal_frame,
 };
+
+use crate::write_fault::{DamagedRange, WriteFault};
 
 pub(crate) const CAPACITY_BYTES: u64 = 1 << 50;
 
@@ -64,6 +66,9 @@ pub(crate) struct SimulatedDisk {
     pub has_write_error: bool,
     /// This many of the next reads return EIO.
     pub read_error_count: u32,
+    pub write_fault: Option<WriteFault>,
+    /// The effects of `write_fault` that the simulation has yet to record.
+    pub new_damage: Vec<DamagedRange>,
     /// A write or flush of the current boot returned EIO.
     pub has_failed: bool,
     /// Flipped bits in the files of replicas, until their pages are replaced. A recovery may not read those pages: in
@@ -89,6 +94,8 @@ impl SimulatedDisk {
             stalled_requests: Vec::new(),
             has_write_error: false,
             read_error_count: 0,
+            write_fault: None,
+            new_damage: Vec::new(),
             has_failed: false,
             flipped_offsets: Vec::new(),
             deleted_replica_ids: Vec::new(),
@@ -196,6 +203,18 @@ impl SimulatedDisk {
             }
             _ => {}
         }
+        if let Some(ranges) =
+            self.write_fault.as_mut().and_then(|fault| fault.execute_request(&mut self.content, &request))
+        {
+            self.write_fault.take_if(|fault| fault.remaining_write_count == 0);
+            for DamagedRange { file, byte_range } in ranges.iter().filter(|range| range.file.get_replica_id().is_some())
+            {
+                self.flipped_offsets.extend(byte_range.clone().step_by(PAGE_SIZE).map(|offset| (*file, offset)));
+            }
+            self.new_damage.extend(ranges);
+            self.record_completed_write(id);
+            return DiskCompletion { id, result: Ok(DiskOutput::Done) };
+        }
         let replaced_bytes = match &request.operation {
             DiskOperation::Write { offset, data, .. } => *offset..offset + data.len() as u64,
             DiskOperation::PunchHole { offset, length, .. } => *offset..offset + length,
@@ -205,13 +224,17 @@ impl SimulatedDisk {
         self.flipped_offsets
             .retain(|(file, offset)| Some(*file) != request.operation.get_file() || !replaced_bytes.contains(offset));
         let completion = self.content.execute(request);
-        if let Ok(DiskOutput::Done) = completion.result
-            && let Some(write) = self.wal_writes.iter_mut().find(|write| write.request_id == id)
-        {
+        if let Ok(DiskOutput::Done) = completion.result {
+            self.record_completed_write(id);
+        }
+        completion
+    }
+
+    fn record_completed_write(&mut self, request_id: u64) {
+        if let Some(write) = self.wal_writes.iter_mut().find(|write| write.request_id == request_id) {
             write.is_flushed = true;
             self.apply_flushed_batches();
         }
-        completion
     }
 
     fn apply_flushed_batches(&mut self) {

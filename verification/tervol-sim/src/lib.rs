@@ -22,6 +22,7 @@ mod scheduler;
 mod server_process;
 mod statistics;
 mod violation;
+mod write_fault;
 
 pub use cluster::{CrashKind, GuestKind, RuleAction, RuleId, Simulation, Slowdown, SnapshotQuery};
 pub use config::{FabricConfig, MessageFaults, SimulationConfig, WorkloadConfig};
@@ -34,3 +35,4 @@ pub use network::{Address, Envelope, LinkFault};
 pub use run::{RunReport, run_seed};
 pub use statistics::{RARE_STATES, Statistics};
 pub use violation::Violation;
+pub use write_fault::{FileKind, WriteFaultKind};

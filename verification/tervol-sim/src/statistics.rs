@@ -60,6 +60,11 @@ pub const RARE_STATES: &[&str] = &[
     "snapshot_operations_during_rebuilds",
     "snapshot_operations_with_replica_down",
     "stale_leader_requests",
+    "write_damage.Data",
+    "write_damage.Index",
+    "write_damage.Manifest",
+    "write_damage.Table",
+    "write_damage.Wal",
     "writes_saved_by_superseded_primaries",
 ];
 

@@ -196,6 +196,7 @@ impl Simulation {
                     for disk in &mut self.servers[server].disks {
                         disk.has_write_error = false;
                         disk.read_error_count = 0;
+                        disk.write_fault = None;
                     }
                     if self.servers[server].has_disk_failed() {
                         self.crash_server(server, crate::CrashKind::Process);
@@ -231,10 +232,9 @@ impl Simulation {
         });
         let is_repaired = self.is_registered(server)
             && (has_member || !self.servers[server].is_corrupted)
-            && self.servers[server]
-                .disks
-                .iter()
-                .all(|disk| disk.read_error_count == 0 && disk.flipped_offsets.is_empty())
+            && self.servers[server].disks.iter().all(|disk| {
+                disk.read_error_count == 0 && disk.write_fault.is_none() && disk.flipped_offsets.is_empty()
+            })
             && self.are_volumes_healthy()
             && self.compare_members(server).is_ok();
         if is_repaired {

@@ -15,7 +15,8 @@ use crate::disk::{CAPACITY_BYTES, SimulatedDisk};
 use crate::disk_throttle::DiskThrottle;
 use crate::scheduler::sample_duration;
 use crate::server_process::ServerProcess;
-use crate::{Address, DiskSnapshot, Violation};
+use crate::write_fault::{DamagedRange, WriteFault};
+use crate::{Address, DiskSnapshot, FileKind, Violation, WriteFaultKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CrashKind {
@@ -290,6 +291,27 @@ impl Simulation {
         self.servers[server].record_corruption(None);
     }
 
+    /// In each shard, the next `write_count` writes to files of `file_kind` succeed without reaching their location.
+    pub fn inject_write_fault(&mut self, server: usize, kind: WriteFaultKind, file_kind: FileKind, write_count: u32) {
+        trace!(
+            self,
+            "FAULT the next write_count={write_count} writes of server-{server} to {file_kind:?} are {kind:?}"
+        );
+        for disk in &mut self.servers[server].disks {
+            let random = SmallRng::from_rng(&mut self.random);
+            disk.write_fault = Some(WriteFault { kind, file_kind, remaining_write_count: write_count, random });
+        }
+    }
+
+    fn record_write_damage(&mut self, server: usize, shard: usize) {
+        while let Some(DamagedRange { file, byte_range }) = self.servers[server].disks[shard].new_damage.pop() {
+            trace!(self, "FAULT a write damages server-{server} shard={shard} file={file} byte_range={byte_range:?}");
+            self.count_state(&format!("write_damage.{:?}", FileKind::from(file)));
+            let is_data = matches!(file, FileName::Data { .. } | FileName::Table { .. });
+            self.servers[server].record_corruption(is_data.then_some(self.now));
+        }
+    }
+
     /// Flips a bit of `block` in the data file. Returns false if the block has not been written there yet.
     ///
     /// The checks do not tolerate this damage: promoting or auditing the replica before its repair is a violation.
@@ -385,6 +407,7 @@ impl Simulation {
                 completion.result.as_ref().err()
             );
             state.core.as_mut().expect("a crash ends the boot").complete_disk_request(shard, completion);
+            self.record_write_damage(server, shard);
             self.schedule_batch(Address::Server(server));
             self.check_replica_deletions(server, shard);
         }
@@ -416,6 +439,7 @@ impl Simulation {
             disk.submit_request(&mut self.random, request, |replica_id, record| {
                 records.push((replica_id, record.clone()))
             });
+            self.record_write_damage(server, shard);
             records.iter().for_each(|(replica_id, record)| self.observe_record(*replica_id, record));
             self.schedule_disk_completion(server, shard, request_id, service_time);
         }

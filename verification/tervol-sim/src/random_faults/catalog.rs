@@ -24,6 +24,8 @@ pub(super) enum Fault {
     WriteError,
     ReadError,
     BitFlip,
+    LostWrite,
+    MisdirectedWrite,
     Wipe,
     Rollback,
     ShortRollback,
@@ -44,7 +46,7 @@ pub(super) enum Fault {
 }
 
 /// Each fault with its weight when it is enabled.
-pub(super) const FAULTS: [(Fault, u32); 35] = [
+pub(super) const FAULTS: [(Fault, u32); 37] = [
     (Fault::Crash, 12),
     (Fault::PowerLoss, 12),
     (Fault::ClusterPowerLoss, 2),
@@ -63,6 +65,8 @@ pub(super) const FAULTS: [(Fault, u32); 35] = [
     (Fault::WriteError, 3),
     (Fault::ReadError, 2),
     (Fault::BitFlip, 8),
+    (Fault::LostWrite, 6),
+    (Fault::MisdirectedWrite, 4),
     (Fault::Wipe, 5),
     (Fault::Rollback, 5),
     (Fault::ShortRollback, 1),

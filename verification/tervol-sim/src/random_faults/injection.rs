@@ -11,7 +11,7 @@ use super::{Action, FaultInjector};
 
 use crate::config::choose;
 use crate::scheduler::sample_duration;
-use crate::{Address, CrashKind, LinkFault, MessageFaults, RuleAction, Violation};
+use crate::{Address, CrashKind, FileKind, LinkFault, MessageFaults, RuleAction, Violation, WriteFaultKind};
 
 impl FaultInjector<'_> {
     pub(super) fn inject_fault(&mut self, target: Address) -> Result<(), Violation> {
@@ -86,7 +86,13 @@ impl FaultInjector<'_> {
                 }
             }
             Fault::WriteError => self.simulation.fail_next_write(server),
-            Fault::ReadError | Fault::BitFlip | Fault::Wipe | Fault::Rollback | Fault::Destruction => {
+            Fault::ReadError
+            | Fault::BitFlip
+            | Fault::LostWrite
+            | Fault::MisdirectedWrite
+            | Fault::Wipe
+            | Fault::Rollback
+            | Fault::Destruction => {
                 if !self.damage_disk(fault, server, duration) {
                     return Ok(());
                 }
@@ -186,6 +192,12 @@ impl FaultInjector<'_> {
             Fault::ReadError => self.simulation.fail_next_reads(server, choose(&mut self.random, &[1, 2, 3, u32::MAX])),
             Fault::BitFlip => {
                 (0..choose(&mut self.random, &[1, 3, 10])).for_each(|_| self.simulation.corrupt_random_page(server))
+            }
+            Fault::LostWrite | Fault::MisdirectedWrite => {
+                let kind = if fault == Fault::LostWrite { WriteFaultKind::Lost } else { WriteFaultKind::Misdirected };
+                let any_file_kind = choose(&mut self.random, <FileKind as strum::VariantArray>::VARIANTS);
+                let file_kind = choose(&mut self.random, &[FileKind::Data, any_file_kind, any_file_kind]);
+                self.simulation.inject_write_fault(server, kind, file_kind, choose(&mut self.random, &[1, 1, 3, 10]));
             }
             Fault::Wipe => self.remove_disk(server, duration),
             Fault::Destruction if self.simulation.get_config().server_count > 3 => {
