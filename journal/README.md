@@ -21,6 +21,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [When data may be discarded](discarding-data.md)
 - [Pacing a rebuild's disk I/O](disk-pacing.md)
 - [Replicas that differ](divergence.md)
+- [No reset without a common epoch](epoch-history.md)
 - [The server's event loop](event-loop.md)
 - [Failure detection](failure-detection.md)
 - [Limits and fair sharing](fair-sharing.md)
@@ -63,6 +64,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Reversible deletion and rollback](reversible-deletion.md)
 - [A scrub that converges](scrub.md)
 - [Whole-volume replicas or segments](segments.md)
+- [Converting a server's directory](server-migration.md)
 - [Server shards](server-shards.md)
 - [Performance after the move to shards](sharded-performance.md)
 - [Sharing the image of many clones](shared-images.md)

@@ -15,3 +15,5 @@ are kept: the rule for applying a record is unchanged.
 
 **Tests.** The scenarios `keep_saved_write_in_a_gap_of_the_history` and `keep_saved_write_in_a_gap_of_the_history_across_restarts`, and the unit test
 `confirm_only_committed_records_before_an_eviction_in_a_gap`.
+
+**Later.** [One rule for resets](../epoch-history.md) replaced the gaps and the eviction epochs, and closed the remaining cases.

@@ -18,3 +18,5 @@ An eviction in the gap needed [another fix](eviction-in-history-gap.md).
 
 **Tests.** The scenarios `keep_saved_write_after_70_restarts_of_the_sole_member`, `keep_saved_write_of_first_former_member_despite_gaps_in_the_history` and
 `keep_saved_write_of_last_former_member_despite_gaps_in_the_history`, and the unit test `neither_confirm_nor_contradict_a_record_in_a_gap`.
+
+**Later.** [One rule for resets](../epoch-history.md) replaced the gaps and the eviction epochs, and closed the remaining cases.

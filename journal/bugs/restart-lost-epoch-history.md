@@ -30,3 +30,5 @@ The limit of 64 epochs needed [another fix](many-elections-lost-epoch-history.md
 **Tests.** The scenarios `keep_saved_write_after_two_restarts_of_the_sole_member`, `keep_saved_write_after_five_restarts_of_the_sole_member` and
 `keep_saved_write_after_a_replacement_of_the_sole_member`. The unit tests of `log.rs` cover discarded records and outdated headers. The 3,000 simulator seeds from
 31930000 on had no violation.
+
+**Later.** [One rule for resets](../epoch-history.md) replaced the gaps and the eviction epochs, and closed the remaining cases.

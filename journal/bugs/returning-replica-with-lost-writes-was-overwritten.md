@@ -13,3 +13,5 @@ the votes of all members, with an event that names the holder, so that the opera
 **Remains.** A divergence in an epoch that [the primary's history](many-elections-lost-epoch-history.md) omits is left to the proof.
 
 **Test.** The fault test `keep_and_report_returning_replica_that_proves_a_loss`.
+
+**Later.** [One rule for resets](../epoch-history.md) replaced the gaps and the eviction epochs, and closed the remaining cases.

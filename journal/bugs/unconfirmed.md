@@ -26,9 +26,6 @@ These are the cases that fixes have left open, beyond the [known issues](../../R
 
 ### Lost data
 
-- A returning backup [drops its unapplied copy of a saved write](restart-lost-epoch-history.md) if the primary lost that epoch in a restart before server format 4. That matters if the other copy is damaged.
-- A backup that misses both the promotion and the next eviction of a learner [keeps the epochs](eviction-in-history-gap.md) of the earlier eviction. That matters only after 128 elections of a degraded volume.
-- A returning replica with lost writes [is not reported as such](returning-replica-with-lost-writes-was-overwritten.md) if the primary's history omits their epoch.
 - A controller recovery without a directory [can confirm a stale volume](recovery-knew-no-members.md) whose replicas have applied no config since their conversion to server format 4 or later.
 
 ### Restored or recovered controllers

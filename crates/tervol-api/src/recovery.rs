@@ -105,6 +105,6 @@ pub struct DroppedReplica {
 pub struct RetainedReplicaStatus {
     pub server: String,
     pub replica_id: ReplicaId,
-    /// It precedes a forced recovery, and stays until it is discarded. Any other is deleted once the volume is rebuilt.
+    /// It may hold another history, and stays until it is discarded. Any other is deleted once the volume is rebuilt.
     pub requires_discard: bool,
 }

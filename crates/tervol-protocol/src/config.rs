@@ -115,7 +115,7 @@ pub struct RetainedReplica {
     pub replica_id: ReplicaId,
     #[n(1)]
     pub server_id: ServerId,
-    /// It precedes a forced recovery, so only the operator discards it. Any other goes once the volume has three voters.
+    /// It may hold another history, so only the operator discards it. Any other goes once the volume has three voters.
     #[n(2)]
     pub requires_discard: bool,
 }

@@ -619,6 +619,12 @@ pub enum SessionEndReason {
         #[n(0)]
         regions: Range<u64>,
     },
+    /// The primary's history does not confirm the learner's log, which ends at `position`. The learner is retained.
+    #[n(30)]
+    LogUnconfirmed {
+        #[n(0)]
+        position: Position,
+    },
     /// The learner has applied the record at `position`, and the primary's log lacks it. All members lose their votes.
     #[n(11)]
     CommittedRecordLost {

@@ -17,6 +17,7 @@ pub enum Mutation {
     SkipReadConfirmation,
     SkipHedgeCatchUp,
     SkipTailTruncation,
+    ResetUnconfirmedLog,
     SkipAttachmentFencing,
     AcceptEndedToken,
     WriteBesideToken,

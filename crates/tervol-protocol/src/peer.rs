@@ -6,7 +6,9 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockVersions, Digest, Lsn, Position, Record, ReplicaId, Session, VolumeId, VolumeState, Watermark};
+use crate::{
+    BlockVersions, Digest, EpochHistory, Lsn, Position, Record, ReplicaId, Session, VolumeId, VolumeState, Watermark,
+};
 
 /// `replica_id` and `session` name the follower in both directions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,7 +24,7 @@ pub enum PrimaryMessage {
     /// Asks a backup to truncate what diverges from the new primary's log. `history` holds the first retained
     /// position of each epoch.
     MatchLog {
-        history: Vec<Position>,
+        history: EpochHistory,
         last_lsn: Lsn,
     },
     /// Also the heartbeat and the read probe.
@@ -54,7 +56,7 @@ pub enum PrimaryMessage {
     HoldRegions(crate::HeldRegions),
     /// From a damaged primary to a learner without a session. It applies its committed records, so that it can serve repairs.
     CommitLog {
-        history: Vec<Position>,
+        history: EpochHistory,
         commit_lsn: Lsn,
     },
 }
@@ -90,8 +92,7 @@ pub struct StartRebuild {
     pub state: VolumeState,
     /// True if no record after `base` was committed when the session started.
     pub is_base_current: bool,
-    /// The first known position of each recent epoch in the primary's log, ascending.
-    pub history: Vec<Position>,
+    pub history: EpochHistory,
     pub recopy_regions: Option<Range<u64>>,
 }
 
@@ -105,8 +106,10 @@ pub enum FollowerMessage {
     },
     /// The follower is alive, but only a rebuild can bring it up to date.
     RebuildRequired,
-    /// Refuses `StartRebuild`: the learner has applied this record, which the primary's history lacks.
+    /// Refuses `StartRebuild`: the learner could vote and has applied this record, which the primary's history lacks.
     CommittedRecordMissing(Position),
+    /// Refuses `StartRebuild`: for any other reason, the history does not confirm the learner's log, which ends here.
+    LogUnconfirmed(Position),
     /// The follower has no state for this rebuild session.
     SessionUnknown,
     /// With the watermarks of its [`crate::Coverage`].

@@ -149,21 +149,17 @@ pub struct ReplicaHeader {
     #[n(5)]
     pub is_suspect: bool,
     /// That of the last config that the replica has applied.
-    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     #[n(6)]
     pub config_position: crate::TimelinePosition,
     /// As of `config_position`.
-    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     #[n(7)]
     pub has_unfinished_import: bool,
-    /// As of `config_position`. `None` if the replica has applied no config since server format 3.
-    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    /// As of `config_position`. `None` if the replica has applied no config since server format 1.
     #[n(8)]
     pub membership: Option<Box<StoredMembership>>,
-    /// The first known position of each recent epoch of the log, ascending. No epoch between two entries has a record.
-    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    /// Empty until the log has two epochs. A start uses it only through the epoch of the applied position.
     #[n(9)]
-    pub epoch_starts: Vec<Position>,
+    pub epoch_history: crate::EpochHistory,
     /// Divergent regions that no config of this replica has covered yet.
     #[n(10)]
     pub unreported_regions: crate::HeldRegions,

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Acknowledgment, Append, ControlRequest, DigestAudience, END_REGION, FollowerMessage, Lsn, MAX_TRANSFER_BYTES,
-    NodeId, Position, PrimaryMessage, Record, RecordBody, SealReport, ServerId, Session, SessionId, Timestamp,
-    mutation,
+    Acknowledgment, Append, ControlRequest, DigestAudience, END_REGION, EpochHistory, FollowerMessage, Lsn,
+    MAX_TRANSFER_BYTES, NodeId, PrimaryMessage, Record, RecordBody, RecordFate, SealReport, ServerId, Session,
+    SessionId, Timestamp, mutation,
 };
 
 use crate::hedged_reads::HedgedReads;
 use crate::local_state::LocalState;
-use crate::log::contradicts_history;
 use crate::primary::stream::redirect_gateways;
 use crate::quiescence::Liveness;
 use crate::rebuild::delegation::DelegatedLane;
@@ -403,10 +402,13 @@ fn match_log(
     local: &mut LocalState,
     context: &mut Context,
     session: Session,
-    history: &[Position],
+    history: &EpochHistory,
     last_lsn: Lsn,
 ) -> bool {
-    let Some(common_lsn) = local.log.find_common_lsn(history, last_lsn).filter(|_| local.can_vote()) else {
+    let is_retained = |lsn: &Lsn| history.get_starts().first().is_some_and(|floor| floor.lsn <= *lsn);
+    let Some(common_lsn) =
+        local.log.find_common_lsn(history, last_lsn).filter(|lsn| is_retained(lsn) && local.can_vote())
+    else {
         return false;
     };
     if common_lsn < local.log.get_last_lsn() && !mutation::is_enabled(Mutation::SkipTailTruncation) {
@@ -419,14 +421,14 @@ fn match_log(
 }
 
 /// Applies the records that the primary has committed. Unlike the reset for a session, this leaves the replica complete.
-fn commit_former_member_log(local: &mut LocalState, context: &mut Context, history: &[Position], commit_lsn: Lsn) {
+fn commit_former_member_log(local: &mut LocalState, context: &mut Context, history: &EpochHistory, commit_lsn: Lsn) {
     let is_idle_learner =
         local.config.find_learner(local.replica_id).is_some_and(|learner| learner.session_id.is_none());
-    let common_lsn = local.log.find_common_prefix(history, commit_lsn);
+    let common_lsn = local.log.find_common_lsn(history, commit_lsn);
     let Some(common_lsn) = common_lsn.filter(|_| is_idle_learner && local.can_vote()) else { return };
     // Another record is committed at the next LSN.
     if common_lsn < local.log.get_last_lsn().min(commit_lsn)
-        && contradicts_history(local.log.get_position(common_lsn.next()), history)
+        && history.classify_position(local.log.get_position(common_lsn.next())) == RecordFate::Excluded
     {
         context.server.counters.log_truncations += 1;
         local.log.truncate(context, common_lsn);

@@ -1,24 +1,15 @@
 //! The in-memory suffix of a replica's log, and how far it is durable, committed and applied.
 
-mod eviction_epochs;
-
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{Epoch, Lsn, Position, Record, RecordBody, ReplicaHeader, VolumeState};
+use tervol_protocol::{Epoch, EpochHistory, Lsn, Position, Record, RecordBody, RecordFate, ReplicaHeader, VolumeState};
 
-use self::eviction_epochs::{EvictionEpochs, split_history};
 use crate::{Context, LogWrite};
 
-/// The number of recent epochs whose first position is kept after their records are released.
-const MAX_RELEASED_EPOCH_COUNT: usize = 64;
-/// The number of older epochs that are kept for a former member. It includes those that were not yet released at its eviction.
-const PINNED_EPOCH_COUNT: usize = 2 * MAX_RELEASED_EPOCH_COUNT;
-/// Covers the first former member, and the one whose eviction has left a sole member.
-const MAX_PINNED_EPOCH_COUNT: usize = 2 * PINNED_EPOCH_COUNT;
-/// A position with this epoch starts a gap in a history: the epochs from its LSN to the next position are omitted.
-const GAP_EPOCH: Epoch = Epoch(u64::MAX);
+/// The number of epochs without a retained record that the history keeps while the volume has no learner.
+const RELEASED_EPOCH_COUNT: usize = 64;
 
 struct Entry {
     record: Arc<Record>,
@@ -32,9 +23,8 @@ pub(crate) struct Log {
     /// The position before the first retained record.
     floor: Position,
     floor_offset: u64,
-    /// The first known position of each recent epoch through that of `floor`, ascending. May have gaps.
-    released_history: VecDeque<Position>,
-    eviction_epochs: EvictionEpochs,
+    /// Ends with the epoch of the last record.
+    history: EpochHistory,
     entries: VecDeque<Entry>,
     durable_lsn: Lsn,
     commit_lsn: Lsn,
@@ -46,39 +36,6 @@ pub(crate) struct Log {
     pending_writes: VecDeque<Lsn>,
     /// How many of `pending_writes` must complete before the last header or truncation is durable.
     pending_fence_count: usize,
-}
-
-/// Returns whether a log with `history` cannot contain `position`, however long it is.
-pub(crate) fn contradicts_history(position: Position, history: &[Position]) -> bool {
-    let (earlier, later) = history.split_at(history.partition_point(|known| known.lsn <= position.lsn));
-    earlier.last().is_some_and(|known| known.epoch != position.epoch && known.epoch != GAP_EPOCH)
-        || later.first().is_some_and(|known| known.epoch < position.epoch)
-}
-
-/// Replaces epochs with gaps, except the first `pinned_count`, the recent ones, and those that were recent at an eviction.
-fn omit_middle_epochs(history: &mut VecDeque<Position>, pinned_count: usize, eviction_epochs: &EvictionEpochs) {
-    let recent_index = history.len().saturating_sub(MAX_RELEASED_EPOCH_COUNT);
-    if recent_index <= pinned_count + 1 {
-        return;
-    }
-    let find_index = |epoch| history.iter().rposition(|start| start.epoch <= epoch);
-    let eviction_indexes: Vec<_> = eviction_epochs.iter_epochs().filter_map(find_index).collect();
-    for (index, start) in history.iter_mut().enumerate().take(recent_index).skip(pinned_count) {
-        if !eviction_indexes.iter().any(|other| (index..index + MAX_RELEASED_EPOCH_COUNT).contains(other)) {
-            start.epoch = GAP_EPOCH;
-        }
-    }
-    let mut previous_epoch = None;
-    history.retain(|start| previous_epoch.replace(start.epoch) != Some(start.epoch));
-}
-
-fn list_recent_epoch_starts(history: Vec<Position>) -> Vec<Position> {
-    let (starts, suffix) = split_history(&history);
-    let mut starts = starts.to_vec();
-    starts.dedup_by_key(|position| position.epoch);
-    let mut starts = starts.into();
-    omit_middle_epochs(&mut starts, MAX_PINNED_EPOCH_COUNT, &EvictionEpochs::decode_suffix(suffix));
-    starts.iter().chain(suffix).copied().collect()
 }
 
 impl Log {
@@ -95,8 +52,7 @@ impl Log {
         self.entries.clear();
         self.pending_writes.iter_mut().for_each(|lsn| *lsn = Lsn(0));
         self.floor = base;
-        self.released_history = [base].into();
-        self.eviction_epochs = EvictionEpochs::default();
+        self.history = EpochHistory::from_iter([base]);
         self.applied_state = state;
         self.durable_lsn = base.lsn;
         self.commit_lsn = base.lsn;
@@ -189,101 +145,59 @@ impl Log {
         self.count_bytes_after(self.floor.lsn)
     }
 
-    /// The first retained position of each epoch, starting with the floor.
-    pub fn get_history(&self) -> Vec<Position> {
-        let mut history = vec![self.floor];
-        let mut index = 0;
-        while index < self.entries.len() {
-            let epoch = history[history.len() - 1].epoch;
-            index = self.entries.partition_point(|entry| entry.record.position.epoch <= epoch);
-            history.extend(self.entries.get(index).map(|entry| entry.record.position));
-        }
-        history
+    pub fn get_history(&self) -> &EpochHistory {
+        &self.history
+    }
+
+    /// Returns the part of the history that starts at the floor.
+    pub fn compute_retained_history(&self) -> EpochHistory {
+        let starts = self.history.get_starts();
+        let index = starts.partition_point(|start| start.lsn <= self.floor.lsn);
+        (index > 0).then_some(self.floor).into_iter().chain(starts[index..].iter().copied()).collect()
     }
 
     /// Returns whether this log, including its released records, provably does not contain `position`.
     pub fn lacks_position(&self, position: Position) -> bool {
-        position.lsn > self.get_last_lsn() || contradicts_history(position, &self.list_full_history())
+        position.lsn > self.get_last_lsn() || self.history.classify_position(position) == RecordFate::Excluded
     }
 
-    /// Like [`Self::get_history`], and also has the recent epochs whose records are released, and the eviction epochs.
-    pub fn list_full_history(&self) -> Vec<Position> {
-        self.released_history
-            .iter()
-            .copied()
-            .chain(self.get_history())
-            .chain(self.eviction_epochs.encode_suffix())
-            .collect()
+    /// See [`EpochHistory::extend_backward`].
+    pub fn extend_history(&mut self, history: &EpochHistory) {
+        self.history.extend_backward(history);
     }
 
-    /// Prepends the earlier epochs of another log's `history`, if that log has a record of the first known epoch. One primary
-    /// has sequenced all records of an epoch, so both logs then have the same records before it.
-    pub fn extend_history(&mut self, history: &[Position]) {
-        let (history, suffix) = split_history(history);
-        let first = self.released_history[0];
-        let index = history.iter().position(|known| known.epoch == first.epoch && known.lsn <= first.lsn);
-        if let Some(index) = index {
-            let positions = history[..=index].iter().chain(&self.released_history).chain(suffix);
-            let history = list_recent_epoch_starts(positions.copied().collect());
-            self.released_history = history[..history.len() - suffix.len()].to_vec().into();
-            self.eviction_epochs = EvictionEpochs::decode_suffix(suffix);
-        }
-    }
-
-    /// A former member applies only the records that the history shows to be committed, and may have their only intact copy.
-    /// So the oldest epochs stay while the volume has a learner. A sole member also keeps those before its last eviction.
-    fn prune_history(&mut self, header: &ReplicaHeader) {
-        let Some(membership) = &header.membership else { return };
-        let history = &mut self.released_history;
-        self.eviction_epochs.retain_learners(&membership.learner_ids);
-        // The oldest epochs cover each earlier eviction.
-        if history.len() > MAX_RELEASED_EPOCH_COUNT {
-            self.eviction_epochs.insert_learners(&membership.learner_ids, membership.epoch);
-        }
-        if membership.learner_ids.is_empty() && history.len() > MAX_RELEASED_EPOCH_COUNT {
-            history.drain(..history.len() - MAX_RELEASED_EPOCH_COUNT);
-        } else if membership.member_ids.len() > 1 {
-            omit_middle_epochs(history, PINNED_EPOCH_COUNT, &self.eviction_epochs);
-        }
-    }
-
-    /// Writes `header` if the epoch of the last record or an eviction epoch has changed. The applied position suffices for a
-    /// history of one epoch.
+    /// Writes `header` if the history has changed. The applied position suffices for a history of one epoch.
     pub fn store_history(&mut self, context: &mut Context, header: &mut ReplicaHeader) {
-        self.prune_history(header);
-        let last_epoch = self.get_position(self.get_last_lsn()).epoch;
-        let (starts, suffix) = split_history(&header.epoch_starts);
-        let is_stored = starts.last().is_some_and(|start| start.epoch == last_epoch);
-        let is_suffix_stored = self.eviction_epochs.encode_suffix().eq(suffix.iter().copied());
-        if !is_stored && self.released_history[0].epoch != last_epoch || !is_suffix_stored {
-            let epoch_starts = list_recent_epoch_starts(self.list_full_history());
-            // The history lacks `last_epoch` if a faulty peer has sent records with decreasing epochs.
-            if epoch_starts != header.epoch_starts {
-                header.epoch_starts = epoch_starts;
-                self.write_header_without_fence(context, header);
-            }
+        // A learner can catch up only while the history has the last epoch of its log.
+        if header.membership.as_ref().is_some_and(|membership| membership.learner_ids.is_empty()) {
+            let retained_starts = self.history.get_starts().iter().rev().take_while(|start| start.lsn > self.floor.lsn);
+            self.history.retain_newest(RELEASED_EPOCH_COUNT + retained_starts.count());
+        }
+        let (starts, stored_starts) = (self.history.get_starts(), header.epoch_history.get_starts());
+        // The last start determines all earlier ones.
+        if starts.len() > 1 && (starts.len(), starts.last()) != (stored_starts.len(), stored_starts.last()) {
+            header.epoch_history = self.history.clone();
+            self.write_header_without_fence(context, header);
         }
     }
 
-    /// Returns the last LSN that this log shares with one that has `history` and ends at `other_last_lsn`.
-    /// Logs that agree on the epoch of an LSN agree on all records through it.
-    pub fn find_common_lsn(&self, history: &[Position], other_last_lsn: Lsn) -> Option<Lsn> {
-        (self.commit_lsn.0..=self.get_last_lsn().min(other_last_lsn).0).rev().map(Lsn).find(|&lsn| {
-            let epoch_start = history.iter().rfind(|position| position.lsn <= lsn);
-            epoch_start.is_some_and(|position| position.epoch == self.get_position(lsn).epoch)
-        })
+    /// Returns the last LSN, from the commit LSN on, that this log provably shares with one that has `history` and ends at
+    /// `other_last_lsn`. Logs that agree on the epoch of an LSN agree on all records through it.
+    pub fn find_common_lsn(&self, history: &EpochHistory, other_last_lsn: Lsn) -> Option<Lsn> {
+        let mut lsns = (self.commit_lsn.0..=self.get_last_lsn().min(other_last_lsn).0).map(Lsn);
+        lsns.rfind(|&lsn| history.classify_position(self.get_position(lsn)) == RecordFate::Contained)
     }
 
-    /// Like [`Self::find_common_lsn`], but the result may precede `history`. One primary has sequenced all records of an
-    /// epoch, so a log that has one of them also has the earlier ones.
-    pub fn find_common_prefix(&self, history: &[Position], other_last_lsn: Lsn) -> Option<Lsn> {
-        let mut history = history.to_vec();
-        history.first_mut()?.lsn = Lsn(0);
-        self.find_common_lsn(&history, other_last_lsn)
+    /// Returns whether `history` contains all applied records, and decides the fate of all others.
+    pub fn is_confirmed_by(&self, history: &EpochHistory) -> bool {
+        let lsns = (self.applied_lsn.0..=self.get_last_lsn().0).map(Lsn);
+        let mut fates = lsns.map(|lsn| history.classify_position(self.get_position(lsn)));
+        fates.rfind(|fate| *fate != RecordFate::Excluded) == Some(RecordFate::Contained)
     }
 
     fn push_entry(&mut self, record: Arc<Record>) {
         assert_eq!(record.position.lsn, self.get_last_lsn().next(), "appended record is not consecutive");
+        self.history.push_position(record.position);
         let start_offset = self.entries.back().map_or(self.floor_offset, |entry| entry.end_offset);
         self.entries.push_back(Entry { end_offset: start_offset + record.get_size_bytes(), record });
     }
@@ -322,6 +236,9 @@ impl Log {
     pub fn truncate(&mut self, context: &mut Context, last_lsn: Lsn) {
         assert!(last_lsn >= self.commit_lsn, "truncation at last_lsn={last_lsn} removes committed records");
         self.entries.truncate((last_lsn.0 - self.floor.lsn.0) as usize);
+        self.history.truncate_after(last_lsn);
+        // A full history may have started after `last_lsn`.
+        self.history.push_position(self.get_position(last_lsn));
         let limited = self.pending_writes.iter_mut().chain([&mut self.durable_lsn, &mut self.recovered_lsn]);
         limited.for_each(|lsn| *lsn = last_lsn.min(*lsn));
         self.start_write(context, LogWrite::Truncate { last_lsn });
@@ -373,10 +290,6 @@ impl Log {
     pub fn release_through(&mut self, lsn: Lsn) {
         while self.floor.lsn < lsn.min(self.applied_lsn) {
             let entry = self.entries.pop_front().expect("records after the floor are retained");
-            if entry.record.position.epoch != self.floor.epoch {
-                self.released_history.push_back(entry.record.position);
-                omit_middle_epochs(&mut self.released_history, MAX_PINNED_EPOCH_COUNT, &self.eviction_epochs);
-            }
             self.floor = entry.record.position;
             self.floor_offset = entry.end_offset;
         }
@@ -385,8 +298,6 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
-    use tervol_protocol::ReplicaId;
-
     use super::*;
 
     fn create_positions(pairs: &[(u64, u64)]) -> Vec<Position> {
@@ -402,65 +313,28 @@ mod tests {
     }
 
     #[test]
-    fn exclude_discarded_records_from_the_prefix_of_an_extended_history() {
-        let mut primary = create_log(&[(5, 20)]);
-        primary.extend_history(&create_positions(&[(1, 3), (3, 8), (5, 15), (6, 21)]));
-        let history = primary.list_full_history();
-        assert_eq!(history, create_positions(&[(1, 3), (3, 8), (5, 15), (5, 20)]));
-        assert_eq!(create_log(&[(1, 6), (1, 7), (1, 8)]).find_common_prefix(&history, Lsn(20)), Some(Lsn(7)));
-        assert_eq!(create_log(&[(1, 5), (1, 6), (2, 7)]).find_common_prefix(&history, Lsn(20)), Some(Lsn(6)));
+    fn exclude_discarded_records_from_the_common_prefix() {
+        let history = EpochHistory::from_iter(create_positions(&[(1, 3), (3, 8), (5, 15)]));
+        assert_eq!(create_log(&[(1, 6), (1, 7), (1, 8)]).find_common_lsn(&history, Lsn(20)), Some(Lsn(7)));
+        assert_eq!(create_log(&[(1, 5), (1, 6), (2, 7)]).find_common_lsn(&history, Lsn(20)), Some(Lsn(6)));
     }
 
+    /// A primary has such a history after its conversion from server format 1.
     #[test]
-    fn neither_confirm_nor_contradict_a_record_in_a_gap() {
-        let pairs: Vec<_> = (1..=1000).map(|epoch| (epoch, epoch)).collect();
-        let mut primary = create_log(&pairs);
-        primary.applied_lsn = Lsn(1000);
-        primary.release_through(Lsn(1000));
-        let mut restarted = create_log(&[(1000, 1000)]);
-        restarted.extend_history(&list_recent_epoch_starts(primary.list_full_history()));
-        assert_eq!(restarted.released_history, primary.released_history);
-        assert_eq!(restarted.released_history.len(), MAX_PINNED_EPOCH_COUNT + 1 + MAX_RELEASED_EPOCH_COUNT);
-        let history = restarted.list_full_history();
-        for epoch in 2..1000 {
-            // An election has discarded the last record.
-            let log = create_log(&[(epoch - 1, epoch - 1), (epoch, epoch), (epoch, epoch + 1)]);
-            let expected_lsn = [epoch, epoch - 1].into_iter().find(|lsn| !(257..=936).contains(lsn)).map(Lsn);
-            assert_eq!(log.find_common_prefix(&history, Lsn(1000)), expected_lsn, "epoch={epoch}");
-            assert!(!restarted.lacks_position(log.get_position(Lsn(epoch))), "epoch={epoch}");
-        }
-    }
-
-    #[test]
-    fn confirm_only_committed_records_before_an_eviction_in_a_gap() {
-        let pairs: Vec<_> = (1..=1000).map(|epoch| (epoch, epoch)).collect();
-        let mut primary = create_log(&pairs);
-        primary.eviction_epochs.insert_learners(&[ReplicaId(1)], Epoch(400));
-        primary.eviction_epochs.insert_learners(&[ReplicaId(1), ReplicaId(2)], Epoch(700));
-        primary.applied_lsn = Lsn(1000);
-        primary.release_through(Lsn(1000));
-        let mut restarted = create_log(&[(1000, 1000)]);
-        restarted.extend_history(&list_recent_epoch_starts(primary.list_full_history()));
-        let history = restarted.list_full_history();
-        assert_eq!(history, primary.list_full_history());
-        let is_known = |lsn: &u64| matches!(lsn, 0..=256 | 337..=400 | 637..=700 | 937..);
-        for epoch in 2..=1000 {
-            let log = create_log(&[(epoch - 1, epoch - 1), (epoch, epoch), (epoch, epoch + 1)]);
-            let expected_lsn = [epoch, epoch - 1].into_iter().find(is_known).map(Lsn);
-            assert_eq!(log.find_common_prefix(&history, Lsn(1000)), expected_lsn, "epoch={epoch}");
-            assert!(!restarted.lacks_position(log.get_position(Lsn(epoch))), "epoch={epoch}");
-        }
-        restarted.eviction_epochs.retain_learners(&[]);
-        let position_count = list_recent_epoch_starts(restarted.list_full_history()).len();
-        assert_eq!(position_count, MAX_PINNED_EPOCH_COUNT + 1 + MAX_RELEASED_EPOCH_COUNT);
-    }
-
-    #[test]
-    fn ignore_a_history_that_lacks_the_applied_epoch() {
-        for pairs in [&[][..], &[(1, 3), (3, 8)], &[(1, 3), (6, 9)], &[(1, 3), (5, 21)]] {
-            let mut log = create_log(&[(5, 20)]);
-            log.extend_history(&create_positions(pairs));
-            assert_eq!(log.released_history, create_positions(&[(5, 20)]), "pairs={pairs:?}");
+    fn confirm_no_log_that_ends_before_a_history_of_one_position() {
+        let primary = create_log(&[(5, 20), (6, 21)]);
+        for (pairs, expected) in [
+            (&[(0, 0)][..], true),
+            (&[(5, 17), (5, 18)], true),
+            (&[(3, 14), (5, 15)], true),
+            (&[(5, 20), (5, 21)], true),
+            (&[(0, 0), (1, 1)], false),
+            (&[(3, 9)], false),
+            (&[(3, 9), (3, 10)], false),
+            (&[(3, 19), (3, 20)], false),
+            (&[(5, 21)], false),
+        ] {
+            assert_eq!(create_log(pairs).is_confirmed_by(primary.get_history()), expected, "pairs={pairs:?}");
         }
     }
 

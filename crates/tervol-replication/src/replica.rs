@@ -42,7 +42,7 @@ impl Replica {
     /// `is_recovered` is true if `stored` was written by an earlier process.
     pub fn new(context: &mut Context, stored: StoredReplica, is_recovered: bool, config: VolumeConfig) -> Self {
         let mut log = Log::new(stored.applied, stored.state, stored.unapplied);
-        log.extend_history(&stored.header.epoch_starts);
+        log.extend_history(&stored.header.epoch_history);
         let local = LocalState {
             replica_id: stored.replica_id,
             header: stored.header,

@@ -235,6 +235,9 @@ impl Transaction<'_> {
             _ if has_progressed => learner.recopy_regions = None,
             _ => {}
         }
+        if let SessionEndReason::LogUnconfirmed { position } = reason {
+            return self.retain_unconfirmed_learner(record, replica_id, *position);
+        }
         // Both histories may hold saved writes, so only a forced recovery can choose one.
         if let SessionEndReason::CommittedRecordLost { position } = reason {
             let server = self.state.get_server_name(record.find_server(replica_id)?);

@@ -1,10 +1,10 @@
 //! Keeps the replicas that may hold the last copy of some data.
 //!
-//! A replica that has been a member is deleted only while its volume has three voters. One that precedes a forced recovery
-//! is deleted only on the operator's request, or with its volume.
+//! A replica that has been a member is deleted only while its volume has three voters. One that precedes a forced recovery,
+//! or whose log the primary cannot confirm, is deleted only on the operator's request, or with its volume.
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{REPLICA_COUNT, ReplicaId, ReplicaLocation, RetainedReplica, VolumeConfig};
+use tervol_protocol::{Position, REPLICA_COUNT, ReplicaId, ReplicaLocation, RetainedReplica, VolumeConfig};
 
 use super::{Transaction, VolumeRecord};
 use crate::api::EventKind;
@@ -46,6 +46,28 @@ impl VolumeRecord {
 }
 
 impl Transaction<'_> {
+    /// Replaces a learner whose log, which ends at `position`, the primary cannot confirm. At the limit it stays a learner,
+    /// and refuses each further session.
+    pub(super) fn retain_unconfirmed_learner(
+        &mut self,
+        mut record: VolumeRecord,
+        replica_id: ReplicaId,
+        position: Position,
+    ) -> Option<()> {
+        if record.config.retained_replicas.len() >= MAX_RETAINED_REPLICA_COUNT {
+            record.increment_config_version();
+            return self.publish_volume(record);
+        }
+        let replica = retain_location(&record.config.find_learner(replica_id)?.location);
+        record.config.retained_replicas.push(RetainedReplica { requires_discard: true, ..replica });
+        let Position { epoch, lsn } = position;
+        let reason = format!(
+            "the primary cannot confirm its log, which ends at epoch={epoch} lsn={lsn}, so it may hold writes that the \
+             members lack; it is retained until `tervol volume discard-replicas`"
+        );
+        self.remove_learner(record, replica_id, &reason)
+    }
+
     pub(super) fn discard_retained_replicas(
         &mut self,
         mut record: VolumeRecord,

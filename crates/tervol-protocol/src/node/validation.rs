@@ -44,8 +44,12 @@ impl Message {
         match self {
             Message::Primary(fenced) => match &fenced.body {
                 PrimaryMessage::Append(append) => append.records.iter().all(|record| record.is_well_formed()),
+                PrimaryMessage::MatchLog { history, .. } | PrimaryMessage::CommitLog { history, .. } => {
+                    history.is_well_formed()
+                }
                 PrimaryMessage::StartRebuild(start) => {
                     start.base.lsn.is_well_formed()
+                        && start.history.is_well_formed()
                         && start.state.catalog.is_well_formed()
                         && start.recopy_regions.iter().all(|regions| is_range_within(regions, END_REGION))
                 }

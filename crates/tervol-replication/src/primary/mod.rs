@@ -478,7 +478,10 @@ impl Primary {
                     link.send_records(log, context, log.get_last_lsn(), u64::MAX, Clone::clone)
                 }
                 None if is_heartbeat => {
-                    let message = PrimaryMessage::MatchLog { history: log.get_history(), last_lsn: log.get_last_lsn() };
+                    let message = PrimaryMessage::MatchLog {
+                        history: log.compute_retained_history(),
+                        last_lsn: log.get_last_lsn(),
+                    };
                     link.endpoint.send(context, Lane::Foreground, message);
                 }
                 None => {}
@@ -528,7 +531,7 @@ fn send_commit_to_idle_learners(local: &LocalState, context: &mut Context) {
     let session = Session { epoch: local.header.sealed_epoch, id: SessionId(0) };
     for learner in local.config.learners.iter().filter(|learner| learner.session_id.is_none()) {
         let message = PrimaryMessage::CommitLog {
-            history: local.log.list_full_history(),
+            history: local.log.get_history().clone(),
             commit_lsn: local.log.get_commit_lsn(),
         };
         FollowerEndpoint::new(local.header.volume_id, &learner.location, session).send(

@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Coverage, DigestScope, END_REGION, FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, Sharing, StartRebuild,
-    Timestamp, Watermark,
+    Coverage, DigestScope, END_REGION, EpochHistory, FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, RecordFate,
+    Sharing, StartRebuild, Timestamp, Watermark,
 };
 
 use super::receiver::BaseReceiver;
 use super::watermarks;
 use crate::local_state::LocalState;
-use crate::log::contradicts_history;
 use crate::upstream::Upstream;
 use crate::{Context, Counters, Job, JobOutput, JobTag};
 
@@ -57,10 +57,8 @@ impl Learner {
             context.server.counters.stale_session_messages_at_follower += 1;
             return None;
         }
-        let applied = local.log.get_position(local.log.get_applied_lsn());
-        // A record of this epoch came from this primary.
-        if local.can_vote() && applied.epoch < session.epoch && contradicts_history(applied, &start.history) {
-            upstream.send(local, context, FollowerMessage::CommittedRecordMissing(applied));
+        if let Some(refusal) = find_reset_refusal(local, &start.history) {
+            upstream.send(local, context, refusal);
             return None;
         }
         // Every stamp on disk must be at most the base LSN, because the log lane overwrites without a comparison.
@@ -70,7 +68,9 @@ impl Learner {
             return None;
         }
         // This log may hold the only intact copy of a saved write, so the reset drops no record that is known to be committed.
-        if let Some(lsn) = local.log.find_common_prefix(&start.history, start.base.lsn).filter(|_| local.can_vote()) {
+        if let Some(lsn) =
+            local.log.find_common_lsn(&start.history, start.base.lsn).filter(|_| local.coverage.is_complete)
+        {
             local.log.commit_through(lsn);
             while local.log.apply_until_digest(context).is_some() {}
         }
@@ -244,6 +244,20 @@ impl Learner {
             }
             _ => {}
         }
+    }
+}
+
+/// A reset drops the unapplied records, and the session overwrites the applied ones. Either may be the last copy of a saved
+/// write, so a replica is reset only if the primary's `history` decides the fate of its whole log.
+fn find_reset_refusal(local: &LocalState, history: &EpochHistory) -> Option<FollowerMessage> {
+    let log = &local.log;
+    let applied = log.get_position(log.get_applied_lsn());
+    if local.can_vote() && history.classify_position(applied) == RecordFate::Excluded {
+        Some(FollowerMessage::CommittedRecordMissing(applied))
+    } else if log.is_confirmed_by(history) || mutation::is_enabled(Mutation::ResetUnconfirmedLog) {
+        None
+    } else {
+        Some(FollowerMessage::LogUnconfirmed(log.get_position(log.get_last_lsn())))
     }
 }
 

@@ -18,7 +18,6 @@ use super::session_proof::{ProofDecision, SessionProof};
 use super::watchdog::Watchdog;
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
-use crate::log::contradicts_history;
 use crate::{Context, JobOutput};
 
 /// Under an operator's rate limit, a lane may wait for this much of the server's other lanes.
@@ -101,7 +100,7 @@ impl Rebuild {
             base: local.log.get_position(self.base_lsn),
             state: local.log.compute_state(self.base_lsn),
             is_base_current,
-            history: local.log.list_full_history(),
+            history: local.log.get_history().clone(),
             recopy_regions: self.recopy_regions.clone(),
         });
         self.send_phase_request(context, link);
@@ -189,11 +188,8 @@ impl Rebuild {
                 self.phase = Phase::AwaitingCommit;
                 link.detach();
             }
-            // A learner of an earlier build takes a gap in the history for another epoch.
-            (Phase::Starting(start), FollowerMessage::CommittedRecordMissing(position))
-                if !contradicts_history(position, &start.history) =>
-            {
-                self.end_session(context, link, SessionEndReason::Interrupted);
+            (Phase::Starting(_), FollowerMessage::LogUnconfirmed(position)) => {
+                self.end_session(context, link, SessionEndReason::LogUnconfirmed { position });
             }
             (Phase::Starting(_), FollowerMessage::CommittedRecordMissing(position)) => {
                 context.server.counters.rollbacks_detected += 1;

@@ -200,7 +200,7 @@ impl<'a> Generator<'a> {
                     lineage_id: LineageId(VOLUME_ID.0),
                     ..VolumeState::default()
                 },
-                history: vec![self.choose_position()],
+                history: [self.choose_position()].into_iter().collect(),
                 is_base_current: self.choose_flag(),
                 recopy_regions: self.choose_flag().then(|| self.choose_regions()),
             }),

@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use tervol_protocol::{
-    self as current, AttachmentGeneration, ClusterId, Epoch, LayerId, Lsn, ReplicaHeader, ReplicaId, Revision, Session,
-    SessionId, StampSet, TimelineId, TimelinePosition, VolumeId,
+    self as current, AttachmentGeneration, ClusterId, Epoch, EpochHistory, LayerId, Lsn, ReplicaHeader, ReplicaId,
+    Revision, Session, SessionId, StampSet, TimelineId, TimelinePosition, VolumeId,
 };
 
 use super::convert_elements;
 use super::records::{Position, convert_snapshot_id};
 use crate::metadata::{self, ReplicaCondition};
 
+/// Starts a range of omitted epochs in `epoch_starts`. Its last entries have it too, if they encode evictions.
+const GAP_EPOCH: Epoch = Epoch(u64::MAX);
 const END_REGION: u64 = 1 << 24;
 /// As the only watermark of a coverage, it marks a quarantined replica.
 const QUARANTINE_WATERMARK: Watermark = Watermark { end_region: 0, lsn: Lsn(0) };
@@ -84,10 +86,16 @@ impl From<HeaderV5> for ReplicaHeader {
             },
             has_unfinished_import: old.has_unfinished_import,
             membership: old.membership.map(|membership| Box::new(membership.into())),
-            epoch_starts: convert_elements(old.epoch_starts),
+            epoch_history: convert_epoch_starts(&old.epoch_starts),
             ..old.prefix.into()
         }
     }
+}
+
+/// Keeps the epochs after the last gap.
+fn convert_epoch_starts(starts: &[Position]) -> EpochHistory {
+    let newest_starts = starts.rsplit(|start| start.epoch == GAP_EPOCH).find(|run| !run.is_empty());
+    newest_starts.unwrap_or_default().iter().map(|&start| current::Position::from(start)).collect()
 }
 
 #[derive(Deserialize)]
@@ -202,5 +210,61 @@ struct CloneSource {
 impl From<CloneSource> for metadata::CloneSource {
     fn from(CloneSource { id, stamps }: CloneSource) -> Self {
         Self { id, stamps: Arc::new(StampSet::from_ranges(stamps)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tervol_protocol::{SnapshotId, SnapshotRef};
+
+    use super::*;
+    use crate::frame::decode_compact;
+
+    const GAP: u64 = u64::MAX;
+    const HIGH_BIT: u64 = 1 << 63;
+
+    /// Encodes the metadata of a clone as version 5 does, and converts it.
+    fn convert_metadata(epoch_starts: &[(u64, u64)], watermarks: &[(u64, u64)]) -> metadata::ReplicaMetadata {
+        let header = ([1u64, 2], "db", [9u64, 9], false, [3u64, 4], false, None::<()>, epoch_starts);
+        let coverage = ([9u64, 5], 0u64, watermarks, false);
+        let layers = vec![(10, None, Some([HIGH_BIT | 7, 10, 4096])), (u64::MAX, Some(10u64), None)];
+        let volume_state = ([4096u64, 0], layers, vec![[1, 10, 10], [11, u64::MAX, u64::MAX]]);
+        let bytes = postcard::to_stdvec(&(6u64, header, coverage, [9u64, 99], volume_state, None::<()>, false));
+        decode_compact::<ReplicaMetadata<HeaderV5>>(&bytes.unwrap()).unwrap().into()
+    }
+
+    #[test]
+    fn convert_the_image_flag() {
+        let image = convert_metadata(&[], &[]).volume_state.catalog.find_image().unwrap();
+        assert_eq!((image.id, image.lsn), (SnapshotRef::CloneImage(SnapshotId(7)), Lsn(10)));
+    }
+
+    #[test]
+    fn convert_the_quarantine_watermark() {
+        let metadata = convert_metadata(&[], &[(0, 0)]);
+        assert_eq!((metadata.condition, metadata.coverage), (ReplicaCondition::Quarantined, Default::default()));
+        assert_eq!(convert_metadata(&[], &[(1, 0)]).condition, ReplicaCondition::Intact);
+    }
+
+    #[test]
+    fn count_no_copied_watermark_as_verified() {
+        let list_lsns = |watermarks| {
+            let coverage = convert_metadata(&[], watermarks).coverage;
+            [coverage.verified_watermarks, coverage.copied_watermarks]
+                .map(|watermarks| Vec::from_iter(watermarks.iter().map(|watermark| watermark.lsn.0)))
+        };
+        assert_eq!(list_lsns(&[(4, 30), (current::END_REGION, 20), (8, 50), (END_REGION, 0)]), [[30, 20], [50, 0]]);
+        assert_eq!(list_lsns(&[(4, 30)]), [vec![30], vec![]]);
+    }
+
+    /// Without its gap, an earlier epoch would seem to continue until the next entry.
+    #[test]
+    fn keep_only_the_epochs_after_the_last_gap() {
+        let starts = [(1, 1), (GAP, 5), (4, 20), (GAP, 30), (8, 70), (9, 80), (GAP, HIGH_BIT | 6), (GAP, HIGH_BIT | 4)];
+        for starts in [&starts[..], &starts[..6], &starts[4..], &starts[4..6]] {
+            let history = convert_metadata(starts, &[]).header.epoch_history;
+            let pairs: Vec<_> = history.get_starts().iter().map(|start| (start.epoch.0, start.lsn.0)).collect();
+            assert_eq!(pairs, [(8, 70), (9, 80)]);
+        }
     }
 }

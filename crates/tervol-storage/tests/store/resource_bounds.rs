@@ -86,8 +86,8 @@ fn keep_headers_that_outgrow_the_manifest_on_a_full_disk() {
     }
     driver.disk.set_capacity(driver.disk.get_used_bytes());
     let manifest_page_count = driver.disk.list_pages(FileName::Manifest { copy: 0 }).len();
-    let epoch_starts = (1..=321).map(|epoch| Position { epoch: Epoch(epoch), lsn: Lsn(epoch << 30) }).collect();
-    let header = ReplicaHeader { epoch_starts, ..create_header(321) };
+    let epoch_history = (1..=321).map(|epoch| Position { epoch: Epoch(epoch), lsn: Lsn(epoch << 30) }).collect();
+    let header = ReplicaHeader { epoch_history, ..create_header(321) };
     for id in ids.clone() {
         driver.wait_for_ticket(driver.store.write_header(id, header.clone()));
         drop(driver.store.checkpoint(id));

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use tervol_controller::{AdminRequest, Command, VolumeUpdate};
-use tervol_protocol::{REPLICA_COUNT, ReplicaId, VolumeConfig, VolumeId};
+use tervol_protocol::{REPLICA_COUNT, ReplicaId, SessionEndReason, VolumeConfig, VolumeId};
 
 use super::Simulation;
 use crate::Violation;
 
-/// The replicas that must not be deleted, and whether each precedes a forced recovery.
+/// The replicas that must not be deleted, and whether only an operator may discard each.
 pub(super) type ProtectedReplicas = BTreeMap<VolumeId, BTreeMap<ReplicaId, bool>>;
 
 impl Simulation {
@@ -27,9 +27,16 @@ impl Simulation {
         };
         let previous_ids = previous.iter_locations().map(|location| location.replica_id);
         protected.extend(previous_ids.filter(is_protected).map(|replica_id| (replica_id, false)));
-        protected.values_mut().for_each(|precedes_recovery| *precedes_recovery |= is_recovery);
+        protected.values_mut().for_each(|requires_discard| *requires_discard |= is_recovery);
+        if let Command::EndSession { replica_id, reason: SessionEndReason::LogUnconfirmed { .. }, .. } = command
+            && previous.find_learner(*replica_id).is_some()
+            && config.find_learner(*replica_id).is_none()
+        {
+            protected.insert(*replica_id, true);
+            self.statistics.add_count("unconfirmed_logs", 1);
+        }
         if config.members.iter().filter(|member| member.has_vote).count() >= REPLICA_COUNT {
-            protected.retain(|_, precedes_recovery| *precedes_recovery);
+            protected.retain(|_, requires_discard| *requires_discard);
         }
         if let Command::UpdateVolume { update: VolumeUpdate::DiscardReplicas(replica_ids), .. } = command {
             protected.retain(|replica_id, _| !replica_ids.contains(replica_id));
@@ -44,6 +51,24 @@ impl Simulation {
                 self.report_violation(Violation::LastCopyDeleted { server, replica_id });
             }
         }
+    }
+
+    /// Returns the applied position and the unapplied records that a start would find. Empty if the replica is gone.
+    pub fn list_stored_positions(&self, server: usize, replica_id: ReplicaId) -> Vec<tervol_protocol::Position> {
+        let audits = self
+            .snapshot_disk(server)
+            .contents
+            .into_iter()
+            .flat_map(|disk| crate::audit::Audit::open(disk, &self.config.store));
+        let replica = audits.flat_map(|audit| audit.recovery.replicas).find(|replica| replica.replica_id == replica_id);
+        let Some(replica) = replica else { return Vec::new() };
+        std::iter::once(replica.applied).chain(replica.unapplied.iter().map(|record| record.position)).collect()
+    }
+
+    /// Lets a scenario continue after its faults have caused [`Violation::SavedWriteLost`].
+    pub fn accept_lost_writes(&mut self, volume: usize) {
+        self.clear_violation();
+        self.get_ledger(self.get_volume_config(volume).volume_id).last_saved = Default::default();
     }
 
     /// Acts as the operator who has exported them.

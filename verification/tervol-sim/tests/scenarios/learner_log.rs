@@ -7,7 +7,7 @@ use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, Simula
 
 use crate::support::*;
 
-mod released_records;
+pub mod released_records;
 
 define_tests!(
     never_apply_uncommitted_record_on_learner,

@@ -4,6 +4,7 @@ use tervol_protocol::mutation::{Mutation, set_mutations};
 use tervol_sim::Violation::*;
 
 use crate::divergence::{clones, detection, kept_copies};
+use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
     checksums, elections, fencing, old_disks, proof, read_probes, repairs, snapshots, stale_sessions, writers, writes,
@@ -60,6 +61,11 @@ define_mutation_tests! {
     }
     remove_hedge_catch_up: SkipHedgeCatchUp {
         (read_probes::hedge_a_read_of_the_last_write, NotLinearizable { .. });
+    }
+    remove_log_confirmation: ResetUnconfirmedLog {
+        (released_records::retain_saved_write_that_precedes_the_history, LastCopyDeleted { .. });
+        (released_records::retain_lost_write_that_precedes_the_history, LastCopyDeleted { .. } | ReplicaDiffers { .. });
+        (released_records::retain_lost_write_of_a_quarantined_replica, LastCopyDeleted { .. });
     }
     remove_merge_rule: SkipMergeRule {
         (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "in its proof", .. });

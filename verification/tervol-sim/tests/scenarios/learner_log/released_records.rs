@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{Epoch, FollowerMessage, Lsn, Message, Position};
-use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
+use tervol_controller::api::ServerMode;
+use tervol_protocol::MAX_HISTORY_EPOCH_COUNT;
+use tervol_sim::{
+    Address, Client, CrashKind, LinkFault, MessageKind, RuleAction, Simulation, SimulationConfig, Violation, WriteId,
+};
 
 use crate::support::*;
 
@@ -13,11 +16,13 @@ define_tests!(
     keep_saved_write_after_five_restarts_of_the_sole_member,
     keep_saved_write_after_70_restarts_of_the_sole_member,
     keep_saved_write_after_a_replacement_of_the_sole_member,
-    keep_saved_write_of_first_former_member_despite_gaps_in_the_history,
-    keep_saved_write_of_last_former_member_despite_gaps_in_the_history,
-    keep_saved_write_in_a_gap_of_the_history,
-    keep_saved_write_in_a_gap_of_the_history_across_restarts,
-    keep_votes_if_an_old_learner_misreads_a_gap
+    keep_saved_write_of_first_former_member_after_many_elections,
+    keep_saved_write_of_last_former_member_after_many_elections,
+    keep_saved_write_between_many_elections,
+    keep_saved_write_between_many_elections_across_restarts,
+    retain_saved_write_that_precedes_the_history,
+    retain_lost_write_that_precedes_the_history,
+    retain_lost_write_of_a_quarantined_replica
 );
 
 /// B flushes a write, and is evicted before it learns that the write is committed. A commits later records, restarts
@@ -88,8 +93,11 @@ fn alternate_primary(simulation: &mut Simulation, [primary, backup]: [usize; 2],
 }
 
 /// The members are A and B, then A and C, and then only A, with one of `election_counts` each. B leaves with an unapplied
-/// saved write, and returns once C has lost its disk and the copy of A is damaged.
-fn check_saved_write_after_elections(seed: u64, election_counts: [usize; 3]) -> Outcome {
+/// saved write, C loses its disk, and the copy of A is damaged. Returns B, which is down, and the write.
+fn damage_saved_write_after_elections(
+    seed: u64,
+    election_counts: [usize; 3],
+) -> Outcome<(Simulation, Client, usize, WriteId)> {
     let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
     config.replacement_delay = 100 * TIMEOUT;
     let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
@@ -113,48 +121,103 @@ fn check_saved_write_after_elections(seed: u64, election_counts: [usize; 3]) -> 
     simulation.run_for(Duration::from_secs(5))?;
     assert!(simulation.corrupt_block(a, 0, 1));
     simulation.tolerate_corruption(a);
+    Ok((simulation, client, b, expected))
+}
+
+fn check_saved_write_after_elections(seed: u64, election_counts: [usize; 3]) -> Outcome {
+    let (mut simulation, client, b, expected) = damage_saved_write_after_elections(seed, election_counts)?;
     simulation.start_server(b);
     simulation.wait_for_promotion(b)?;
     assert_eq!(simulation.read_block(client, 1)?, [expected]);
     simulation.finish().map(drop)
 }
 
-fn keep_saved_write_of_first_former_member_despite_gaps_in_the_history(seed: u64) -> Outcome {
+fn keep_saved_write_of_first_former_member_after_many_elections(seed: u64) -> Outcome {
     check_saved_write_after_elections(seed, [0, 200, 140])
 }
 
-fn keep_saved_write_of_last_former_member_despite_gaps_in_the_history(seed: u64) -> Outcome {
+fn keep_saved_write_of_last_former_member_after_many_elections(seed: u64) -> Outcome {
     check_saved_write_after_elections(seed, [200, 0, 140])
 }
 
-/// The epoch of the write is neither among the oldest ones, nor among those before the last eviction.
-fn keep_saved_write_in_a_gap_of_the_history(seed: u64) -> Outcome {
+fn keep_saved_write_between_many_elections(seed: u64) -> Outcome {
     check_saved_write_after_elections(seed, [130, 70, 0])
 }
 
-fn keep_saved_write_in_a_gap_of_the_history_across_restarts(seed: u64) -> Outcome {
+fn keep_saved_write_between_many_elections_across_restarts(seed: u64) -> Outcome {
     check_saved_write_after_elections(seed, [200, 140, 3])
 }
 
-/// A learner of an earlier build takes a gap for another epoch, and reports its applied record as lost.
-fn keep_votes_if_an_old_learner_misreads_a_gap(seed: u64) -> Outcome {
+/// Only the unapplied record of B has the write, and nothing shows whether it is committed.
+pub fn retain_saved_write_that_precedes_the_history(seed: u64) -> Outcome {
+    let (mut simulation, _, b, _) = damage_saved_write_after_elections(seed, [0, MAX_HISTORY_EPOCH_COUNT + 2, 0])?;
+    start_and_check_retention(&mut simulation, b)
+}
+
+/// A has applied a write that B has lost with its disk's rollback, and that C never got. The operator removes A, so B and C
+/// continue without it. Returns while A is down.
+fn lose_applied_write(seed: u64) -> Outcome<(Simulation, [usize; 3])> {
     let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
     config.replacement_delay = 100 * TIMEOUT;
     let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
-    simulation.pause_node(Address::Server(c));
-    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
-    alternate_primary(&mut simulation, [a, b], 300)?;
-    let expected = simulation.write_block(client, 1)?;
-    let rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::RebuildStarted);
-    simulation.resume_node(Address::Server(c));
-    simulation.wait_until(TIMEOUT, "C has replied", |simulation| !simulation.get_held_messages(rule).is_empty())?;
-    simulation.disable_rule(rule);
-    let mut reply = simulation.take_held_messages(rule).remove(0);
-    let Message::Follower(fenced) = &mut reply.message else { panic!("unexpected message={:?}", reply.message) };
-    fenced.body = FollowerMessage::CommittedRecordMissing(Position { epoch: Epoch(200), lsn: Lsn(200) });
-    simulation.deliver_message(reply);
-    simulation.wait_for_promotion(c)?;
-    assert_eq!(simulation.get_server_counters(a).rollbacks_detected, 0);
-    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.run_for(TIMEOUT)?;
+    let rules = [simulation.drop_appends_to(c), simulation.intercept_kind(RuleAction::Drop, MessageKind::GuestSaved)];
+    simulation.cut_link(Address::Server(b), Address::Controller, LinkFault::Drop);
+    let (disk, lsn) = (simulation.snapshot_disk(b), simulation.get_last_lsn(a));
+    simulation.submit_write(client, get_block_bytes(1));
+    simulation.wait_until(TIMEOUT, "A applies the write", |simulation| simulation.get_replica(a).applied_lsn > lsn)?;
+    simulation.restore_disk(b, &disk);
+    simulation.restore_link(Address::Server(b), Address::Controller);
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.restart_gateway();
+    // A writes its commit marker, but cannot evict B or C.
+    simulation.cut_link(Address::Server(a), Address::Controller, LinkFault::Drop);
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.crash_server(a, CrashKind::Process);
+    simulation.restore_link(Address::Server(a), Address::Controller);
+    rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
+    [b, c].into_iter().for_each(|server| simulation.start_server(server));
+    simulation.run_for(Duration::from_secs(20))?;
+    assert!(simulation.request_server_mode(a, ServerMode::Removed));
+    let outcome = simulation.run_for(TIMEOUT);
+    assert!(matches!(outcome, Err(Violation::SavedWriteLost { .. })), "outcome={outcome:?}");
+    simulation.accept_lost_writes(0);
+    simulation.wait_until(TIMEOUT, "A is evicted", |simulation| simulation.list_learners(0) == [a])?;
+    assert!(simulation.request_server_mode(a, ServerMode::Active));
+    Ok((simulation, [a, b, c]))
+}
+
+pub fn retain_lost_write_that_precedes_the_history(seed: u64) -> Outcome {
+    let (mut simulation, [a, b, c]) = lose_applied_write(seed)?;
+    let members = if simulation.find_primary(0) == Some(b) { [b, c] } else { [c, b] };
+    alternate_primary(&mut simulation, members, MAX_HISTORY_EPOCH_COUNT + 2)?;
+    start_and_check_retention(&mut simulation, a)?;
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert_eq!(simulation.get_volume_config(0).retained_replicas.len(), 1);
     simulation.finish().map(drop)
+}
+
+/// A replica without a vote cannot remove the votes of the members, but may still have the last copy.
+pub fn retain_lost_write_of_a_quarantined_replica(seed: u64) -> Outcome {
+    let (mut simulation, [a, ..]) = lose_applied_write(seed)?;
+    simulation.corrupt_indexes(a);
+    start_and_check_retention(&mut simulation, a)?;
+    simulation.finish().map(drop)
+}
+
+/// Starts the stopped `server`. Its replica must be retained for the operator, with an unchanged log.
+fn start_and_check_retention(simulation: &mut Simulation, server: usize) -> Outcome {
+    let replica_id = simulation.find_replica_id(server, 0).expect("a former member is a learner");
+    let expected_log = simulation.list_stored_positions(server, replica_id);
+    assert!(!expected_log.is_empty());
+    simulation.start_server(server);
+    simulation.run_for(TIMEOUT)?;
+    if simulation.list_stored_positions(server, replica_id) != expected_log {
+        return Err(Violation::LastCopyDeleted { server, replica_id });
+    }
+    let retained_replicas = &simulation.get_volume_config(0).retained_replicas;
+    let is_retained =
+        retained_replicas.iter().any(|replica| replica.replica_id == replica_id && replica.requires_discard);
+    assert!(is_retained, "retained_replicas={retained_replicas:?}");
+    Ok(())
 }
