@@ -45,3 +45,4 @@ The scenario now expects that violation, and continues.
 
 `retain_saved_write_that_precedes_the_history`, `retain_lost_write_that_precedes_the_history` and `retain_lost_write_of_a_quarantined_replica` compare the stored log before and
 after the return. The mutation `ResetUnconfirmedLog` fails each. A unit test enumerates all 729 logs of six records with each suffix as their history.
+3,000 random seeds (from 41000000 and from 41002000) had no violation. The second half counted the replicas that this rule retained, and had none.

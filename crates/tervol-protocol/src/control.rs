@@ -620,7 +620,7 @@ pub enum SessionEndReason {
         regions: Range<u64>,
     },
     /// The primary's history does not confirm the learner's log, which ends at `position`. The learner is retained.
-    #[n(30)]
+    #[n(13)]
     LogUnconfirmed {
         #[n(0)]
         position: Position,

@@ -10,6 +10,8 @@
 //! 2. The ordinary checkpoints move the tail of the WAL past the old batches.
 //! 3. [`convert_indexes`] writes the next generation of each index.
 
+#[cfg(test)]
+mod golden_tests;
 mod index_log;
 mod manifest;
 mod metadata;

@@ -11,11 +11,12 @@ use crate::crash_property::Workload;
 use crate::driver::Driver;
 
 const HEADER_SIZE: usize = 20;
+const FIRST_TAGGED_VERSION: u8 = 6;
 pub const WAL_MAGICS: &[&[u8; 4]] = &[b"TVWL"];
 /// The manifest, the index logs and the block tables.
 pub const METADATA_MAGICS: &[&[u8; 4]] = &[b"TVMF", b"TVIX", b"TVGR", b"TVTB"];
 
-struct Image {
+pub struct Image {
     disk: MemoryDisk,
     /// The magic, file and offset of each page that starts with a frame.
     frames: Vec<([u8; 4], FileName, u64)>,
@@ -28,7 +29,10 @@ thread_local! {
 fn create_image(seed: u64) -> Image {
     let mut workload = Workload::new(seed);
     workload.run_operations(100 << seed);
-    let mut disk = workload.driver.kill_process();
+    find_frames(workload.driver.kill_process())
+}
+
+pub fn find_frames(mut disk: MemoryDisk) -> Image {
     let mut frames = Vec::new();
     for file in disk.list_files() {
         for offset in disk.list_pages(file) {
@@ -61,7 +65,10 @@ fn encode_tagged_head(old_first_byte: u8, value: u64) -> (Vec<u8>, usize) {
     }
 }
 
-fn find_wal_bytes(manifest: &[u8]) -> Option<u64> {
+fn find_wal_bytes(manifest: &[u8], is_tagged: bool) -> Option<u64> {
+    if !is_tagged {
+        return Some(postcard::from_bytes::<(u64, DiskId, Vec<BootId>, u64)>(manifest).ok()?.3);
+    }
     let mut decoder = minicbor::Decoder::new(manifest);
     decoder.array().ok()?;
     (0..3).try_for_each(|_| decoder.skip()).ok()?;
@@ -75,7 +82,8 @@ fn edit_frame(disk: &mut MemoryDisk, (file, offset): (FileName, u64), position: 
     let mut frame: Vec<u8> = offsets.clone().flat_map(|offset| read_page(disk, file, offset)).collect();
     let size = frame.len();
     let start = HEADER_SIZE + isize::from(position).rem_euclid(body_length as isize) as usize;
-    let is_tagged = matches!(file, FileName::Manifest { .. });
+    let is_manifest = matches!(file, FileName::Manifest { .. });
+    let is_tagged = is_manifest && frame[4] >= FIRST_TAGGED_VERSION;
     let (encoded, old_length) = match is_tagged {
         true => encode_tagged_head(frame[start], value),
         false => {
@@ -89,8 +97,8 @@ fn edit_frame(disk: &mut MemoryDisk, (file, offset): (FileName, u64), position: 
     frame.splice(start..start + old_length, encoded);
     frame.resize(size, 0);
     // Recovery scans the whole WAL, and the fourth field of a manifest may legally make that 8 GiB.
-    if is_tagged
-        && let Some(wal_bytes) = find_wal_bytes(&frame[HEADER_SIZE..])
+    if is_manifest
+        && let Some(wal_bytes) = find_wal_bytes(&frame[HEADER_SIZE..], is_tagged)
         && (16 << 20..=8 << 30).contains(&wal_bytes)
     {
         return;
@@ -103,24 +111,23 @@ fn edit_frame(disk: &mut MemoryDisk, (file, offset): (FileName, u64), position: 
 /// six bytes.
 pub fn check_input(magics: &[&[u8; 4]], input: &[u8]) -> Option<Recovery> {
     let (image_index, edits) = input.split_first()?;
-    let disk = IMAGES.with(|images| {
-        let image = &images[usize::from(*image_index) % images.len()];
-        let mut disk = image.disk.clone();
-        for &[magic_index, frame_index, position, position_page, value, shift] in edits.as_chunks().0.iter().take(8) {
-            let magic = magics[usize::from(magic_index) % magics.len()];
-            let frames: Vec<_> = image.frames.iter().filter(|frame| frame.0 == *magic).collect();
-            let Some(&&(_, file, offset)) = frames.get(usize::from(frame_index) % frames.len().max(1)) else {
-                continue;
-            };
-            // Most structure is at the start or the end of a body; the rest is block data.
-            let position =
-                i16::from(position as i8) + if position_page > 224 { i16::from(position_page % 32) * 256 } else { 0 };
-            let value =
-                if shift > 127 { u64::MAX >> (value % 64) } else { u64::from(value) << shift.saturating_sub(72) };
-            edit_frame(&mut disk, (file, offset), position, value);
-        }
-        disk
-    });
+    IMAGES.with(|images| check_edited_image(&images[usize::from(*image_index) % images.len()], magics, edits))
+}
+
+pub fn check_edited_image(image: &Image, magics: &[&[u8; 4]], edits: &[u8]) -> Option<Recovery> {
+    let mut disk = image.disk.clone();
+    for &[magic_index, frame_index, position, position_page, value, shift] in edits.as_chunks().0.iter().take(8) {
+        let magic = magics[usize::from(magic_index) % magics.len()];
+        let frames: Vec<_> = image.frames.iter().filter(|frame| frame.0 == *magic).collect();
+        let Some(&&(_, file, offset)) = frames.get(usize::from(frame_index) % frames.len().max(1)) else {
+            continue;
+        };
+        // Most structure is at the start or the end of a body; the rest is block data.
+        let position =
+            i16::from(position as i8) + if position_page > 224 { i16::from(position_page % 32) * 256 } else { 0 };
+        let value = if shift > 127 { u64::MAX >> (value % 64) } else { u64::from(value) << shift.saturating_sub(72) };
+        edit_frame(&mut disk, (file, offset), position, value);
+    }
     ARE_STALE_FRAMES_ACCEPTED.set(true);
     let recovery = use_recovered_store(disk);
     ARE_STALE_FRAMES_ACCEPTED.set(false);

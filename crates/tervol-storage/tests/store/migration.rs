@@ -8,17 +8,20 @@ use std::time::Duration;
 
 use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
+use rand::prelude::*;
 use tervol_protocol::*;
 use tervol_storage::*;
 
 use crate::conversion::count_crc_only_versions;
 use crate::corruption::{read_page, write_page};
 use crate::driver::{Driver, Output};
+use crate::fuzz_target::{METADATA_MAGICS, WAL_MAGICS, check_edited_image, find_frames};
 use crate::model::create_record;
 
 const FIXTURE_DIRECTORY: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../verification/tervol-harness/tests/fixtures");
-const ARCHIVE_NAMES: [&str; 3] = ["stored-data-0.1.0", "used-cluster-0.1.0", "stored-data-ca7fcc2"];
+const ARCHIVE_NAMES: [&str; 4] =
+    ["stored-data-0.1.0", "used-cluster-0.1.0", "stored-data-ca7fcc2", "upgraded-cluster-ca7fcc2"];
 const CURRENT_VERSION: u8 = 6;
 /// Covers the first checkpoints, and those that follow their table merges.
 const CONVERSION_DURATION: Duration = Duration::from_secs(70);
@@ -172,6 +175,12 @@ fn crash_at_every_operation_on_version_5() {
     check_crashes(load_fixture("stored-data-ca7fcc2").disks);
 }
 
+/// The three servers have the same replicas, so the four shards of one suffice.
+#[test]
+fn crash_at_every_operation_on_version_5_with_frames_of_version_1() {
+    check_crashes(load_fixture("upgraded-cluster-ca7fcc2").disks.into_iter().take(4));
+}
+
 /// The digests are those of the guest that wrote the fixture. A retained rollback or deletion hides a volume's content in a
 /// snapshot or under a longer name.
 #[test]
@@ -280,4 +289,19 @@ fn refuse_frames_of_an_unreleased_version_without_a_write() {
         let expected = format!("file={} has format_version=4, but this build supports only 1, 5 and 6", frames[0].0);
         assert_eq!(get_refusal_message(disk), expected);
     }
+}
+
+#[test]
+fn survive_old_frames_with_valid_checksums_and_arbitrary_content() {
+    crate::check_seeds(2, |seed| {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let disks = load_fixture(["stored-data-0.1.0", "stored-data-ca7fcc2"][seed as usize % 2]).disks;
+        let images: Vec<_> = disks.into_iter().map(find_frames).collect();
+        let magics = [WAL_MAGICS, METADATA_MAGICS].concat();
+        let check_input = |_| check_edited_image(images.choose(&mut rng)?, &magics, &rng.random::<[u8; 18]>());
+        let recoveries: Vec<_> = (0..200).filter_map(check_input).collect();
+        let has_suspect = |recovery: &&Recovery| recovery.replicas.iter().any(|replica| replica.header.is_suspect);
+        let suspect_count = recoveries.iter().filter(has_suspect).count();
+        assert!((1..recoveries.len()).contains(&suspect_count), "suspect_count={suspect_count}");
+    });
 }

@@ -64,7 +64,7 @@ define_mutation_tests! {
     }
     remove_log_confirmation: ResetUnconfirmedLog {
         (released_records::retain_saved_write_that_precedes_the_history, LastCopyDeleted { .. });
-        (released_records::retain_lost_write_that_precedes_the_history, LastCopyDeleted { .. } | ReplicaDiffers { .. });
+        (released_records::retain_lost_write_that_precedes_the_history, FalseDifference { .. });
         (released_records::retain_lost_write_of_a_quarantined_replica, LastCopyDeleted { .. });
     }
     remove_merge_rule: SkipMergeRule {
