@@ -31,6 +31,8 @@ forced recovery dropped from one that is merely behind.
 
 ## Stale controllers
 
+[A lock with witnesses](controller-authority.md) has since replaced this design.
+
 Comparing revisions is not enough, as a stale revision grows. The state records the last replica ID that it placed on each server, which
 cannot grow while that server is refused. Halting on the first such server would let one faulty server stop the control plane, so the
 leader halts only when they are the majority.

@@ -45,7 +45,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D13 | A volume that may lack saved writes serves nothing until a forced recovery | volumes |
 | D14† | Without a controller majority, attached volumes serve I/O and new connections, even if a backup fails. **Weaker:** a writer that the controllers have not recorded is now refused after 10 s | guarantees, guests |
 | D15 | One emptied or restored controller votes only after catching up | guarantees |
-| D16 | Servers ignore re-initialized controllers, and those that lack a change to one of their volumes, also after restarts; if that concerns most servers, the controllers accept no change to a volume. **Unstated:** the counter of such commands | guarantees, controller-recovery |
+| D16 | Controllers that lack an acknowledged change stay locked: they send no config and accept no change. Current ones unlock without one server, or a third of the witnesses. One restart or leader change never locks | guarantees, controller-recovery |
 | D17† | Requests complete under one lasting fault, and one slow replica adds no latency. **Weaker:** that was unconditional; guests now stop waiting for a slow server only if another could replace it | simulator, runbook, failures |
 | D18† | Volumes heal unaided once the faults end. **Weaker:** after several failures, a server that never returns may now need `server remove` | fault-tests, failures |
 | D19 | *New.* One full disk fails no write | guarantees |
@@ -187,10 +187,10 @@ All are new, and on the page controller-recovery.
 | CR1† | With at most one server omitted or without its disk, no acknowledged write is lost; a volume in doubt needs `recovery accept` |
 | CR2 | A recovery reuses no epoch or ID, servers delete only what the controllers have removed, and old directories cannot join. **Weaker:** across a restore, IDs are only probably unique |
 | CR3† | A guest continues if its primary or two replicas kept running; otherwise it gets EIO. Until admitted, a gateway is fenced from the other recovered volumes, and from later volumes with their names. **Weaker:** the guest of a volume that needs `recovery accept` also gets EIO |
-| CR4 | A directory of any age supplies snapshot names, grants, revocations, modes, protection and limits |
+| CR4 | A directory of any age supplies snapshot names, revocations, modes, protection and limits. **Weaker:** its grants are only suggested |
 | CR5 | Only `retention purge` ends the retention of a volume that was deleted earlier |
-| CR6† | A volume gets the newest name that one of its replicas has stored; in a conflict, the one that had the name earlier becomes `recovered-ID`, unless the other's servers report none of its data. **Weaker:** if nothing orders the two, neither gets the name |
-| CR7 | A volume that the kept directory has purged stays `unconfirmed`; the name of any other `unconfirmed` or `missing` volume is reserved |
+| CR6† | A volume gets a name only if it is proved to have had it last; otherwise it becomes `recovered-ID`. Only the operator chooses between two histories |
+| CR7 | A volume that the kept directory has purged stays `unconfirmed`; the name of any other `unconfirmed` or `missing` volume is reserved. No volume is created before `recovery finish`, and no admission covers an accepted or discarded name |
 | CR8 | An unfinished import stays incomplete |
 
 ## Snapshots and clones
@@ -341,7 +341,7 @@ All are new, and on the page controller-recovery.
 | X37 | *New.* A controller recovery loses events, reservations, handoffs and pending operations, and without a kept directory a purge that two replicas have missed | M3, L7 | controller-recovery |
 | X38 | *New.* Fences are kept for the last 16,384 deleted names | M8 | guests |
 | X39 | *New.* Earlier builds cannot open upgraded directories | U1 | CHANGELOG |
-| X40 | *New.* Restored controllers are not detected if no replica has stored the change that they lack | D16 | controller-recovery |
+| X40 | *New.* Restored controllers are not detected if the operator resumes them, or if the reporting servers were rolled back with them | D16 | controller-recovery |
 | X41 | *New.* A plain name is read-only outside the gateway's PID namespace, and a gateway that changes its namespace cannot see the old writer exit | M9, M11 | guests |
 | X42 | *New.* While the socket's directory is not writable, readers without IDs are refused | N11 | guests |
 | X44 | *New.* A retry of a revocation with `includes_used` can revoke later credentials | A2, G6 | api |

@@ -17,7 +17,6 @@ Model testers and model fixers noted these. None has a test.
   One possible cause is fixed: a registration cleared the server's full flag until its next heartbeat.
 - In two recorded histories with many creations and deletions, rebalancing had not ended after 110 s.
 - With 1,024 descriptors and 238 retained volumes, about every fifth cycle of a clone and its deletion took 3.5 to 6 s.
-- Once, a second controller recovery, from a directory older than the first, hid visible `recovered-ID` snapshots and scheduled their purge.
 - After an upgrade from node protocol 3 in a container with a time offset, a guest's write hung. That run was not repeated after [the fix for boot IDs](container-restart-counted-as-reboot.md).
 
 ## By reading
@@ -26,15 +25,6 @@ These are the cases that fixes have left open, beyond the [known issues](../../R
 
 ### Lost data
 
-- A controller recovery without a directory [can confirm a stale volume](recovery-knew-no-members.md) whose replicas have applied no config since their conversion to server format 4 or later.
-
-### Restored or recovered controllers
-
-- A volume that neither the kept directory nor a reporting server knows [does not reserve its name](recovery-left-name-of-unconfirmed-volume-free.md).
-- After a controller recovery without a directory, the name of a volume without any reported replica has no fence.
-- `status` may show a follower of the previous release as caught up after a command that it cannot decode.
-- [The highest revision decides](recovery-merged-two-histories.md) among one volume's names, also across a restore.
-- Restored controllers that lack a grant's removal [are accepted](restored-controllers-revived-grant.md) if the volume was purged, or if its replicas crashed before they had flushed that config.
 
 ### Stalls
 

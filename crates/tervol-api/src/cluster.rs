@@ -17,6 +17,9 @@ pub struct ClusterStatus {
     /// Why servers or volumes are missing from the controllers' state, if any are.
     #[serde(default)]
     pub state_problem: Option<String>,
+    /// Set while too few witnesses are online to acknowledge a change.
+    #[serde(default)]
+    pub witness_problem: Option<String>,
     /// Name of the controller that answered. Set by the runtime.
     pub leader: String,
     /// Set by the runtime.

@@ -12,9 +12,25 @@ pub struct StartRecoveryQuery {
     pub server_count: usize,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct AcceptVolumeQuery {
+    /// A replica of the history to continue. Required if `is_history_ambiguous`, and otherwise without effect.
+    pub replica_id: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ControllerRecoveryStatus {
+    /// Set while the controllers lack the proof that their state is current.
+    #[serde(default)]
+    pub lock: Option<ControllerLock>,
     pub is_started: bool,
+    /// No volume can be created until the operator finishes the recovery.
+    #[serde(default)]
+    pub is_open: bool,
+    /// The grants of the surviving controller that were not added again. They may have been removed since its copy.
+    #[serde(default)]
+    pub suggested_grants: Vec<super::GatewayGrants>,
     pub connected_server_count: usize,
     /// The connected servers that belong to another cluster, or know decisions that these controllers lack.
     pub refused_server_count: usize,
@@ -26,12 +42,61 @@ pub struct ControllerRecoveryStatus {
     pub unclaimed_volumes: Vec<UnclaimedVolume>,
 }
 
+/// Why controllers that have started cold send no config and accept no change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ControllerLock {
+    /// The witnesses that have not reported.
+    pub absent_servers: Vec<String>,
+    /// The witnesses whose disk was replaced or rolled back, so that their reports prove nothing.
+    pub changed_disk_servers: Vec<String>,
+    /// The servers that have stored a change which these controllers lack.
+    pub contradicting_servers: Vec<String>,
+}
+
+impl std::fmt::Display for ControllerLock {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if !self.contradicting_servers.is_empty() {
+            return write!(
+                formatter,
+                "the controllers are locked, and a newer state of this cluster is known to {}: start them on their current \
+                 directories, or on empty ones and run `tervol recovery start`",
+                format_server_names(&self.contradicting_servers)
+            );
+        }
+        write!(formatter, "the controllers are locked until enough servers prove that their state is current")?;
+        for (label, names) in [("absent", &self.absent_servers), ("disk changed", &self.changed_disk_servers)] {
+            if !names.is_empty() {
+                write!(formatter, " ({label}: {})", format_server_names(names))?;
+            }
+        }
+        write!(formatter, ": start these with their disks, or run `tervol recovery resume`")
+    }
+}
+
+/// Joins the first 15 of `names`.
+pub fn format_server_names(names: &[String]) -> String {
+    match names.split_at_checked(15) {
+        Some((first_names, others @ [_, ..])) => format!("{} and {} others", first_names.join(", "), others.len()),
+        _ => names.join(", "),
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResumeRequest {
+    /// Must include every server that the lock lists.
+    pub omitted_servers: Vec<String>,
+}
+
 /// A volume that is not reconstructed, or has replicas outside its config. Their servers keep them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UnclaimedVolume {
     pub volume_id: VolumeId,
     pub name: String,
     pub state: UnclaimedState,
+    /// Some replicas may have continued under restored controllers, so an acceptance must name a replica.
+    #[serde(default)]
+    pub is_history_ambiguous: bool,
     /// The server of each of `replica_ids`, the most current first.
     pub servers: Vec<String>,
     pub replica_ids: Vec<ReplicaId>,
@@ -47,7 +112,7 @@ pub enum UnclaimedState {
     Missing,
     /// The volume was reconstructed from a log that is at least as long.
     Obsolete,
-    /// The volume was reconstructed without the last records of a replica that reported later.
+    /// The volume was reconstructed without the last records of a replica, or that may be of another history.
     Diverged,
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{Message, NetworkOutput, Node, NodeId, Timestamp};
+use tervol_protocol::{Message, NetworkOutput, Node, NodeId, Revision, TimelinePosition, Timestamp};
 
 use crate::api::ApiError;
 use crate::leader::Leader;
@@ -28,17 +28,28 @@ impl Default for ControllerOptions {
     }
 }
 
+/// What an unlocked controller tells the others. It is never stored, so no copy of a directory has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct AuthorityReport {
+    pub position: TimelinePosition,
+    pub is_leader: bool,
+}
+
 /// The driver appends the result of [`Self::take_commands`] to a replicated log, and passes every committed
 /// command to [`Self::apply`] in log order. Commands may be lost, delayed or duplicated on their way to the log.
 pub struct ControllerCore {
     options: ControllerOptions,
     state: ClusterState,
     leader: Option<Leader>,
+    /// This process has had the state of a leader with authority, so its directory lacks no change from before its start.
+    is_unlocked: bool,
+    /// One element for each other controller: `None` if it is locked or has not answered recently.
+    peer_reports: Vec<Option<AuthorityReport>>,
 }
 
 impl ControllerCore {
     pub fn new(options: ControllerOptions, state: ClusterState) -> Self {
-        Self { options, state, leader: None }
+        Self { options, state, leader: None, is_unlocked: false, peer_reports: Vec::new() }
     }
 
     pub fn get_state(&self) -> &ClusterState {
@@ -54,6 +65,46 @@ impl ControllerCore {
     /// `term` must be greater than that of every earlier leader, and less than 2^32.
     pub fn start_leading(&mut self, now: Timestamp, term: u64) {
         self.leader = Some(Leader::new(now, self.options.compute_timeouts(), term, &self.state));
+        self.update_authority();
+    }
+
+    /// Returns `None` while this controller is locked.
+    pub fn find_authority_report(&self) -> Option<AuthorityReport> {
+        let is_leader = self.leader.as_ref().is_some_and(Leader::has_authority);
+        self.is_unlocked.then(|| AuthorityReport { position: self.state.get_position(), is_leader })
+    }
+
+    /// `reports` has one element for each other controller. Must precede [`Self::start_leading`].
+    pub fn set_peer_reports(&mut self, reports: Vec<Option<AuthorityReport>>) {
+        self.peer_reports = reports;
+        self.update_authority();
+    }
+
+    /// A majority of unlocked controllers has every committed change in one of its logs, so its leader needs no witness.
+    fn update_authority(&mut self) {
+        let reports = self.peer_reports.iter().flatten().filter(|report| self.state.contains_position(report.position));
+        self.is_unlocked |= self.leader.is_none() && reports.clone().any(|report| report.is_leader);
+        if let Some(leader) = &mut self.leader {
+            if 2 * (reports.count() + usize::from(self.is_unlocked)) > self.peer_reports.len() + 1 {
+                leader.remove_lock();
+            }
+            self.is_unlocked |= leader.has_authority();
+        }
+    }
+
+    pub(crate) fn is_leader_locked(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::is_locked)
+    }
+
+    /// Fails unless this controller may commit a change that bypasses the reconciler.
+    pub fn validate_authority(&self, now: Timestamp) -> Result<(), ApiError> {
+        self.leader.as_ref().ok_or(ApiError::NotLeader)?.validate_authority(now, &self.state)
+    }
+
+    /// Returns whether the changes through `revision` may be acknowledged, because no copy of the controllers' directories
+    /// without them can be unlocked. Call `advance` after the first call for a revision.
+    pub fn poll_witnesses(&mut self, revision: Revision) -> Result<bool, ApiError> {
+        Ok(self.leader.as_mut().ok_or(ApiError::NotLeader)?.poll_witnesses(&self.state, revision))
     }
 
     /// Discards all volatile state, including unanswered admin requests.
@@ -122,10 +173,12 @@ impl Node for ControllerCore {
     }
 
     fn advance(&mut self, now: Timestamp) -> Timestamp {
-        match &mut self.leader {
+        let deadline = match &mut self.leader {
             Some(leader) => leader.reconcile_cluster(now, &self.state),
             None => now + self.options.failure_timeout,
-        }
+        };
+        self.update_authority();
+        deadline
     }
 
     fn poll_network_output(&mut self) -> Option<NetworkOutput> {

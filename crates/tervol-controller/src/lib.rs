@@ -10,11 +10,11 @@ mod state;
 mod timeouts;
 pub mod web;
 
-pub use controller::{ControllerCore, ControllerOptions};
+pub use controller::{AuthorityReport, ControllerCore, ControllerOptions};
 pub use leader::{AdminReply, AdminRequest, StatusReader};
 pub use state::{
     Applied, AttachCommand, BalanceScope, CloneCommand, ClusterState, Command, ElectionCause, ElectionKind,
-    ImportCommand, ImportStep, MoveCause, PurgeCause, RecoveryCommand, ServerLoad, ServerRecord, SlowDelay,
+    ImportCommand, ImportStep, MoveCause, PurgeCause, RecoveryCommand, Retention, ServerLoad, ServerRecord, SlowDelay,
     SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
 };
 pub use tervol_api::{self as api, client};

@@ -60,6 +60,8 @@ pub(crate) struct Timeouts {
     /// How long a request waits for a volume's last clients to leave.
     pub client_release: Duration,
     pub admin_retry_interval: Duration,
+    /// Between two positions that a witness stores while no client waits for them.
+    pub witness_interval: Duration,
     /// For the progress of a verification or an inspection.
     pub report_poll_interval: Duration,
     pub report: Duration,
@@ -138,6 +140,7 @@ impl Timeouts {
             admin_operation: failure_timeout * 20,
             client_release: failure_timeout / 2,
             admin_retry_interval: period / 4,
+            witness_interval: period / 10,
             report_poll_interval: period / 10,
             report: failure_timeout * 30,
             recovery_plan: failure_timeout * 3600,

@@ -55,6 +55,7 @@ fn answer_message(
                     ControlCommand::Volume(config.clone())
                 }
                 ControlRequest::Detach { volume_id, .. } => ControlCommand::VolumeDeleted {
+                    timeline_id: Default::default(),
                     cluster_id: Default::default(),
                     volume_id,
                     revision: Default::default(),

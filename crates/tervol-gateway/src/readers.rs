@@ -177,7 +177,7 @@ impl ReaderSet {
     pub fn handle_volume_change(&mut self, command: &ControlCommand) {
         let (cluster_id, volume_id, revision, config) = match *command {
             ControlCommand::Volume(ref config) => (config.cluster_id, config.volume_id, config.revision, Some(config)),
-            ControlCommand::VolumeDeleted { cluster_id, volume_id, revision }
+            ControlCommand::VolumeDeleted { cluster_id, volume_id, revision, .. }
             | ControlCommand::NotGranted { cluster_id, volume_id, revision } => (cluster_id, volume_id, revision, None),
             _ => return,
         };

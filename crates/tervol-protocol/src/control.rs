@@ -191,6 +191,14 @@ pub enum ControlRequest {
         #[n(2)]
         range: crate::HeldRange,
     },
+    /// Answers `StorePosition` with the position that is durable on the server's disk.
+    #[n(25)]
+    PositionStored {
+        #[n(0)]
+        boot_id: BootId,
+        #[n(1)]
+        position: crate::TimelinePosition,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -206,7 +214,6 @@ pub enum ControlCommand {
         nonce: u64,
     },
     /// Every config that names the server. Sent after registration commits and on a fingerprint mismatch.
-    /// The server refuses the list if a local replica [contradicts](crate::ReplicaEvidence::contradicts_state) it.
     #[n(1)]
     Assignments {
         #[n(0)]
@@ -214,11 +221,9 @@ pub enum ControlCommand {
         #[n(1)]
         boot_id: BootId,
         #[n(2)]
-        revision: Revision,
+        position: crate::TimelinePosition,
         #[n(3)]
         configs: Vec<VolumeConfig>,
-        #[n(4)]
-        removed: crate::RemovedReplicas,
         /// Replicas from before a controller recovery, which the server must keep.
         #[n(5)]
         unclaimed_ids: Vec<ReplicaId>,
@@ -240,6 +245,9 @@ pub enum ControlCommand {
         volume_id: VolumeId,
         #[n(2)]
         revision: Revision,
+        /// The timeline that has allocated `revision`.
+        #[n(3)]
+        timeline_id: crate::TimelineId,
     },
     /// Asks the primary to pause writes, for at most one failure timeout, and to send `HandoverReady`.
     #[n(5)]
@@ -363,15 +371,28 @@ pub enum ControlCommand {
         #[n(1)]
         attachments: Vec<crate::RecordedAttachment>,
     },
+    /// To a witness, which then contradicts every controller state that lacks `position`.
+    #[n(18)]
+    StorePosition {
+        #[n(0)]
+        cluster_id: ClusterId,
+        #[n(1)]
+        boot_id: BootId,
+        #[n(2)]
+        position: crate::TimelinePosition,
+    },
 }
 
 impl ControlCommand {
     /// Returns the sender's generation, for every command that can change which replicas a server runs.
     pub fn find_generation(&self) -> Option<u64> {
         match self {
-            Self::Assignments { revision, .. }
-            | Self::VolumeDeleted { revision, .. }
-            | Self::Volume(VolumeConfig { revision, .. }) => Some(revision.get_generation()),
+            Self::Assignments { position, .. } | Self::StorePosition { position, .. } => {
+                Some(position.revision.get_generation())
+            }
+            Self::VolumeDeleted { revision, .. } | Self::Volume(VolumeConfig { revision, .. }) => {
+                Some(revision.get_generation())
+            }
             Self::TakeInventory { generation, .. } => Some(*generation),
             _ => None,
         }
@@ -383,6 +404,7 @@ impl ControlCommand {
             Self::RegistrationRequired { cluster_id, .. }
             | Self::Assignments { cluster_id, .. }
             | Self::TakeInventory { cluster_id, .. }
+            | Self::StorePosition { cluster_id, .. }
             | Self::SnapshotList { cluster_id, .. }
             | Self::VolumeDeleted { cluster_id, .. }
             | Self::NotGranted { cluster_id, .. }

@@ -50,23 +50,20 @@ impl Epoch {
 /// The part of a heartbeat that shows whether the controllers know all that the server does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Holdings {
-    /// `None` if the server has no replica.
+    /// `None` if the disk has neither a replica nor a position.
     #[n(0)]
     pub cluster_id: Option<ClusterId>,
-    /// The highest one of which the server has evidence.
+    /// The highest one of which the server has evidence. Replicas of server format 1 show no position, only IDs.
     #[n(1)]
     pub revision: Revision,
     #[n(2)]
-    pub max_replica_id: ReplicaId,
+    pub has_replicas: bool,
     /// The length of `unclaimed_ids` in the last `Assignments`.
     #[n(3)]
     pub unclaimed_replica_count: usize,
-    /// The replica for which the server has refused the last `Assignments`.
+    /// The newest one that the server has acted on.
     #[n(4)]
-    pub contradiction: Option<crate::ReplicaEvidence>,
-    /// That of the newest config that the server has applied.
-    #[n(5)]
-    pub config_position: crate::TimelinePosition,
+    pub position: crate::TimelinePosition,
 }
 
 /// All replicas of a server from before `generation`. They are durably sealed, so their logs no longer change.
@@ -125,6 +122,10 @@ pub struct InventoryEntry {
 }
 
 impl InventoryEntry {
+    pub fn get_config_position(&self) -> crate::TimelinePosition {
+        crate::TimelinePosition { revision: self.config_revision, timeline_id: self.timeline_id }
+    }
+
     /// `positions` runs from the applied record to the last one, and `state` is that after the last one.
     pub fn new(
         replica_id: ReplicaId,

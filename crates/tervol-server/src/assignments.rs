@@ -3,22 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
-    ChecksumPhase, ClusterId, ControlCommand, ControlRequest, Coverage, Holdings, Inventory, InventoryEntry, LineageId,
-    NetworkOutput, NodeId, Position, RemovedReplicas, ReplicaEvidence, ReplicaHeader, ReplicaId, Revision, ServerId,
+    ChecksumPhase, ClusterId, ControlCommand, ControlRequest, ControllerPosition, Coverage, Holdings, Inventory,
+    InventoryEntry, LineageId, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId, Revision, ServerId,
     StoredReplica, TimelinePosition, VolumeConfig, VolumeId, VolumeState,
 };
 use tervol_replication::Replica;
 
 use crate::clones::{clone_stored_replica, iter_origin_holders};
 use crate::effects::ReplicaKey;
-use crate::inventory::{
-    compute_last_state, describe_displaced_replica, get_last_position, remove_invalid_seal, seal_replicas,
-};
+use crate::inventory::{compute_last_state, describe_displaced_replica, remove_invalid_seal, seal_replicas};
 use crate::replicas::ReplicaSet;
 
 pub(crate) struct Assignments {
     server_id: ServerId,
-    /// That of the replicas on disk. A server without any joins the first cluster that addresses it.
+    /// That of the replicas and of the position on disk. A server with neither joins the first cluster that addresses it.
     cluster_id: Option<ClusterId>,
     /// The last other cluster that was logged.
     refused_cluster_id: Option<ClusterId>,
@@ -32,22 +30,26 @@ pub(crate) struct Assignments {
     revision: Option<Revision>,
     /// The highest revision of which the disk or a controller has given evidence.
     max_revision: Revision,
-    /// That of the newest config that a replica has stored, or that was installed since the start.
-    config_position: TimelinePosition,
+    /// The newest one that this shard has acted on. It is durable before any effect of that action.
+    position: Option<TimelinePosition>,
+    /// The controllers wait until a position with at least this revision is durable.
+    awaited_revision: Option<Revision>,
     /// The replicas that must be kept although no config names them.
     unclaimed_ids: BTreeSet<ReplicaId>,
     /// The unclaimed replicas that ran until this server got another replica of their volume. Only a restart can run them.
     displaced: BTreeMap<ReplicaId, InventoryEntry>,
-    /// Why the last full list was refused. No command changes a replica until another list is accepted.
-    contradiction: Option<ReplicaEvidence>,
 }
 
 impl Assignments {
-    pub fn new(server_id: ServerId, mut recovered: Vec<StoredReplica>) -> Self {
+    pub fn new(server_id: ServerId, mut recovered: Vec<StoredReplica>, stored: Option<ControllerPosition>) -> Self {
         recovered.iter_mut().for_each(remove_invalid_seal);
-        let cluster_id = recovered.first().map(|replica| replica.header.cluster_id);
-        let max_revision = recovered.iter().map(find_max_revision).max().unwrap_or_default();
-        let config_position = recovered.iter().map(|replica| replica.header.config_position).max().unwrap_or_default();
+        let cluster_id =
+            recovered.first().map(|replica| replica.header.cluster_id).or(stored.map(|stored| stored.cluster_id));
+        // A disk of an earlier format has only the positions in its headers.
+        let header_positions = recovered.iter().map(|replica| replica.header.config_position);
+        let position = header_positions.chain(stored.map(|stored| stored.position)).max();
+        let revisions = recovered.iter().map(find_max_revision).chain(position.map(|position| position.revision));
+        let max_revision = revisions.max().unwrap_or_default();
         let recovered = recovered.into_iter().map(|replica| (replica.replica_id, replica)).collect();
         Self {
             server_id,
@@ -58,18 +60,22 @@ impl Assignments {
             waiting_clones: BTreeMap::new(),
             revision: None,
             max_revision,
-            config_position,
+            position,
+            awaited_revision: None,
             unclaimed_ids: BTreeSet::new(),
             displaced: BTreeMap::new(),
-            contradiction: None,
         }
     }
 
     /// Returns false for the controllers of another cluster, and for those that a recovery has replaced.
     pub fn accept_sender(&mut self, set: &ReplicaSet, command: &ControlCommand) -> bool {
         // An empty server may have joined the new controllers before they took the ID of the cluster that they recover.
-        if matches!(command, ControlCommand::TakeInventory { .. }) && self.iter_replica_ids(set).next().is_none() {
-            self.cluster_id = None;
+        if let ControlCommand::TakeInventory { cluster_id, .. } = *command
+            && self.cluster_id != Some(cluster_id)
+            && !self.has_replicas(set)
+        {
+            (self.cluster_id, self.position, self.max_revision) = (Some(cluster_id), None, Revision(0));
+            self.store_position(set, TimelinePosition::default());
         }
         command.find_cluster_id().is_none_or(|cluster_id| self.accept_cluster(cluster_id))
             && command.find_generation().is_none_or(|generation| generation >= self.max_revision.get_generation())
@@ -93,22 +99,48 @@ impl Assignments {
     }
 
     pub fn is_received(&self) -> bool {
-        self.revision.is_some() && self.contradiction.is_none()
+        self.revision.is_some()
     }
 
-    fn iter_replica_ids(&self, set: &ReplicaSet) -> impl Iterator<Item = ReplicaId> {
-        set.replicas.values().map(Replica::get_id).chain(self.recovered.keys().chain(self.displaced.keys()).copied())
+    fn has_replicas(&self, set: &ReplicaSet) -> bool {
+        !(set.replicas.is_empty() && self.recovered.is_empty() && self.displaced.is_empty())
     }
 
     pub fn describe_holdings(&self, set: &ReplicaSet) -> Holdings {
-        let max_replica_id = self.iter_replica_ids(set).max();
         Holdings {
-            cluster_id: max_replica_id.and(self.cluster_id),
+            cluster_id: self.position.and(self.cluster_id),
             revision: self.max_revision,
-            max_replica_id: max_replica_id.unwrap_or_default(),
+            has_replicas: self.has_replicas(set),
             unclaimed_replica_count: self.unclaimed_ids.len(),
-            contradiction: self.contradiction,
-            config_position: self.config_position,
+            position: self.position.unwrap_or_default(),
+        }
+    }
+
+    /// Must precede every action on the state at `position`. The WAL keeps that order, so nothing waits for a flush.
+    fn store_position(&mut self, set: &ReplicaSet, position: TimelinePosition) {
+        self.max_revision = self.max_revision.max(position.revision);
+        if let Some(cluster_id) = self.cluster_id
+            && self.position.is_none_or(|stored| stored.revision < position.revision)
+        {
+            self.position = Some(position);
+            set.effects.store.set_controller_position(ControllerPosition { cluster_id, position });
+        }
+    }
+
+    pub fn witness_position(&mut self, set: &ReplicaSet, position: TimelinePosition) {
+        // After a migration, `self.position` may be only in a header.
+        let known_position = self.position.take_if(|_| set.effects.store.get_durable_controller_position().is_none());
+        self.store_position(set, position.max(known_position.unwrap_or_default()));
+        self.awaited_revision.get_or_insert(position.revision);
+    }
+
+    pub fn acknowledge_durable_position(&mut self, set: &mut ReplicaSet) {
+        if let Some(revision) = self.awaited_revision
+            && let Some(ControllerPosition { position, .. }) = set.effects.store.get_durable_controller_position()
+            && position.revision >= revision
+        {
+            self.awaited_revision = None;
+            set.effects.send_to_controller(ControlRequest::PositionStored { boot_id: set.server.boot_id, position });
         }
     }
 
@@ -127,39 +159,16 @@ impl Assignments {
         self.revision = None;
         self.max_revision = self.max_revision.max(Revision::from_generation(generation - 1));
         self.waiting_clones.clear();
+        let durable = set.effects.store.get_durable_controller_position();
+        if durable.is_some_and(|durable| Some(durable.cluster_id) != self.cluster_id) {
+            return;
+        }
         if let Some(mut replicas) = seal_replicas(set, self.recovered.values_mut(), generation - 1) {
             replicas.extend(self.displaced.values().cloned());
             replicas.retain(|entry| entry.replica_id.0 < Revision::from_generation(generation).0);
             let inventory = Inventory { boot_id: set.server.boot_id, generation, replicas };
             set.effects.send_to_controller(ControlRequest::Inventory(inventory));
         }
-    }
-
-    fn find_contradiction(
-        &self,
-        set: &ReplicaSet,
-        revision: Revision,
-        configs: &[VolumeConfig],
-        removed: &RemovedReplicas,
-    ) -> Option<ReplicaEvidence> {
-        let listed: BTreeMap<_, _> =
-            configs.iter().filter_map(|config| Some((self.find_assigned_id(config)?, config))).collect();
-        let running = set.replicas.values().map(|replica| {
-            let VolumeConfig { volume_id, epoch, primary, revision, .. } = *replica.get_config();
-            ReplicaEvidence { replica_id: replica.get_id(), volume_id, epoch, has_primary: primary.is_some(), revision }
-        });
-        let stopped = self.recovered.values().map(|stored| ReplicaEvidence {
-            replica_id: stored.replica_id,
-            volume_id: stored.header.volume_id,
-            epoch: stored.header.sealed_epoch,
-            has_primary: get_last_position(stored).epoch == stored.header.sealed_epoch,
-            revision: find_max_revision(stored),
-        });
-        // A single config can overtake a list. The disk's content precedes this boot's registration, and so every list.
-        running
-            .filter(|evidence| evidence.revision <= revision)
-            .chain(stopped)
-            .find(|evidence| evidence.contradicts_state(revision, listed.get(&evidence.replica_id).copied(), removed))
     }
 
     fn find_assigned_id(&self, config: &VolumeConfig) -> Option<ReplicaId> {
@@ -172,22 +181,15 @@ impl Assignments {
     pub fn apply_full_list(
         &mut self,
         set: &mut ReplicaSet,
-        revision: Revision,
+        position: TimelinePosition,
         configs: Vec<VolumeConfig>,
-        removed: &RemovedReplicas,
         unclaimed_ids: Vec<ReplicaId>,
     ) {
+        let revision = position.revision;
         if self.revision > Some(revision) {
             return;
         }
-        if let Some(evidence) = self.find_contradiction(set, revision, &configs, removed) {
-            if self.contradiction.replace(evidence).is_none() {
-                tracing::error!(%revision, ?evidence, "refusing controllers whose state lacks a change of a local replica");
-            }
-            return;
-        }
-        self.contradiction = None;
-        self.max_revision = self.max_revision.max(revision);
+        self.store_position(set, position);
         self.unclaimed_ids = unclaimed_ids.into_iter().collect();
         self.waiting_clones.retain(|_, config| config.revision > revision);
         let listed: BTreeSet<VolumeId> = configs.iter().map(|config| config.volume_id).collect();
@@ -204,7 +206,7 @@ impl Assignments {
 
     pub fn apply_config(&mut self, set: &mut ReplicaSet, config: VolumeConfig) {
         if self.is_received() && Some(config.revision) > self.revision {
-            self.max_revision = self.max_revision.max(config.revision);
+            self.store_position(set, config.get_timeline_position());
             self.install_config(set, config);
             self.delete_recovered(set, self.max_removed_id);
         }
@@ -228,14 +230,15 @@ impl Assignments {
         }
     }
 
-    pub fn apply_deletion(&mut self, set: &mut ReplicaSet, volume_id: VolumeId, revision: Revision) {
+    pub fn apply_deletion(&mut self, set: &mut ReplicaSet, volume_id: VolumeId, position: TimelinePosition) {
         if !self.is_received() {
             return;
         }
         let waiting_clone = self.waiting_clones.remove(&volume_id);
         if waiting_clone.is_some() || set.replicas.contains_key(&volume_id) {
+            self.store_position(set, position);
             self.delete_replica(set, volume_id);
-            self.revision = self.revision.max(Some(revision));
+            self.revision = self.revision.max(Some(position.revision));
         }
     }
 
@@ -266,7 +269,6 @@ impl Assignments {
             return;
         }
         self.waiting_clones.remove(&volume_id);
-        self.config_position = self.config_position.max(config.get_timeline_position());
         let existing_id = existing.map(Replica::get_id);
         let assigned_id = self.find_assigned_id(&config);
         let retained_id = existing_id.filter(|id| config.retained_replicas.iter().any(|other| other.replica_id == *id));

@@ -22,7 +22,7 @@ use crate::{ServerError, ServerOptions};
 /// What a shard has found on the disk.
 #[derive(Clone, Debug, Default)]
 pub struct ShardContent {
-    /// `None` without a replica.
+    /// `None` without a replica and a controller position.
     pub cluster_id: Option<ClusterId>,
     pub keys: BTreeSet<ShardKey>,
 }
@@ -162,6 +162,7 @@ impl Coordinator {
             &mut ControlCommand::Volume(VolumeConfig { volume_id, .. }) => {
                 self.send_command(self.owners.get_owner(volume_id), command)
             }
+            ControlCommand::StorePosition { .. } => self.send_command(0, command),
             ControlCommand::TestLink { .. } => self.send_command(self.busiest_shard, command),
             // A shard ignores a command for a volume that it lacks.
             _ => self.broadcast_input(&ShardInput::FromController(Message::ControlCommand(Box::new(command)))),

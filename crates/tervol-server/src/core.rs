@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tervol_protocol::{ControlCommand, Message, NetworkOutput, Node, NodeId, ServerId, Timestamp};
+use tervol_protocol::{ControlCommand, Message, NetworkOutput, Node, NodeId, ServerId, TimelinePosition, Timestamp};
 use tervol_replication::{Counters, ServerState, Timeouts};
 use tervol_storage::{DiskQueue, Recovery, Store, StoreError, StoreOptions};
 
@@ -101,7 +101,11 @@ impl ShardCore {
     fn start_running(&mut self, store: Store, recovery: Recovery, now: Timestamp) {
         let headers = recovery.replicas.iter().map(|replica| &replica.header);
         self.content = Some(ShardContent {
-            cluster_id: headers.clone().next().map(|header| header.cluster_id),
+            cluster_id: headers
+                .clone()
+                .next()
+                .map(|header| header.cluster_id)
+                .or(store.get_durable_controller_position().map(|stored| stored.cluster_id)),
             keys: headers.map(|header| header.volume_id.get_shard_key()).collect(),
         });
         store.share_disk_limits(&self.resources.disk_limits, self.shard);
@@ -169,6 +173,7 @@ impl ShardCore {
 impl RunningServer {
     fn new(options: &ServerOptions, store: Store, recovery: Recovery, now: Timestamp) -> Self {
         let Recovery { disk_id, boot_generation, recent_boot_ids, wal_position, replicas } = recovery;
+        let controller_position = store.get_durable_controller_position();
         tracing::info!(%disk_id, boot_generation, wal_position, replica_count = replicas.len(), "store opened");
         let mut server = ServerState::new(options.boot_id, options.failure_timeout, options.limits);
         server.set_time(now);
@@ -177,7 +182,7 @@ impl RunningServer {
         store_task.spawn(store.run());
         Self {
             set: ReplicaSet::new(server, Effects::new(store)),
-            assignments: Assignments::new(ServerId::from_name(&options.name), replicas),
+            assignments: Assignments::new(ServerId::from_name(&options.name), replicas, controller_position),
             history: DiskHistory { disk_id, boot_generation, recent_boot_ids, wal_position },
             scrubber: Scrubber::new(options.scrub, now),
             clone_tasks: CloneTasks::new(),
@@ -200,17 +205,20 @@ impl RunningServer {
             ControlCommand::RegistrationRequired { boot_id, nonce, .. } if boot_id == options.boot_id => {
                 registration::send_registration(&mut self.set, options, &self.history, nonce);
             }
-            ControlCommand::Assignments { boot_id, revision, configs, removed, unclaimed_ids, .. }
+            ControlCommand::Assignments { boot_id, position, configs, unclaimed_ids, .. }
                 if boot_id == options.boot_id =>
             {
-                self.assignments.apply_full_list(&mut self.set, revision, configs, &removed, unclaimed_ids);
+                self.assignments.apply_full_list(&mut self.set, position, configs, unclaimed_ids);
+            }
+            ControlCommand::StorePosition { boot_id, position, .. } if boot_id == options.boot_id => {
+                self.assignments.witness_position(&self.set, position);
             }
             ControlCommand::TakeInventory { boot_id, generation, .. } if boot_id == options.boot_id => {
                 self.assignments.send_inventory(&mut self.set, generation);
             }
             ControlCommand::Volume(config) => self.assignments.apply_config(&mut self.set, config),
-            ControlCommand::VolumeDeleted { volume_id, revision, .. } => {
-                self.assignments.apply_deletion(&mut self.set, volume_id, revision)
+            ControlCommand::VolumeDeleted { volume_id, revision, timeline_id, .. } => {
+                self.assignments.apply_deletion(&mut self.set, volume_id, TimelinePosition { revision, timeline_id })
             }
             ControlCommand::TestLink { peer_id, byte_count } => {
                 self.set.effects.outputs.push_back(build_echo(self.set.server.now, peer_id, byte_count))
@@ -268,6 +276,7 @@ impl RunningServer {
             registration::send_heartbeat(&mut self.set, &self.assignments, is_disk_stalled, performance);
         }
         self.set.deliver_completions();
+        self.assignments.acknowledge_durable_position(&mut self.set);
         self.assignments.install_waiting_clones(&mut self.set);
         let is_clone_task_runnable = self.clone_tasks.poll_tasks(&mut self.set);
         let scrub_time = self.scrubber.poll_reads(&mut self.set, other_load);

@@ -60,7 +60,7 @@ pub(crate) fn compute_last_state(stored: &StoredReplica) -> VolumeState {
     state
 }
 
-pub(crate) fn get_last_position(stored: &StoredReplica) -> Position {
+fn get_last_position(stored: &StoredReplica) -> Position {
     stored.unapplied.last().map_or(stored.applied, |record| record.position)
 }
 

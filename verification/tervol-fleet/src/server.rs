@@ -173,6 +173,10 @@ impl SimulatedServer {
                 let is_first = !std::mem::replace(&mut self.has_assignments, true);
                 configs.into_iter().fold(is_first, |is_changed, config| self.install_config(config) | is_changed)
             }
+            ControlCommand::StorePosition { boot_id, position, .. } if boot_id == self.registration.boot_id => {
+                requests.push(ControlRequest::PositionStored { boot_id, position });
+                false
+            }
             ControlCommand::Volume(config) if self.has_assignments => self.install_config(config),
             ControlCommand::PrepareHandover { volume_id, epoch, target } => {
                 requests.push(ControlRequest::HandoverReady { volume_id, epoch, target });

@@ -25,6 +25,8 @@ pub enum Violation {
     SavedWriteLost { volume_id: VolumeId, saved: Position, last: Position },
     #[error("last copy deleted: server={server} deleted replica_id={replica_id}, whose data may exist nowhere else")]
     LastCopyDeleted { server: usize, replica_id: ReplicaId },
+    #[error("change undone: restored controllers have authority, although they lack {change}")]
+    ChangeUndone { change: &'static str },
     #[error("position reused: volume_id={volume_id} has two different records at {position:?}")]
     PositionReused { volume_id: VolumeId, position: Position },
     #[error("replica differs {occasion}: replica_id={replica_id}: {difference}")]

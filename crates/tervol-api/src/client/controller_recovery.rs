@@ -5,7 +5,10 @@ use tervol_protocol::VolumeId;
 
 use super::{ApiClient, ClientError};
 use crate::validate_grant;
-use crate::{ApiError, ControllerRecoveryStatus, DiscardRequest, StartRecoveryQuery, UnclaimedState, UnclaimedVolume};
+use crate::{
+    AcceptVolumeQuery, ApiError, ControllerRecoveryStatus, DiscardRequest, ResumeRequest, StartRecoveryQuery,
+    UnclaimedState, UnclaimedVolume,
+};
 
 impl ApiClient {
     pub async fn get_controller_recovery(&self) -> Result<ControllerRecoveryStatus, ClientError> {
@@ -24,9 +27,22 @@ impl ApiClient {
         self.send_request(Method::POST, "controller-recovery", add_parameters).await
     }
 
-    pub async fn accept_unconfirmed_volume(&self, volume_id: VolumeId) -> Result<(), ClientError> {
+    pub async fn finish_controller_recovery(&self) -> Result<(), ClientError> {
+        self.send_request(Method::POST, "controller-recovery/completion", |request| request).await
+    }
+
+    pub async fn resume_controllers(&self, omitted_servers: Vec<String>) -> Result<(), ClientError> {
+        let body = ResumeRequest { omitted_servers };
+        self.send_request(Method::POST, "controller-recovery/resumption", |request| request.json(&body)).await
+    }
+
+    pub async fn accept_unconfirmed_volume(
+        &self,
+        volume_id: VolumeId,
+        replica_id: Option<u64>,
+    ) -> Result<(), ClientError> {
         let path = format!("unclaimed-volumes/{volume_id}/acceptance");
-        match self.send_request(Method::POST, &path, |request| request).await {
+        match self.send_request(Method::POST, &path, |request| request.query(&AcceptVolumeQuery { replica_id })).await {
             // An attempt whose response was lost may have accepted it.
             Err(ClientError::Api(
                 ApiError::UnknownUnclaimedVolume { .. } | ApiError::ControllerRecoveryRefused { .. },

@@ -119,8 +119,13 @@ impl ClusterStatus {
         // Servers that outdated controllers refuse only seem offline, and their restart would fence the guests.
         let is_outdated = self.state_problem.is_some() && 2 * self.online_server_count < self.server_count;
         let volume_advice = self.describe_volume_advice(volumes).filter(|_| !is_outdated);
+        let witness_advice = self.witness_problem.iter().map(|problem| format!("All {problem}."));
         let divergence_advice = volumes.iter().find_map(VolumeStatus::describe_divergence_advice);
-        state_advice.chain(volume_advice).chain(divergence_advice).reduce(|first, second| format!("{first} {second}"))
+        state_advice
+            .chain(volume_advice)
+            .chain(divergence_advice)
+            .chain(witness_advice)
+            .reduce(|first, second| format!("{first} {second}"))
     }
 
     /// Answers what to do about the unavailable ones of `volumes`. Returns `None` if there are none.

@@ -34,15 +34,6 @@ impl StatusReader<'_> {
         }
     }
 
-    /// Returns whether the volume no longer exists, or a member has the change that `stale_ids` lack and no two lack it.
-    pub(crate) fn is_config_in_every_quorum(&self, name: &str, stale_ids: &[ServerId]) -> bool {
-        self.state.find_volume(name).is_none_or(|record| {
-            let members = &record.config.members;
-            members.iter().filter(|member| stale_ids.contains(&member.location.server_id)).count()
-                < members.len().min(2)
-        })
-    }
-
     /// Returns the volume's servers that have not had all their configs at any moment after `time`, or lack a revocation.
     pub(crate) fn list_stale_servers(
         &self,

@@ -18,6 +18,7 @@ mod hosts;
 mod image_wait;
 mod images;
 mod ledger;
+mod lock;
 mod maintenance;
 mod outbox;
 mod path_test;
@@ -45,10 +46,11 @@ mod verify;
 mod view;
 mod volume_search;
 mod volumes;
+mod witnesses;
 
 use std::collections::VecDeque;
 
-use tervol_protocol::{ControlCommand, NetworkOutput, NodeId, ServerId, Timestamp, VolumeId};
+use tervol_protocol::{ControlCommand, NetworkOutput, NodeId, Revision, ServerId, Timestamp, VolumeId};
 
 use self::admin::{OperationTable, Outcome};
 use self::balancer::Balancer;
@@ -74,6 +76,7 @@ pub(crate) struct Leader {
     servers: ServerTable,
     volumes: VolumeReconciler,
     gate: server_gate::ServerGate,
+    witnesses: witnesses::WitnessTracker,
     balancer: Balancer,
     purger: retention::Purger,
     operations: OperationTable,
@@ -97,7 +100,8 @@ impl Leader {
             timeouts,
             ids: UniqueIds::new(term),
             servers: ServerTable::new(now, timeouts, state),
-            gate: server_gate::ServerGate::new(&timeouts),
+            gate: server_gate::ServerGate::new(now, &timeouts, state),
+            witnesses: Default::default(),
             volumes: VolumeReconciler::default(),
             balancer: Balancer::new(now, state),
             purger: retention::Purger::new(now),
@@ -122,7 +126,28 @@ impl Leader {
     }
 
     pub fn take_commands(&mut self) -> Vec<Command> {
-        self.outbox.take_commands()
+        let commands = self.outbox.take_commands();
+        if self.has_authority() { commands } else { Vec::new() }
+    }
+
+    pub fn has_authority(&self) -> bool {
+        self.gate.has_authority()
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.gate.is_locked()
+    }
+
+    pub fn remove_lock(&mut self) {
+        self.gate.remove_lock();
+    }
+
+    pub fn validate_authority(&self, now: Timestamp, state: &ClusterState) -> Result<(), ApiError> {
+        if self.gate.is_proof_pending(now) { Err(ApiError::NotLeader) } else { self.gate.validate_state(state) }
+    }
+
+    pub fn poll_witnesses(&mut self, state: &ClusterState, revision: Revision) -> bool {
+        self.witnesses.poll_revision(state, revision)
     }
 
     pub fn poll_network_output(&mut self) -> Option<NetworkOutput> {
@@ -148,7 +173,12 @@ impl Leader {
     /// `state` already includes `command`.
     pub fn handle_applied(&mut self, now: Timestamp, state: &ClusterState, command: &Command, applied: Applied) {
         self.gate.record_state_change(state);
+        self.witnesses.record_command(command);
+        if applied.is_resumed {
+            self.gate.remove_lock();
+        }
         if let Some(server_id) = applied.registered_server {
+            self.witnesses.record_registration(server_id);
             self.record_server_return(now, server_id);
             self.servers.record_registration(now, server_id, &state.get_servers()[&server_id].registration);
             let Self { timeouts, servers, outbox, .. } = self;
@@ -187,7 +217,10 @@ impl Leader {
     }
 
     pub fn reconcile_cluster(&mut self, now: Timestamp, state: &ClusterState) -> Timestamp {
-        if self.gate.is_state_outdated() {
+        self.gate.remove_lock_if_proved(now);
+        if !self.has_authority() {
+            // Nothing can be restored meanwhile, so the retention clock stops.
+            self.purger = retention::Purger::new(now);
             return now + self.timeouts.sweep_interval;
         }
         for server_id in self.servers.expire_silent_servers(now, state, &mut self.outbox) {
@@ -219,6 +252,7 @@ impl Leader {
             (self.operations.count_operations() > 0).then_some(now + context.timeouts.admin_retry_interval),
             self.verifications.poll_verifications(context),
             self.recoveries.poll_recoveries(context),
+            self.witnesses.run_due_work(context),
         ];
         deadlines.into_iter().flatten().fold(self.servers.get_next_sweep_time(), Timestamp::min)
     }

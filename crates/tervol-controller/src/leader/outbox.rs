@@ -77,6 +77,7 @@ impl Outbox {
                     cluster_id: state.get_cluster_id(),
                     volume_id,
                     revision: state.get_revision(),
+                    timeline_id: state.get_position().timeline_id,
                 },
             ),
         }
@@ -108,13 +109,11 @@ impl Outbox {
         let server = &state.get_servers()[&server_id];
         let configs = server.load.volumes.iter().map(|id| state.get_volumes()[id].config.clone()).collect();
         let boot_id = server.registration.boot_id;
-        let revision = state.get_revision();
         let assignments = ControlCommand::Assignments {
             cluster_id: state.get_cluster_id(),
             boot_id,
-            revision,
+            position: state.get_position(),
             configs,
-            removed: server.removed_replicas.clone(),
             unclaimed_ids: state.iter_unclaimed_ids(server_id).collect(),
         };
         self.send(NodeId::Server(server_id), assignments);

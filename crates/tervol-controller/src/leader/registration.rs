@@ -34,6 +34,7 @@ impl Leader {
         if previous_boot_id == Some(registration.boot_id) {
             self.resend_assignments(now, state, server_id);
         } else if self.servers.challenges.get(&server_id) == Some(&(registration.boot_id, registration.nonce)) {
+            self.gate.record_registration(state, server_id, &registration);
             if let Some(holder) = find_name_holder(self.observe_cluster(now, state), server_id, &registration) {
                 let boot_id = registration.boot_id;
                 let address = holder.address.clone();

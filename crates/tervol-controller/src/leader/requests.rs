@@ -1,5 +1,6 @@
 //! Checks the sender of each request and turns it into an observation, a command or a reply.
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     Attachment, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings, ServerId,
     SessionEndReason, Timestamp, VolumeId, VolumeReport, VolumeSummary,
@@ -10,6 +11,7 @@ use super::claims::compute_demand;
 use super::snapshots::send_snapshot_list;
 use super::view::VolumeView;
 use super::volumes::VolumeTracker;
+use super::witnesses::collect_blocking_witnesses;
 use crate::api::ServerMode;
 use crate::state::{AttachCommand, is_proposal_resolved};
 use crate::{ClusterState, Command, ElectionCause, VolumeRecord};
@@ -31,6 +33,14 @@ impl Leader {
             }
             (NodeId::Server(server_id), ControlRequest::Register(registration)) => {
                 self.handle_registration(now, state, server_id, registration);
+            }
+            (NodeId::Server(server_id), ControlRequest::PositionStored { boot_id, position }) => {
+                let server = state.get_servers().get(&server_id);
+                if server.is_some_and(|server| server.registration.boot_id == boot_id)
+                    && state.contains_position(position)
+                {
+                    self.witnesses.record_stored_revision(server_id, position.revision);
+                }
             }
             (NodeId::Server(server_id), request) => {
                 let Some(record) = find_volume_id(&request).and_then(|id| state.get_volumes().get(&id)) else { return };
@@ -225,6 +235,12 @@ impl Leader {
             {
                 self.outbox.propose(Command::SurrenderVote { volume_id, replica_id, revision });
             }
+            // Restored controllers would not ask the new member for its writes, so the witnesses must be able to expose them.
+            ControlRequest::ProposeMembers(proposal)
+                if proposal.proof.is_some()
+                    && proposal.config_version == config.config_version
+                    && !collect_blocking_witnesses(self.observe_cluster(now, state)).is_empty()
+                    && !mutation::is_enabled(Mutation::PromoteWithoutWitnesses) => {}
             // A stale proposal goes through the log too, so that its refusal is on record.
             ControlRequest::ProposeMembers(proposal) if !is_proposal_resolved(record, &proposal) => {
                 let is_current = proposal.config_version == config.config_version;

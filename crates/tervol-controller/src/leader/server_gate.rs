@@ -1,12 +1,15 @@
-//! Stands between the leader and the nodes, so that no config reaches a server that knows more than the state does.
+//! Stands between the leader and the nodes, so that no config leaves a locked leader, or reaches a server that knows more
+//! than the state does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tervol_protocol::{
-    ClusterId, ControlCommand, ControlRequest, Heartbeat, Holdings, Message, NetworkOutput, NodeId, ServerId, Timestamp,
+    ClusterId, ControlCommand, ControlRequest, Heartbeat, Holdings, Message, NetworkOutput, NodeId, Registration,
+    ServerId, Timestamp,
 };
 
+use super::lock::Lock;
 use super::outbox::Outbox;
 use crate::api::{ApiError, ControllerRecoveryStatus};
 use crate::{ClusterState, Command, RecoveryCommand, Timeouts};
@@ -16,6 +19,10 @@ const INVENTORY_REQUESTS_PER_INTERVAL: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct ServerGate {
+    /// `None` once the state is known to be current.
+    lock: Option<Lock>,
+    /// Until this time, a lock may only mean that the servers have yet to find this leader.
+    grace_deadline: Timestamp,
     /// The connected servers whose holdings the state does not cover.
     refused_servers: BTreeMap<ServerId, Holdings>,
     /// The other connected servers.
@@ -26,17 +33,35 @@ pub(crate) struct ServerGate {
 }
 
 impl ServerGate {
-    pub(super) fn new(timeouts: &Timeouts) -> Self {
-        Self { request_interval: timeouts.admin_retry_interval, ..Self::default() }
+    pub(super) fn new(now: Timestamp, timeouts: &Timeouts, state: &ClusterState) -> Self {
+        Self {
+            lock: Some(Lock::new(state, now + timeouts.failure)).filter(|lock| !lock.is_state_proved(now)),
+            grace_deadline: now + timeouts.leader_grace,
+            request_interval: timeouts.admin_retry_interval,
+            ..Self::default()
+        }
     }
 
-    /// Returns whether most connected servers are refused. A single server must not be able to stop the controllers.
-    pub(super) fn is_state_outdated(&self) -> bool {
-        self.refused_servers.len() > self.accepted_servers.len().max(1)
+    pub(super) fn is_locked(&self) -> bool {
+        self.lock.is_some()
+    }
+
+    pub(super) fn remove_lock(&mut self) {
+        self.lock = None;
+    }
+
+    pub(super) fn remove_lock_if_proved(&mut self, now: Timestamp) {
+        self.lock.take_if(|lock| lock.is_state_proved(now));
+    }
+
+    /// Empty controllers have no witnesses to wait for, and those that a recovery has replaced need not have restarted.
+    /// So a leader also has no authority while every connected server refuses it.
+    pub(super) fn has_authority(&self) -> bool {
+        self.lock.is_none() && (self.refused_servers.is_empty() || !self.accepted_servers.is_empty())
     }
 
     pub(super) fn is_server_accepted(&self, server_id: ServerId) -> bool {
-        self.accepted_servers.contains(&server_id)
+        self.has_authority() && self.accepted_servers.contains(&server_id)
     }
 
     pub(super) fn iter_connected_servers(&self) -> impl Iterator<Item = ServerId> {
@@ -44,12 +69,17 @@ impl ServerGate {
     }
 
     pub(super) fn validate_state(&self, state: &ClusterState) -> Result<(), ApiError> {
-        if state.is_collecting_inventories() || self.is_state_outdated() {
+        if state.is_collecting_inventories() || !self.has_authority() {
             return Err(ApiError::ControllerRecoveryRequired {
                 reason: self.describe_problem(state).unwrap_or_default(),
             });
         }
         Ok(())
+    }
+
+    /// Returns whether the lock will probably end without the operator, so that clients should retry.
+    pub(super) fn is_proof_pending(&self, now: Timestamp) -> bool {
+        now < self.grace_deadline && self.lock.as_ref().is_some_and(|lock| !lock.is_contradicted())
     }
 
     /// A refused server of this cluster may have a volume whose name the state would assign again.
@@ -68,6 +98,9 @@ impl ServerGate {
 
     /// Returns why servers or volumes are missing from the state, if any are.
     pub(super) fn describe_problem(&self, state: &ClusterState) -> Option<String> {
+        if let Some(lock) = &self.lock {
+            return Some(lock.describe_lock(state).to_string());
+        }
         if let Some(required_count) = state.find_required_server_count() {
             let reported_count = state.count_reported_servers();
             return Some(format!(
@@ -81,7 +114,11 @@ impl ServerGate {
             ));
         }
         let volume_count = state.count_unresolved_volumes();
-        (volume_count > 0).then(|| format!("volume_count={volume_count} lack replicas since the controller recovery"))
+        (volume_count > 0)
+            .then(|| format!("volume_count={volume_count} lack replicas since the controller recovery"))
+            .or_else(|| {
+                state.is_recovery_open().then(|| "no volume can be created until `tervol recovery finish`".into())
+            })
     }
 
     /// Returns `request` if the leader may handle it.
@@ -103,6 +140,13 @@ impl ServerGate {
                 }
                 self.refused_servers.remove(&server_id);
                 self.accepted_servers.insert(server_id);
+                if let Some(lock) = &mut self.lock {
+                    let server = state.get_servers().get(&server_id);
+                    if server.is_some_and(|server| server.registration.boot_id == heartbeat.boot_id) {
+                        lock.record_proof(server_id);
+                    }
+                    return Some(request);
+                }
                 if now >= self.interval_end {
                     self.interval_end = now + self.request_interval;
                     self.request_count = 0;
@@ -123,10 +167,28 @@ impl ServerGate {
         }
     }
 
+    /// `registration` must answer the challenge of an accepted heartbeat.
+    pub(super) fn record_registration(
+        &mut self,
+        state: &ClusterState,
+        server_id: ServerId,
+        registration: &Registration,
+    ) {
+        if let Some(lock) = &mut self.lock {
+            lock.record_registration(state, server_id, registration);
+        }
+    }
+
     fn refuse_server(&mut self, state: &ClusterState, outbox: &mut Outbox, server_id: ServerId, holdings: Holdings) {
         self.accepted_servers.remove(&server_id);
         self.refused_servers.insert(server_id, holdings);
-        if state.is_collecting_inventories() && !is_foreign(state, &holdings) {
+        if is_foreign(state, &holdings) {
+            return;
+        }
+        if let Some(lock) = &mut self.lock {
+            lock.record_contradiction(server_id);
+        }
+        if state.is_collecting_inventories() {
             let generation = holdings.revision.compute_next_generation();
             outbox.propose(Command::Recover(RecoveryCommand::RaiseGeneration { generation }));
         }
@@ -152,20 +214,19 @@ impl ServerGate {
     }
 
     pub(super) fn is_output_permitted(&self, output: &NetworkOutput) -> bool {
-        let NetworkOutput::Send {
-            destination: NodeId::Server(server_id),
-            message: Message::ControlCommand(command),
-            ..
-        } = output
-        else {
+        use ControlCommand::{Assignments, RegistrationRequired, StorePosition, Volume, VolumeDeleted};
+        let NetworkOutput::Send { destination, message: Message::ControlCommand(command), .. } = output else {
             return true;
         };
-        let changes_replicas = matches!(
-            **command,
-            ControlCommand::Assignments { .. } | ControlCommand::Volume(_) | ControlCommand::VolumeDeleted { .. }
-        );
-        // A config that precedes the first heartbeat would overwrite the evidence that this state has diverged.
-        !changes_replicas || self.accepted_servers.contains(server_id)
+        match (destination, &**command) {
+            (_, RegistrationRequired { .. }) => true,
+            // A position that precedes the first heartbeat would overwrite the evidence that this state has diverged.
+            (
+                NodeId::Server(server_id),
+                Assignments { .. } | Volume(_) | VolumeDeleted { .. } | StorePosition { .. },
+            ) => self.is_server_accepted(*server_id),
+            _ => self.has_authority(),
+        }
     }
 
     pub(super) fn record_disconnect(&mut self, server_id: ServerId) {
@@ -217,9 +278,21 @@ impl ServerGate {
         Ok(RecoveryCommand::Start { cluster_id, generation, server_count })
     }
 
+    pub(crate) fn build_resume_command(
+        &self,
+        state: &ClusterState,
+        omitted_servers: &[String],
+    ) -> Result<Option<Command>, ApiError> {
+        self.validate_creation(state)?;
+        self.lock.as_ref().map(|lock| lock.build_resume_command(state, omitted_servers)).transpose()
+    }
+
     pub(crate) fn describe_recovery(&self, state: &ClusterState) -> ControllerRecoveryStatus {
         ControllerRecoveryStatus {
+            lock: self.lock.as_ref().map(|lock| lock.describe_lock(state)),
             is_started: state.get_revision().get_generation() > 0,
+            is_open: state.is_recovery_open(),
+            suggested_grants: state.list_suggested_grants(),
             connected_server_count: self.refused_servers.len() + self.accepted_servers.len(),
             refused_server_count: self.refused_servers.len(),
             reported_server_count: state.count_reported_servers(),

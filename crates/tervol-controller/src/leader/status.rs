@@ -40,6 +40,7 @@ impl<'a> StatusReader<'a> {
         ClusterStatus {
             health: if self.leader.gate.are_volumes_missing(self.state) { Health::Unavailable } else { health },
             state_problem: self.leader.gate.describe_problem(self.state),
+            witness_problem: self.describe_witness_problem().filter(|_| self.leader.has_authority()),
             leader: String::new(),
             controllers: Vec::new(),
             expiring_credentials_count: 0,
@@ -74,6 +75,24 @@ impl<'a> StatusReader<'a> {
 
     pub fn get_controller_recovery(&self) -> crate::api::ControllerRecoveryStatus {
         self.leader.gate.describe_recovery(self.state)
+    }
+
+    /// Returns why no change can be acknowledged, if too many witnesses are offline.
+    pub(crate) fn describe_witness_problem(&self) -> Option<String> {
+        let server_ids =
+            super::witnesses::collect_blocking_witnesses(self.leader.observe_cluster(self.now, self.state));
+        (!server_ids.is_empty()).then(|| {
+            format!(
+                "changes and promotions wait for the offline witnesses {}: start them, or run `tervol server remove` for \
+                 each that is lost for good",
+                crate::api::format_server_names(&self.state.list_server_names(server_ids))
+            )
+        })
+    }
+
+    /// Returns the command that unlocks the leader without a proof, or `None` if it is not locked.
+    pub fn plan_resumption(&self, omitted_servers: &[String]) -> Result<Option<crate::Command>, ApiError> {
+        self.leader.gate.build_resume_command(self.state, omitted_servers)
     }
 
     /// Returns the command that starts a controller recovery.

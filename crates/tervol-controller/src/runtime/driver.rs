@@ -64,9 +64,11 @@ pub(super) async fn drive_core(
         let mut outputs = Vec::new();
         let mut commands = Vec::new();
         let mut new_events = Vec::new();
+        let peer_reports = context.lock_recovery().list_authority_reports(context.timeouts.retry_interval);
         let (deadline, is_leading) = {
             let (mut locked, now) = shared.lock();
             let LockedCore { core, admin_waiters } = &mut *locked;
+            core.set_peer_reports(peer_reports);
             let write_result = completed_write.take();
             if term != leading_term || matches!(write_result, Some(Err(_))) {
                 if core.is_leading() {
@@ -97,6 +99,7 @@ pub(super) async fn drive_core(
 
             events.into_iter().for_each(|event| event.deliver_to(core, now));
             let deadline = core.advance(now);
+            context.authority_report.send_replace(core.find_authority_report());
             outputs.extend(std::iter::from_fn(|| core.poll_network_output()));
             while let Some((request_id, reply)) = core.poll_admin_reply() {
                 // The client may have disconnected.
@@ -187,12 +190,25 @@ fn find_leading_term(context: &Context, metrics: &RaftMetrics<TypeConfig>) -> Re
 /// Returns once idempotent `commands` are applied. They need no decision of the reconciler, so they bypass it.
 pub(super) async fn commit_commands(context: &Context, commands: Vec<Command>) -> Result<(), ApiError> {
     let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
+    if commands.iter().any(requires_authority) {
+        let (locked, now) = context.shared.lock();
+        locked.core.validate_authority(now)?;
+    }
     let actor = super::actor::find_actor();
     let commands: Vec<_> = commands.into_iter().map(|command| command.with_actor(actor.as_deref())).collect();
     let write = raft.client_write(build_batch(&commands));
     match tokio::time::timeout(context.timeouts.commit, write).await {
         Ok(Ok(_)) => Ok(()),
         _ => Err(ApiError::NotLeader),
+    }
+}
+
+/// Locked controllers still record who calls them, and take the commands that end the lock.
+fn requires_authority(command: &Command) -> bool {
+    match command {
+        Command::RecordSerial { .. } | Command::RecordApiClient { .. } | Command::ResumeWithoutServers { .. } => false,
+        Command::Recover(command) => !command.is_part_of_start(),
+        _ => true,
     }
 }
 

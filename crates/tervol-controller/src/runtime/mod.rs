@@ -40,7 +40,7 @@ use tervol_metrics::MetricsEndpoint;
 use tervol_protocol::{ServerId, Timestamp};
 use tervol_transport::{Credentials, Network, NetworkError, NetworkOptions};
 use tokio::net::TcpListener;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 
 use self::database::Database;
 use self::enrollment::Enrollment;
@@ -145,6 +145,8 @@ struct Context {
     standby_nodes: tervol_transport::StandbyNodes,
     enrollment: Mutex<Enrollment>,
     recovery: Mutex<Recovery>,
+    /// Sent after each turn of the driver, even if it is unchanged.
+    authority_report: watch::Sender<Option<crate::AuthorityReport>>,
     log_store: OnceLock<LogStore>,
     /// Empty until this member may take part in Raft.
     raft: OnceLock<Raft>,
@@ -211,6 +213,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         standby_nodes,
         enrollment: Mutex::new(enrollment),
         recovery: Mutex::new(recovery),
+        authority_report: watch::Sender::new(None),
         log_store: OnceLock::new(),
         raft: OnceLock::new(),
         is_voter: AtomicBool::new(false),

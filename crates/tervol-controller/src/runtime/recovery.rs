@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::database::{Change, Database};
 use super::log_store::LogStore;
 use super::{Context, RuntimeError, TypeConfig, compute_member_id};
+use crate::AuthorityReport;
 
 const VERSIONS_KEY: &str = "directory_versions";
 
@@ -33,6 +34,8 @@ pub(super) struct History {
     /// The highest known version of each member's directory, by Raft node ID.
     versions: BTreeMap<u64, u64>,
     is_caught_up: bool,
+    /// `None` while the member is locked.
+    authority: Option<AuthorityReport>,
 }
 
 struct PeerAnswer {
@@ -40,6 +43,10 @@ struct PeerAnswer {
     /// The end of the peer's log at its first answer. No later entry was committed with a vote of this member's earlier process.
     required_log_id: LogPosition,
     received_at: Instant,
+    /// The end of this member's own log at `received_at`.
+    own_log_id: LogPosition,
+    /// The peer lacks an entry that this member had at the previous answer, perhaps because it cannot decode it.
+    is_lagging: bool,
 }
 
 pub(super) struct Recovery {
@@ -73,9 +80,18 @@ impl Recovery {
 
     pub fn is_member_caught_up(&self, member_id: u64) -> bool {
         match self.answers.get(&member_id) {
-            Some(answer) => answer.history.is_caught_up && answer.received_at.elapsed() < self.grace_period,
+            Some(answer) => {
+                answer.history.is_caught_up && !answer.is_lagging && answer.received_at.elapsed() < self.grace_period
+            }
             None => member_id == self.member_id && self.is_complete(),
         }
+    }
+
+    /// Returns one element for each peer. No peer can be restored and elected within `max_age`.
+    pub fn list_authority_reports(&self, max_age: Duration) -> Vec<Option<AuthorityReport>> {
+        let find_report =
+            |answer: &PeerAnswer| answer.history.authority.filter(|_| answer.received_at.elapsed() < max_age);
+        self.answers.values().map(find_report).chain(std::iter::repeat(None)).take(self.peer_count).collect()
     }
 
     /// Whether this member has caught up, and has stored a version that shows it.
@@ -102,10 +118,14 @@ impl Recovery {
             || self.answers.values().filter(is_binding).all(|answer| last_log_id >= answer.required_log_id)
     }
 
-    fn record_answer(&mut self, member_id: u64, history: History) {
+    fn record_answer(&mut self, member_id: u64, history: History, own_log_id: LogPosition) {
+        let is_lagging = self.answers.get(&member_id).is_some_and(|answer| history.last_log_id < answer.own_log_id);
         let previous = self.answers.get(&member_id).map(|answer| answer.required_log_id);
         let required_log_id = previous.map_or(history.last_log_id, |previous| previous.min(history.last_log_id));
-        self.answers.insert(member_id, PeerAnswer { history, required_log_id, received_at: Instant::now() });
+        self.answers.insert(
+            member_id,
+            PeerAnswer { history, required_log_id, received_at: Instant::now(), own_log_id, is_lagging },
+        );
     }
 
     /// The own version stays until the member has caught up, so that another restart detects the same rollback.
@@ -132,8 +152,15 @@ impl Context {
         let mut log_store = self.log_store.get().filter(|_| self.get_enrollment().is_complete())?.clone();
         let vote = log_store.read_vote().await.ok()?;
         let last_log_id = log_store.find_last_log_id();
+        let authority = self.authority_report.borrow().to_owned();
         let recovery = self.lock_recovery();
-        Some(History { vote, last_log_id, versions: recovery.versions.clone(), is_caught_up: recovery.is_complete() })
+        Some(History {
+            vote,
+            last_log_id,
+            versions: recovery.versions.clone(),
+            is_caught_up: recovery.is_complete(),
+            authority,
+        })
     }
 }
 
@@ -141,7 +168,9 @@ impl Context {
 pub(super) async fn confirm_member_caught_up(context: &Context, member_id: u64) -> bool {
     let request = context.peers.call::<History>(member_id, "history", &());
     let result = tokio::time::timeout(context.timeouts.history_poll_interval, request).await;
-    matches!(result, Ok(Ok(history)) if history.is_caught_up)
+    let is_locked = context.authority_report.borrow().is_none();
+    // The next restart must leave an unlocked majority.
+    matches!(result, Ok(Ok(history)) if history.is_caught_up && (is_locked || history.authority.is_some()))
 }
 
 /// Polls the peers and stores the directory versions, until the storage fails.
@@ -150,11 +179,14 @@ pub(super) async fn exchange_histories(context: &Context, database: &Database) -
     let poll_peer = async |member_id: u64| -> Result<(), RuntimeError> {
         loop {
             if let Ok(history) = context.peers.call(member_id, "history", &()).await {
-                context.lock_recovery().record_answer(member_id, history);
+                let own_log_id = context.log_store.get().and_then(LogStore::find_last_log_id);
+                context.lock_recovery().record_answer(member_id, history, own_log_id);
+                context.shared.input_signal.notify_one();
             } else if let Some(answer) = context.lock_recovery().answers.get_mut(&member_id) {
                 answer.history.is_caught_up = false;
+                answer.history.authority = None;
             }
-            let delay = match context.lock_recovery().is_caught_up {
+            let delay = match context.lock_recovery().is_caught_up && context.authority_report.borrow().is_some() {
                 true => context.timeouts.history_poll_interval,
                 false => context.timeouts.member_poll_interval,
             };
@@ -204,4 +236,23 @@ pub(super) async fn wait_for_log(context: &Context, log_store: &LogStore) {
     }
     // The write queue is ordered, so that log is durable before the next directory version is.
     context.lock_recovery().is_caught_up = true;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_no_member_as_caught_up_whose_log_has_stopped() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let mut recovery = Recovery::load(&Database::open(directory.path()).unwrap(), "own", 2, Duration::MAX).unwrap();
+        let build_position = |index| Some(openraft::testing::log_id::<TypeConfig>(1, 1, index));
+        for (peer_index, own_index, expected) in [(5, 6, true), (6, 7, true), (6, 8, false), (8, 8, true)] {
+            let last_log_id = build_position(peer_index);
+            let history =
+                History { vote: None, last_log_id, versions: BTreeMap::new(), is_caught_up: true, authority: None };
+            recovery.record_answer(1, history, build_position(own_index));
+            assert_eq!(recovery.is_member_caught_up(1), expected, "peer_index={peer_index} own_index={own_index}");
+        }
+    }
 }

@@ -182,7 +182,6 @@ impl Transaction<'_> {
         // Until here the entry has provided the name for the events.
         self.state.access.grants.retain(|_, grants| !grants.is_empty());
         self.remove_ungranted_reader(gateway_id);
-        self.publish_grant_removal(pattern);
         Some(())
     }
 
@@ -224,9 +223,8 @@ impl Transaction<'_> {
         gateways
     }
 
-    /// Adds the grants and revocations of another state.
+    /// Adds the revocations of another state, but not its grants, which may have been removed since.
     pub(super) fn import_access(&mut self, other: &AccessState) {
-        self.state.access.grants.extend(other.grants.clone());
         self.state.access.api_clients.extend(other.api_clients.iter().cloned());
         for (holder, serial) in &other.used_serials {
             self.record_serial(holder, *serial);

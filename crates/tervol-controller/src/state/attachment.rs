@@ -128,7 +128,7 @@ impl Transaction<'_> {
             return None;
         }
         let volume_id = record.config.volume_id;
-        let error = record.validate_attach(command, self.state.is_gateway_admitted(gateway_id)).err();
+        let error = record.validate_attach(command, self.state.is_gateway_admitted(gateway_id, &record)).err();
         let is_granted = error.is_none();
         let refusal = Err(error.unwrap_or(AttachError::AttachedElsewhere { name: name.to_owned() }));
         let is_same_boot = |request: &AttachRequest| (request.gateway_id, request.boot_id) == (gateway_id, boot_id);

@@ -431,6 +431,28 @@ pub enum Command {
         #[n(1)]
         min_serial: u64,
     },
+    /// `previous_revision` is that of the witnesses that `server_ids` replace.
+    #[n(56)]
+    SetWitnesses {
+        #[n(0)]
+        previous_revision: Revision,
+        #[n(1)]
+        server_ids: std::collections::BTreeSet<ServerId>,
+    },
+    /// A write quorum of the previous witnesses has stored `revision`, at which they were replaced.
+    #[n(57)]
+    ReleasePreviousWitnesses {
+        #[n(0)]
+        revision: Revision,
+    },
+    /// The operator unlocks the leader without a proof. `omitted_ids` cease to be witnesses.
+    #[n(58)]
+    ResumeWithoutServers {
+        #[n(0)]
+        previous_revision: Revision,
+        #[n(1)]
+        omitted_ids: std::collections::BTreeSet<ServerId>,
+    },
 }
 
 #[derive(

@@ -33,13 +33,6 @@ impl NameFences {
         }
     }
 
-    pub fn add_fences(&mut self, name: &str, gateway_ids: &BTreeSet<GatewayId>) {
-        match self.0.iter_mut().find(|(other, _)| other == name) {
-            Some((_, fenced_ids)) => fenced_ids.extend(gateway_ids),
-            None => self.insert_entry(name, gateway_ids),
-        }
-    }
-
     pub fn iter_names(&self) -> impl Iterator<Item = &String> {
         self.0.iter().map(|(name, _)| name)
     }

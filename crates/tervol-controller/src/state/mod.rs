@@ -19,7 +19,6 @@ mod recovery;
 mod refusal;
 mod registration;
 mod release;
-mod removal;
 mod repair_log;
 mod retained_replicas;
 mod retention;
@@ -32,6 +31,7 @@ mod token;
 mod transaction;
 mod update;
 mod volume;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -53,9 +53,9 @@ pub use self::reconstruction::RecoveryCommand;
 pub(crate) use self::record::ReplicaRecord;
 pub use self::record::{ServerLoad, ServerRecord, VolumeRecord};
 pub(crate) use self::recovery::RecoveryOrder;
-pub(crate) use self::registration::is_next_boot;
+pub(crate) use self::registration::{is_disk_current, is_next_boot};
 pub(crate) use self::retained_replicas::MAX_RETAINED_REPLICA_COUNT;
-pub use self::retention::PurgeCause;
+pub use self::retention::{PurgeCause, Retention};
 pub(crate) use self::retention::{RetainedItem, parse_deleted_name};
 pub use self::slowness::SlowDelay;
 pub use self::snapshot::{SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry};
@@ -63,6 +63,8 @@ use self::transaction::Transaction;
 pub use self::transaction::{Applied, VolumeChange};
 pub use self::update::VolumeUpdate;
 pub(crate) use self::volume::validate_volume;
+pub use self::witnesses::Witnesses;
+pub(crate) use self::witnesses::{compute_read_quorum, compute_write_quorum};
 use crate::api::{Event, EventKind, RebuildLimits, SpaceLimits};
 pub(crate) use crate::api::{validate_grant, validate_name, validate_snapshot_name};
 
@@ -124,15 +126,21 @@ pub struct ClusterState {
     outages: Vec<(ServerId, Duration)>,
     #[n(25)]
     token_history: idempotency::TokenHistory,
+    #[n(26)]
+    witnesses: Witnesses,
 }
 
 impl ClusterState {
     /// Applies `command` if its preconditions hold.
     pub fn apply(&mut self, command: &Command) -> Applied {
+        let (revision, sequence) = (self.revision, self.event_log.get_next_sequence());
         let mut transaction = Transaction { state: self, applied: Applied::default() };
         transaction.execute_with_actor(command);
-        transaction.record_removed_replicas();
         transaction.resolve_pending_handovers();
+        // A witness stores only revisions, so a change without a config needs one too.
+        if transaction.state.revision == revision && transaction.state.event_log.get_next_sequence() != sequence {
+            transaction.allocate_id();
+        }
         transaction.applied
     }
 
@@ -206,6 +214,15 @@ impl ClusterState {
     pub fn iter_volumes_after(&self, after: &str) -> impl Iterator<Item = &VolumeRecord> {
         let range = self.volume_ids_by_name.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
         range.map(|(_, volume_id)| &self.volumes[volume_id])
+    }
+
+    /// Sorted. A server that is not registered appears as its ID.
+    pub(crate) fn list_server_names(&self, server_ids: impl IntoIterator<Item = ServerId>) -> Vec<String> {
+        let find_name =
+            |id| self.servers.get(&id).map_or_else(|| format!("{id}"), |server| server.registration.name.clone());
+        let mut names = Vec::from_iter(server_ids.into_iter().map(find_name));
+        names.sort_unstable();
+        names
     }
 
     pub(crate) fn get_server_name(&self, server_id: ServerId) -> &str {

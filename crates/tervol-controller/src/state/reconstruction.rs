@@ -1,10 +1,10 @@
 //! Controller recovery: empty controllers reconstruct the volumes from the servers' inventories.
 //!
 //! The replicas alone decide a volume's content and members. A surviving controller's state may be arbitrarily old, so it
-//! only supplies names and settings. A reported replica that no config names is *unclaimed*: its server keeps it until
+//! only supplies settings. A reported replica that no config names is *unclaimed*: its server keeps it until
 //! the operator discards it.
 
-mod divergence;
+mod history;
 mod membership;
 mod migration;
 mod names;
@@ -16,26 +16,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    ClusterId, GatewayId, Holdings, Inventory, InventoryEntry, MAX_GENERATION, Position, ReplicaId, Revision, ServerId,
-    VolumeId,
+    ClusterId, GatewayId, Holdings, Inventory, InventoryEntry, MAX_GENERATION, ReplicaId, Revision, ServerId, VolumeId,
 };
 
-use self::divergence::VolumeHistory;
+use self::history::History;
 pub use self::survivor::SurvivingSettings;
-use super::{ClusterState, Transaction, VolumeRecord};
-use crate::api::{ApiError, EventKind, ServerMode, UnclaimedState, UnclaimedVolume};
+use super::{ClusterState, Transaction, VolumeRecord, Witnesses};
+use crate::api::{ApiError, EventKind, GatewayGrants, ServerMode, UnclaimedState, UnclaimedVolume};
 
-/// The encoding is part of the on-disk format: append new variants at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum RecoveryCommand {
     #[n(0)]
     ImportSettings(#[n(0)] Box<SurvivingSettings>),
     #[n(1)]
     ImportVolumes(#[n(0)] Vec<VolumeRecord>),
-    /// Only in entries of earlier builds.
-    #[serde(rename = "Start")]
+    /// Collects inventories until `server_count` servers have reported. A repetition may change that number.
     #[n(2)]
-    StartWithoutTimelineChecks {
+    Start {
         #[n(0)]
         cluster_id: ClusterId,
         #[n(1)]
@@ -56,17 +53,17 @@ pub enum RecoveryCommand {
         #[n(1)]
         inventory: Inventory,
     },
-    /// Only in entries of earlier builds.
-    #[serde(rename = "AcceptVolume")]
+    /// Reconstructs a volume from its best replica, although that may lack saved writes. If the replicas may have several
+    /// histories, `replica_id` must select one.
     #[n(5)]
-    AcceptVolumeWithoutFences {
+    AcceptVolume {
         #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
+        replica_id: Option<ReplicaId>,
     },
-    /// Only in entries of earlier builds.
-    #[serde(rename = "DiscardReplicas")]
     #[n(6)]
-    DiscardReplicasWithoutFences {
+    DiscardReplicas {
         #[n(0)]
         volume_id: VolumeId,
         #[n(1)]
@@ -77,37 +74,9 @@ pub enum RecoveryCommand {
         #[n(0)]
         gateway: String,
     },
+    /// The operator expects no further volume, so that new ones may take any free name.
     #[n(8)]
-    ImportPurgedVolumes(#[n(0)] Vec<VolumeId>),
-    /// Collects inventories until `server_count` servers have reported. A repetition may change that number.
-    #[serde(rename = "StartWithTimelineChecks")]
-    #[n(9)]
-    Start {
-        #[n(0)]
-        cluster_id: ClusterId,
-        #[n(1)]
-        generation: u64,
-        #[n(2)]
-        server_count: usize,
-    },
-    /// No field of `ImportSettings`, because a follower of an earlier build stores that command without unknown fields.
-    #[n(10)]
-    ImportTimelineEnds(#[n(0)] Vec<(tervol_protocol::TimelineId, Revision)>),
-    /// Reconstructs a volume from its best replica, although that may lack saved writes.
-    #[serde(rename = "AcceptVolumeWithFences")]
-    #[n(11)]
-    AcceptVolume {
-        #[n(0)]
-        volume_id: VolumeId,
-    },
-    #[serde(rename = "DiscardReplicasWithFences")]
-    #[n(12)]
-    DiscardReplicas {
-        #[n(0)]
-        volume_id: VolumeId,
-        #[n(1)]
-        replica_ids: Vec<ReplicaId>,
-    },
+    Finish,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -115,50 +84,53 @@ pub(super) struct Reconstruction {
     /// Set while inventories are collected. No volume exists meanwhile.
     #[n(0)]
     required_server_count: Option<usize>,
-    /// The unclaimed replicas of each server whose current disk has reported.
+    /// From `Start` until `Finish`.
     #[n(1)]
-    reported_servers: BTreeMap<ServerId, BTreeSet<ReplicaId>>,
+    is_open: bool,
+    /// The unclaimed replicas of each server whose current disk has reported.
     #[n(2)]
-    unclaimed_replicas: BTreeMap<VolumeId, Vec<ReportedReplica>>,
-    /// The record from which each reconstructed volume has continued.
+    reported_servers: BTreeMap<ServerId, BTreeSet<ReplicaId>>,
     #[n(3)]
-    resolved_positions: BTreeMap<VolumeId, Position>,
-    /// From a surviving controller, until the volume is reconstructed or discarded.
+    unclaimed_replicas: BTreeMap<VolumeId, Vec<ReportedReplica>>,
     #[n(4)]
+    resolved_volumes: BTreeMap<VolumeId, ResolvedVolume>,
+    /// From a surviving controller, until the volume is reconstructed or discarded.
+    #[n(5)]
     surviving_volumes: BTreeMap<VolumeId, VolumeRecord>,
     /// From a surviving controller, until the server has reported.
-    #[n(5)]
-    surviving_modes: BTreeMap<String, ServerMode>,
-    /// The gateways that may attach volumes whose fences are lost.
     #[n(6)]
-    admitted_gateways: BTreeSet<GatewayId>,
-    /// From a surviving controller. Only the operator may revive these volumes.
+    surviving_modes: BTreeMap<String, ServerMode>,
+    /// Each gateway's patterns, from a surviving controller. They are only shown to the operator, until `Finish`.
     #[n(7)]
-    purged_volume_ids: BTreeSet<VolumeId>,
-    /// A later volume with one of these names would have inherited fences that are lost.
+    surviving_grants: Vec<(String, Vec<String>)>,
+    /// That of a surviving controller, or zero.
     #[n(8)]
-    fenced_names: BTreeSet<String>,
-    /// The unresolved volume to which the grants of each name belong.
+    surviving_revision: Revision,
+    /// The last revision that a surviving controller has of each timeline. A copy of running controllers lacks the rest.
     #[n(9)]
-    granted_volume_ids: BTreeMap<String, VolumeId>,
+    surviving_timeline_ends: BTreeMap<tervol_protocol::TimelineId, Revision>,
+    /// The gateways that may attach volumes whose fences are lost.
     #[n(10)]
-    surviving_timeline_ids: BTreeSet<tervol_protocol::TimelineId>,
-    /// `None` without a recovery, and in one of an earlier build, whose log entries must keep their effect.
+    admitted_gateways: BTreeSet<GatewayId>,
+    /// A later volume with one of these names would have inherited fences that are lost.
     #[n(11)]
-    timeline_checks: Option<TimelineChecks>,
+    fenced_names: BTreeSet<String>,
+    /// These names may lead to other data than their guests have seen, so no admission lifts their fences.
+    #[n(12)]
+    attach_only_names: BTreeSet<String>,
+    /// No volume is proved to have had one of these names last, so none gets it when it is reconstructed.
+    #[n(13)]
+    contested_names: BTreeSet<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub(crate) struct TimelineChecks {
-    /// The volumes that must not get their names, because another volume may have had that name later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+struct ResolvedVolume {
+    /// The volume has continued from it.
     #[n(0)]
-    ambiguous_volume_ids: BTreeSet<VolumeId>,
-    /// The last revision that a surviving controller has of each timeline. A copy of running controllers lacks the rest.
+    history: History,
+    /// The replicas of its first config.
     #[n(1)]
-    surviving_timeline_ends: BTreeMap<tervol_protocol::TimelineId, Revision>,
-    /// The history from which each reconstructed volume has continued.
-    #[n(2)]
-    resolved_histories: BTreeMap<VolumeId, VolumeHistory>,
+    claimed_ids: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -169,14 +141,20 @@ struct ReportedReplica {
     entry: InventoryEntry,
 }
 
+impl RecoveryCommand {
+    pub(crate) fn is_part_of_start(&self) -> bool {
+        matches!(self, Self::ImportSettings(_) | Self::ImportVolumes(_) | Self::Start { .. })
+    }
+}
+
 impl ClusterState {
     /// Returns the number of inventories that a running recovery waits for.
     pub fn find_required_server_count(&self) -> Option<usize> {
         self.reconstruction.required_server_count
     }
 
-    pub(crate) fn get_timeline_checks(&self) -> Option<&TimelineChecks> {
-        self.reconstruction.timeline_checks.as_ref()
+    pub(crate) fn is_recovery_open(&self) -> bool {
+        self.reconstruction.is_open
     }
 
     pub(crate) fn is_collecting_inventories(&self) -> bool {
@@ -200,21 +178,15 @@ impl ClusterState {
     /// Returns whether `holdings` show decisions that this state lacks. Those before its generation go into an inventory.
     pub(crate) fn is_behind_server(&self, server_id: ServerId, holdings: &Holdings) -> bool {
         let first_revision = Revision::from_generation(self.revision.get_generation());
-        let last_replica_id = self.servers.get(&server_id).and_then(|server| server.last_replica_id);
-        holdings.cluster_id.is_some_and(|cluster_id| cluster_id != self.get_cluster_id())
-            || holdings.max_replica_id > last_replica_id.unwrap_or_default().max(ReplicaId(first_revision.0))
-            || holdings.revision > self.revision
-            || self.has_diverged_from(holdings.config_position)
+        if holdings.cluster_id.is_some_and(|cluster_id| cluster_id != self.get_cluster_id()) {
+            // An empty server may have joined these controllers before they took the ID of the cluster that they recover.
+            return holdings.has_replicas
+                || !self.is_inventory_required(server_id)
+                || !self.servers.contains_key(&server_id);
+        }
+        holdings.revision > self.revision
+            || !self.contains_position(holdings.position)
             || self.is_collecting_inventories() && holdings.revision >= first_revision
-            || holdings.contradiction.is_some_and(|evidence| self.is_contradicted_by(server_id, &evidence))
-    }
-
-    fn is_contradicted_by(&self, server_id: ServerId, evidence: &tervol_protocol::ReplicaEvidence) -> bool {
-        self.servers.get(&server_id).is_some_and(|server| {
-            let mut records = server.load.volumes.iter().map(|volume_id| &self.volumes[volume_id]);
-            let record = records.find(|record| record.find_replica(server_id) == Some(evidence.replica_id));
-            evidence.contradicts_state(self.revision, record.map(|record| &record.config), &server.removed_replicas)
-        })
     }
 
     pub(crate) fn iter_unclaimed_ids(&self, server_id: ServerId) -> impl Iterator<Item = ReplicaId> {
@@ -225,18 +197,40 @@ impl ClusterState {
 
     /// Returns whether the volume has no config, but may still get one.
     pub(crate) fn is_volume_unresolved(&self, volume_id: VolumeId) -> bool {
-        let Reconstruction { unclaimed_replicas, surviving_volumes, resolved_positions, .. } = &self.reconstruction;
-        !resolved_positions.contains_key(&volume_id)
+        let Reconstruction { unclaimed_replicas, surviving_volumes, resolved_volumes, .. } = &self.reconstruction;
+        !resolved_volumes.contains_key(&volume_id)
             && (unclaimed_replicas.contains_key(&volume_id) || surviving_volumes.contains_key(&volume_id))
     }
 
-    /// Returns a surviving controller's records of the volumes that are not reconstructed yet.
-    pub(super) fn iter_surviving_volumes(&self) -> impl Iterator<Item = &VolumeRecord> {
-        self.reconstruction.surviving_volumes.values()
+    /// Returns the grants of a surviving controller that this state lacks.
+    pub(crate) fn list_suggested_grants(&self) -> Vec<GatewayGrants> {
+        let find_missing = |(gateway, patterns): &(String, Vec<String>)| {
+            let missing = patterns.iter().filter(|pattern| !self.is_granted(GatewayId::from_name(gateway), pattern));
+            let patterns = Vec::from_iter(missing.cloned());
+            (!patterns.is_empty()).then(|| GatewayGrants { gateway: gateway.clone(), patterns })
+        };
+        self.reconstruction.surviving_grants.iter().filter_map(find_missing).collect()
     }
 
-    pub(crate) fn is_gateway_admitted(&self, gateway_id: GatewayId) -> bool {
+    /// The name of a volume that no server has reported has no fence, so every gateway must be free of old guests before a
+    /// new volume can take it.
+    pub(crate) fn validate_recovery_finish(&self) -> Result<(), ApiError> {
+        let is_admitted =
+            |gateway: &str| self.reconstruction.admitted_gateways.contains(&GatewayId::from_name(gateway));
+        let reason = match self.iter_grants().find(|(gateway, _)| self.is_recovery_open() && !is_admitted(gateway)) {
+            _ if self.is_collecting_inventories() => "the servers have not reported yet".into(),
+            Some((gateway, _)) => {
+                format!("gateway={gateway} is not admitted: run `tervol recovery admit`, or remove its grants")
+            }
+            None => return Ok(()),
+        };
+        Err(ApiError::ControllerRecoveryRefused { reason })
+    }
+
+    /// Returns whether an admission covers the volume. During an import, only the client with its lock token can attach.
+    pub(crate) fn is_gateway_admitted(&self, gateway_id: GatewayId, record: &VolumeRecord) -> bool {
         self.reconstruction.admitted_gateways.contains(&gateway_id)
+            && (record.import_token.is_some() || !self.reconstruction.attach_only_names.contains(&record.config.name))
     }
 
     /// Returns the servers that a surviving controller knew, and that have not reported.
@@ -263,15 +257,14 @@ impl ClusterState {
         let evidence = self.collect_evidence(volume_id);
         let name = evidence.find_name().filter(|_| !self.is_collecting_inventories());
         let name = name.ok_or(ApiError::UnknownUnclaimedVolume { volume_id })?;
-        let history = self.get_timeline_checks().and_then(|checks| checks.resolved_histories.get(&volume_id));
-        let may_have_other_writes = |replica: &&ReportedReplica| {
-            history.is_some_and(|history| self.reconstruction.may_have_writes_outside(history, &replica.entry))
+        let has_diverged = |history: &History| {
+            let mut entries = evidence.replicas.iter().map(|replica| &replica.entry);
+            entries.any(|entry| {
+                entry.last_position > history.last_position || self.reconstruction.may_have_other_writes(history, entry)
+            })
         };
-        let state = match self.reconstruction.resolved_positions.get(&volume_id) {
-            Some(position) if evidence.replicas.iter().any(|replica| replica.entry.last_position > *position) => {
-                UnclaimedState::Diverged
-            }
-            Some(_) if evidence.replicas.iter().any(may_have_other_writes) => UnclaimedState::Diverged,
+        let state = match self.reconstruction.resolved_volumes.get(&volume_id) {
+            Some(resolved) if has_diverged(&resolved.history) => UnclaimedState::Diverged,
             Some(_) => UnclaimedState::Obsolete,
             None if evidence.replicas.is_empty() => UnclaimedState::Missing,
             None => UnclaimedState::Unconfirmed,
@@ -281,6 +274,7 @@ impl ClusterState {
             volume_id,
             name: name.to_owned(),
             state,
+            is_history_ambiguous: state == UnclaimedState::Unconfirmed && evidence.history.is_none(),
             servers: replicas.clone().map(|replica| self.get_server_name(replica.server_id).to_owned()).collect(),
             replica_ids: replicas.map(|replica| replica.entry.replica_id).collect(),
         })
@@ -301,37 +295,16 @@ impl Transaction<'_> {
         match command {
             RecoveryCommand::ImportSettings(settings) => self.import_settings(settings),
             RecoveryCommand::ImportVolumes(records) => self.import_volumes(records),
-            RecoveryCommand::ImportPurgedVolumes(volume_ids) => self.import_purged_volumes(volume_ids),
             RecoveryCommand::Start { cluster_id, generation, server_count } => {
-                self.state.validate_recovery_start().ok()?;
-                self.state.reconstruction.timeline_checks.get_or_insert_default();
-                self.start_reconstruction(*cluster_id, *generation, *server_count)
-            }
-            RecoveryCommand::StartWithoutTimelineChecks { cluster_id, generation, server_count } => {
-                if self.state.revision.get_generation() == 0 {
-                    // The leader of an earlier build has ignored the timelines of an import.
-                    self.state.reconstruction.timeline_checks = None;
-                }
                 self.start_reconstruction(*cluster_id, *generation, *server_count)
             }
             RecoveryCommand::RaiseGeneration { generation } => self.raise_generation(*generation),
             RecoveryCommand::RecordInventory { server_id, inventory } => self.record_inventory(*server_id, inventory),
-            RecoveryCommand::ImportTimelineEnds(ends) => self.import_timeline_ends(ends),
-            RecoveryCommand::AcceptVolumeWithoutFences { volume_id } => self.accept_volume(*volume_id),
-            RecoveryCommand::AcceptVolume { volume_id } => {
-                self.accept_volume(*volume_id)?;
-                // An earlier admission does not cover the guest that loses its attachment now.
-                let fences = &mut self.state.volumes.get_mut(volume_id)?.fences;
-                self.state.reconstruction.admitted_gateways.iter().for_each(|id| fences.add_fence(*id));
-                Some(())
-            }
-            RecoveryCommand::DiscardReplicasWithoutFences { volume_id, replica_ids } => {
-                self.discard_replicas(*volume_id, replica_ids)
-            }
+            RecoveryCommand::AcceptVolume { volume_id, replica_id } => self.accept_volume(*volume_id, *replica_id),
             RecoveryCommand::DiscardReplicas { volume_id, replica_ids } => {
-                self.fence_unresolved_name(*volume_id);
                 self.discard_replicas(*volume_id, replica_ids)
             }
+            RecoveryCommand::Finish => self.finish_recovery(),
             RecoveryCommand::AdmitGateway { gateway } => {
                 self.state.reconstruction.admitted_gateways.insert(GatewayId::from_name(gateway));
                 self.log_event(EventKind::ControllerRecovery, None, None, format!("gateway={gateway} is admitted"));
@@ -340,10 +313,18 @@ impl Transaction<'_> {
         }
     }
 
-    fn accept_volume(&mut self, volume_id: VolumeId) -> Option<()> {
+    fn finish_recovery(&mut self) -> Option<()> {
+        self.state.validate_recovery_finish().ok()?;
+        std::mem::take(&mut self.state.reconstruction.is_open).then_some(())?;
+        self.state.reconstruction.surviving_grants.clear();
+        self.log_event(EventKind::ControllerRecovery, None, None, "finished".into());
+        Some(())
+    }
+
+    fn accept_volume(&mut self, volume_id: VolumeId, replica_id: Option<ReplicaId>) -> Option<()> {
         let volume = self.state.describe_unclaimed_volume(volume_id).ok()?;
         (volume.state == UnclaimedState::Unconfirmed).then_some(())?;
-        self.reconstruct_volume(volume_id, &self.state.collect_name_owners())
+        self.reconstruct_volume(volume_id, replica_id, &self.state.collect_name_claims())
     }
 
     fn start_reconstruction(&mut self, cluster_id: ClusterId, generation: u64, server_count: usize) -> Option<()> {
@@ -351,8 +332,11 @@ impl Transaction<'_> {
         (2..=MAX_GENERATION).contains(&generation).then_some(())?;
         if !self.state.is_collecting_inventories() {
             self.state.cluster_id = Some(cluster_id);
+            self.state.witnesses =
+                Witnesses { revision: Revision::from_generation(generation), ..Witnesses::default() };
         }
         self.state.reconstruction.required_server_count = Some(server_count);
+        self.state.reconstruction.is_open = true;
         self.raise_generation(generation);
         self.log_event(EventKind::ControllerRecovery, None, None, format!("waiting for server_count={server_count}"));
         self.finish_collection()
@@ -379,9 +363,9 @@ impl Transaction<'_> {
         let reconstruction = &mut state.reconstruction;
         server.mode = reconstruction.surviving_modes.remove(&server.registration.name).unwrap_or(server.mode);
         let is_unclaimed = |entry: &&InventoryEntry| {
-            // A returning disk reports again the replicas that were claimed and have been replaced since.
-            let is_removed = server.removed_replicas.contains_replica(entry.replica_id, entry.volume_id);
-            !is_removed
+            // A returning disk reports again the replicas that were claimed, and may have been replaced since.
+            let resolved = reconstruction.resolved_volumes.get(&entry.volume_id);
+            resolved.is_none_or(|resolved| !resolved.claimed_ids.contains(&entry.replica_id))
                 && state
                     .volumes
                     .get(&entry.volume_id)
@@ -403,21 +387,7 @@ impl Transaction<'_> {
     fn finish_collection(&mut self) -> Option<()> {
         let server_count = self.state.count_reported_servers();
         self.state.reconstruction.required_server_count.take_if(|required_count| server_count >= *required_count)?;
-        let surviving_records = self.state.reconstruction.surviving_volumes.values();
-        let surviving_names: BTreeMap<_, _> =
-            surviving_records.map(|record| (record.config.name.clone(), record.config.volume_id)).collect();
         self.reconstruct_confirmed_volumes(self.state.list_unclaimed_volume_ids());
-        // A later volume must not inherit the grants of its name.
-        for (name, volume_id) in surviving_names {
-            if self.state.has_timeline()
-                && self.state.is_volume_unresolved(volume_id)
-                && !self.state.volume_ids_by_name.contains_key(&name)
-            {
-                self.state.reconstruction.granted_volume_ids.insert(name, volume_id);
-            } else if self.state.volume_ids_by_name.get(&name) != Some(&volume_id) {
-                self.remove_volume_grants(&name);
-            }
-        }
         let detail = format!("server_count={server_count} have reported volume_count={}", self.state.volumes.len());
         self.log_event(EventKind::ControllerRecovery, None, None, detail);
         Some(())
@@ -426,12 +396,7 @@ impl Transaction<'_> {
     /// `replica_ids` are those that the operator has seen, so one that was reported since is never discarded.
     fn discard_replicas(&mut self, volume_id: VolumeId, replica_ids: &[ReplicaId]) -> Option<()> {
         let volume = self.state.describe_unclaimed_volume(volume_id).ok()?;
-        if self.state.is_volume_unresolved(volume_id) {
-            let granted_ids = &mut self.state.reconstruction.granted_volume_ids;
-            for (name, _) in Vec::from_iter(granted_ids.extract_if(.., |_, granted_id| *granted_id == volume_id)) {
-                self.remove_volume_grants(&name);
-            }
-        }
+        self.fence_unresolved_names(volume_id);
         self.state.reconstruction.remove_replicas(volume_id, replica_ids);
         self.state.reconstruction.surviving_volumes.remove(&volume_id);
         let detail = format!("volume_id={volume_id}: discarded unclaimed replica_count={}", replica_ids.len());
@@ -441,10 +406,6 @@ impl Transaction<'_> {
 }
 
 impl Reconstruction {
-    pub(super) fn find_surviving_volume_mut(&mut self, volume_id: VolumeId) -> Option<&mut VolumeRecord> {
-        self.surviving_volumes.get_mut(&volume_id)
-    }
-
     /// Makes the server report again, because its disk is no longer the one that it has described.
     pub(super) fn forget_inventory(&mut self, server_id: ServerId) {
         let unclaimed_ids = self.reported_servers.remove(&server_id).unwrap_or_default();

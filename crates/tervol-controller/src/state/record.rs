@@ -43,11 +43,6 @@ pub struct ServerRecord {
     /// The delay for which a leader has flagged the server as slow.
     #[n(8)]
     pub(crate) slow_flag: Option<super::SlowDelay>,
-    /// This state has placed no replica with a greater ID on the server. `None` only while format 2 is decoded.
-    #[n(9)]
-    pub(super) last_replica_id: Option<ReplicaId>,
-    #[n(10)]
-    pub(crate) removed_replicas: tervol_protocol::RemovedReplicas,
 }
 
 impl ServerRecord {
@@ -60,8 +55,6 @@ impl ServerRecord {
             was_boot_removed: false,
             absent_disks: Vec::new(),
             previous_boot_id: None,
-            last_replica_id: Some(ReplicaId(0)),
-            removed_replicas: Default::default(),
             is_name_contested: false,
             logged_space_level: Default::default(),
             slow_flag: None,

@@ -43,6 +43,11 @@ pub(crate) fn is_next_boot(
         && registration.boot_generation - recorded.boot_generation == 1
 }
 
+/// Returns whether the disk of `registration` is that of the `recorded` boot, without a sign of a rollback.
+pub(crate) fn is_disk_current(recorded: &Registration, registration: &Registration) -> bool {
+    classify_disk(recorded, &WalPositions::default(), registration) == DiskState::Current
+}
+
 /// Yields the boot generation and the recent boot IDs of each shard.
 fn iter_shard_boots(registration: &Registration) -> impl Iterator<Item = (u64, &[BootId])> {
     let further_boots = registration.shards.further_boots.iter();

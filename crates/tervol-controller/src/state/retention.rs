@@ -167,8 +167,7 @@ impl ClusterState {
                     deletion.gateways.iter().any(|other| GatewayId::from_name(other) == gateway_id)
                 }) && parse_deleted_name(&record.config.name) == Some(name)
             };
-        let records = self.volumes.values().chain(self.iter_surviving_volumes());
-        records.filter(has_grant).map(|record| record.config.volume_id).collect()
+        self.volumes.values().filter(has_grant).map(|record| record.config.volume_id).collect()
     }
 
     pub(crate) fn validate_restoration(&self, retention_id: u64, name: &str) -> Result<&VolumeRecord, ApiError> {
@@ -255,14 +254,9 @@ impl Transaction<'_> {
     pub(super) fn remove_retained_grants(&mut self, gateway_id: GatewayId, name: &str) -> Option<()> {
         let volume_ids = self.state.list_retained_grants(gateway_id, name);
         for &volume_id in &volume_ids {
-            let surviving_record = self.state.reconstruction.find_surviving_volume_mut(volume_id);
-            let record = self.state.volumes.get_mut(&volume_id).or(surviving_record)?;
+            let record = self.state.volumes.get_mut(&volume_id)?;
             let gateways = &mut record.deletion.as_mut()?.gateways;
             let gateway = gateways.extract_if(.., |other| GatewayId::from_name(other) == gateway_id).last()?;
-            // Its servers then refuse restored controllers that still have the grant.
-            if let Some(record) = self.copy_volume(volume_id) {
-                self.publish_volume(record);
-            }
             let detail = format!("gateway={gateway} deleted volume_id={volume_id}");
             self.log_event(EventKind::GrantRemoved, Some(name), None, detail);
         }

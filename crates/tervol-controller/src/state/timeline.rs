@@ -1,12 +1,12 @@
 //! The timeline in which each revision was allocated. It shows whether this state descends from one that a server has seen.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{Revision, TimelineId, TimelinePosition};
 
-use super::{ClusterState, Transaction, VolumeRecord};
+use super::{ClusterState, Transaction};
 
 /// About 1 MB. Only leaders that allocate a revision count.
 const MAX_TIMELINE_COUNT: usize = 1 << 16;
@@ -42,11 +42,20 @@ impl ClusterState {
         self.timelines.ids_by_first_revision.range(..=revision).next_back().map(|(_, timeline_id)| *timeline_id)
     }
 
-    /// Returns whether this state has `position.revision` in another timeline. A controller recovery has superseded the
-    /// positions of earlier generations.
-    pub(super) fn has_diverged_from(&self, position: TimelinePosition) -> bool {
-        position.revision.get_generation() >= self.revision.get_generation()
-            && self.find_timeline_id(position.revision).is_some_and(|timeline_id| timeline_id != position.timeline_id)
+    pub fn get_position(&self) -> TimelinePosition {
+        TimelinePosition {
+            revision: self.revision,
+            timeline_id: self.find_timeline_id(self.revision).unwrap_or_default(),
+        }
+    }
+
+    /// Returns whether this state descends from the one at `position`. A controller recovery supersedes all earlier generations.
+    pub fn contains_position(&self, position: TimelinePosition) -> bool {
+        position.revision.get_generation() < self.revision.get_generation()
+            || position.revision <= self.revision
+                && self
+                    .find_timeline_id(position.revision)
+                    .is_none_or(|timeline_id| timeline_id == position.timeline_id)
     }
 }
 
@@ -60,25 +69,6 @@ impl Transaction<'_> {
             self.state.revision.0 += timeline_id.0 % (spare_count / GAP_DIVISOR + 1);
         }
         self.allocate_id()
-    }
-
-    /// Publishes one config for each server that a grant of `pattern` concerns. Its replica stores that revision, so the
-    /// server refuses restored controllers that still have the grant.
-    pub(super) fn publish_grant_removal(&mut self, pattern: &str) {
-        let state = &*self.state;
-        let candidates = match pattern.ends_with('*') {
-            true => Vec::from_iter(state.volumes.values()),
-            false => Vec::from_iter(state.find_volume(pattern)),
-        };
-        let mut server_ids = BTreeSet::new();
-        let has_new_server = |record: &&VolumeRecord| {
-            let previous_count = server_ids.len();
-            server_ids.extend(record.config.iter_locations().map(|location| location.server_id));
-            server_ids.len() > previous_count
-        };
-        for record in Vec::from_iter(candidates.into_iter().filter(has_new_server).cloned()) {
-            self.publish_volume(record);
-        }
     }
 
     pub(super) fn start_timeline(&mut self, timeline_id: TimelineId) -> Option<()> {

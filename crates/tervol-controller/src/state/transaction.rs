@@ -10,6 +10,7 @@ use crate::api::{Event, EventKind};
 pub struct Applied {
     pub changes: Vec<VolumeChange>,
     pub registered_server: Option<ServerId>,
+    pub is_resumed: bool,
     pub attach_result: Option<Result<VolumeConfig, AttachError>>,
 }
 
@@ -79,6 +80,13 @@ impl Transaction<'_> {
             Command::AdvanceRetentionClock { clock_seconds } => self.advance_retention_clock(*clock_seconds),
             Command::SetRetention { previous_version, settings } => {
                 self.set_retention_settings(*previous_version, *settings)
+            }
+            Command::SetWitnesses { previous_revision, server_ids } => {
+                self.set_witnesses(*previous_revision, server_ids)
+            }
+            Command::ReleasePreviousWitnesses { revision } => self.release_previous_witnesses(*revision),
+            Command::ResumeWithoutServers { previous_revision, omitted_ids } => {
+                self.resume_without_servers(*previous_revision, omitted_ids)
             }
             Command::Recover(command) => self.execute_recovery_command(command),
             Command::StartElection { volume_id, epoch, cause } => self.start_election(*volume_id, *epoch, *cause),

@@ -143,7 +143,6 @@ impl Transaction<'_> {
 
     pub(super) fn allocate_replica(&mut self, server_id: ServerId) -> ReplicaLocation {
         let replica_id = ReplicaId(self.allocate_id());
-        self.state.servers.entry(server_id).and_modify(|server| server.last_replica_id = Some(replica_id));
         self.state.locate_replica(server_id, replica_id)
     }
 }

@@ -133,6 +133,7 @@ fn delete_only_detached_volume() {
     assert_eq!(fixture.execute(deletion), Ok(AdminReply::Done));
     for server_id in servers {
         let deletion = ControlCommand::VolumeDeleted {
+            timeline_id: Default::default(),
             cluster_id: Default::default(),
             volume_id,
             revision: fixture.core.get_state().get_revision(),

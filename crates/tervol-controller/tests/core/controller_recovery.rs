@@ -1,7 +1,7 @@
 //! The reconstruction of a volume from inventories.
 
 mod absent_members;
-mod divergence;
+mod histories;
 mod names;
 mod restored_controllers;
 mod unresolved_volumes;
@@ -25,7 +25,20 @@ fn build_entry(epoch: u64, lsn: u64) -> InventoryEntry {
 
 /// Gives each entry a server and a replica ID from 10 on. All commands are applied before the leader sends anything.
 fn recover_from_entries(entries: &[InventoryEntry]) -> Fixture {
-    recover_with_imports(entries, Vec::new())
+    let add_members = |entry: &InventoryEntry| {
+        let members = entries.iter().zip(10..).filter(|(other, _)| other.volume_id == entry.volume_id);
+        add_default_members(entry, members.map(|(_, id)| id))
+    };
+    recover_with_imports(&Vec::from_iter(entries.iter().map(add_members)), Vec::new())
+}
+
+fn add_default_members(entry: &InventoryEntry, member_ids: impl Iterator<Item = u64>) -> InventoryEntry {
+    let membership = StoredMembership { member_ids: member_ids.map(ReplicaId).collect(), ..Default::default() };
+    InventoryEntry { membership: entry.membership.clone().or(Some(membership.into())), ..entry.clone() }
+}
+
+fn build_acceptance(volume_id: VolumeId) -> Command {
+    Command::Recover(RecoveryCommand::AcceptVolume { volume_id, replica_id: None })
 }
 
 fn recover_with_imports(entries: &[InventoryEntry], imports: Vec<RecoveryCommand>) -> Fixture {
@@ -78,16 +91,6 @@ fn admit_only_equal_logs_and_leave_out_dropped_lineage() {
 }
 
 #[test]
-fn take_name_of_most_replicas() {
-    for stale_index in 0..3 {
-        let mut entries = [5, 5, 5].map(|lsn| build_entry(1, lsn));
-        entries[stale_index].volume_name = "db~9".into();
-        let fixture = recover_from_entries(&entries);
-        assert!(fixture.core.get_state().find_volume("db").is_some(), "stale_index={stale_index}");
-    }
-}
-
-#[test]
 fn keep_rename_that_most_replicas_have_missed() {
     let stale_config = Fixture::with_volume(3).0.get_config();
     for (renamed_index, config) in [(0, None), (2, None), (1, Some(Box::new(stale_config.clone())))] {
@@ -126,7 +129,7 @@ fn keep_holder_if_unpublished_change_keeps_it() {
 }
 
 #[test]
-fn keep_grants_of_recovered_deletion() {
+fn restore_no_grant_of_recovered_deletion() {
     let (mut lost, _) = Fixture::with_volume(3);
     let volume_id = lost.get_config().volume_id;
     let gateway_id = GatewayId::from_name("tenant");
@@ -138,7 +141,7 @@ fn keep_grants_of_recovered_deletion() {
     let mut fixture = recover_with_imports(&vec![entry; 3], vec![RecoveryCommand::ImportVolumes(vec![record])]);
     let items = fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default());
     fixture.execute(AdminRequest::RestoreVolume { retention_id: items[0].retention_id, name: "db".into() }).unwrap();
-    assert!(fixture.core.get_state().is_granted(gateway_id, "db"));
+    assert!(!fixture.core.get_state().is_granted(gateway_id, "db"));
 }
 
 /// Its restoration may have been lost with the controllers.
@@ -239,7 +242,7 @@ fn measure_reconstruction_at_fleet_size() {
             replica_id: ReplicaId(id),
             volume_id: VolumeId(id / 3),
             volume_name: format!("volume-{}", id / 3),
-            ..build_entry(1, 5)
+            ..add_default_members(&build_entry(1, 5), id / 3 * 3..id / 3 * 3 + 3)
         };
         let replicas = (index as u64..3 * volume_count).step_by(server_count).map(build_replica).collect();
         let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas };

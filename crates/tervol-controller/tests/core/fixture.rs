@@ -204,6 +204,9 @@ impl Fixture {
                     ControlRequest::Register(Registration { nonce: *nonce, ..server.registration.clone() }),
                 );
             }
+            &ControlCommand::StorePosition { boot_id, position, .. } => {
+                return self.deliver(destination, ControlRequest::PositionStored { boot_id, position });
+            }
             ControlCommand::Volume(config) => std::slice::from_ref(config),
             ControlCommand::Assignments { configs, .. } => configs,
             _ => return,

@@ -78,6 +78,8 @@ fn reserve_only_the_rebuilds_that_fit_across_leaders() {
         assert!(error.contains("20.0 GiB of data") && error.contains("1 have too little free space"), "{error}");
         fixture.replace_leader();
     }
+    // A leader promotes no learner before it has heard the witnesses.
+    fixture.run_for(TIMEOUT / 2);
     complete_work_for(&mut fixture, 70);
     assert_eq!((fixture.count_events(EventKind::LearnerPlaced), fixture.count_events(EventKind::Promotion)), (3, 3));
     set_usable_percent(&mut fixture, spare, 100);

@@ -59,6 +59,9 @@ pub async fn run_mock_server(name: &'static str, mut network: Network) {
                         }));
                     }
                 }
+                ControlCommand::StorePosition { position, .. } => {
+                    requests.push(ControlRequest::PositionStored { boot_id, position })
+                }
                 _ => {}
             }
         }

@@ -97,6 +97,7 @@ fn fencing_and_deletion_fail_a_client_permanently() {
         match cause {
             "config" => scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone())),
             "deletion" => scenario.deliver_command(ControlCommand::VolumeDeleted {
+                timeline_id: Default::default(),
                 cluster_id: Default::default(),
                 volume_id: VolumeId(1),
                 revision: Default::default(),

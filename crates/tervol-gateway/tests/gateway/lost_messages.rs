@@ -96,6 +96,7 @@ fn repeat_detach_that_another_cluster_has_answered() {
     let mut scenario = create_pending_detach();
     let VolumeConfig { cluster_id, volume_id, revision, .. } = scenario.cluster.config;
     scenario.deliver_command(ControlCommand::VolumeDeleted {
+        timeline_id: Default::default(),
         cluster_id: ClusterId(!cluster_id.0),
         volume_id,
         revision,

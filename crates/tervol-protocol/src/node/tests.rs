@@ -11,11 +11,16 @@ fn match_golden_bytes() {
     let volume_id = VolumeId(1);
     let stream_id = StreamId { epoch: Epoch(2), generation: AttachmentGeneration(3), sequence: 4 };
     let body = GuestRequestBody::Operation { sequence: 5, operation: Operation::Read { offset: 6, length: 7 } };
-    let deletion = ControlCommand::VolumeDeleted { cluster_id: ClusterId(2), volume_id, revision: Revision(3) };
+    let deletion = ControlCommand::VolumeDeleted {
+        timeline_id: Default::default(),
+        cluster_id: ClusterId(2),
+        volume_id,
+        revision: Revision(3),
+    };
     let cases: [(Message, &[u8]); 4] = [
         (Message::GuestRequest(GuestRequest { volume_id, stream_id, body }), &[0, 1, 2, 3, 4, 2, 5, 0, 6, 7]),
         (build_request(ControlRequest::GetVolume { volume_id }), &[7, 4, 0x82, 19, 0x81, 1]),
-        (Message::ControlCommand(Box::new(deletion)), &[8, 6, 0x82, 4, 0x83, 2, 1, 3]),
+        (Message::ControlCommand(Box::new(deletion)), &[8, 7, 0x82, 4, 0x84, 2, 1, 3, 0]),
         (Message::Ping, &[9]),
     ];
     for (message, expected) in cases {

@@ -57,11 +57,10 @@ fn merge_holdings(merged: Holdings, part: Holdings) -> Holdings {
     Holdings {
         cluster_id: merged.cluster_id.or(part.cluster_id),
         revision: merged.revision.max(part.revision),
-        max_replica_id: merged.max_replica_id.max(part.max_replica_id),
+        has_replicas: merged.has_replicas || part.has_replicas,
         // Each shard gets the whole list.
         unclaimed_replica_count: merged.unclaimed_replica_count.max(part.unclaimed_replica_count),
-        contradiction: merged.contradiction.or(part.contradiction),
-        config_position: merged.config_position.max(part.config_position),
+        position: merged.position.max(part.position),
     }
 }
 

@@ -421,11 +421,10 @@ impl<'a> Generator<'a> {
             ..VolumeConfig::new(Default::default(), VOLUME_ID, "volume".into(), MAX_VOLUME_BYTES, members)
         };
         Message::ControlCommand(Box::new(ControlCommand::Assignments {
-            removed: Default::default(),
             unclaimed_ids: Vec::new(),
             cluster_id: Default::default(),
             boot_id: BOOT_ID,
-            revision,
+            position: TimelinePosition { revision, ..Default::default() },
             configs: vec![config],
         }))
     }

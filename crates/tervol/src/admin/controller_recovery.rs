@@ -23,13 +23,19 @@ pub enum ControllerRecoveryCommand {
         /// How many servers the cluster has, less those that are lost for good. Omitting one loses no saved write
         #[arg(long, value_name = "N")]
         server_count: usize,
-        /// The data directory of a stopped controller or a backup of it, of any age. It supplies grants, names and settings
+        /// The data directory of a stopped controller or a backup of it, of any age. It supplies revocations, snapshot names and settings
         #[arg(long, value_name = "DIRECTORY")]
         from_directory: Option<PathBuf>,
     },
+    /// Unlock restarted controllers although too few servers have proved that their state is current
+    Resume {
+        /// The servers to continue without. If this is omitted, the command lists them and states what may be lost
+        #[arg(long, value_name = "SERVERS", value_delimiter = ',')]
+        without: Vec<String>,
+    },
     /// Show the servers that have reported, and the replicas that belong to no volume yet
     Status(Format),
-    /// Let gateways attach volumes again. First stop each of their clients that had lost a volume before the recovery, or that used an accepted or discarded one
+    /// Let gateways attach volumes again. First stop each of their clients that had lost a volume before the recovery, or whose volume no server has reported
     Admit {
         #[arg(required = true, value_name = "GATEWAY")]
         gateways: Vec<String>,
@@ -39,7 +45,12 @@ pub enum ControllerRecoveryCommand {
         /// From `tervol recovery status`
         #[arg(required = true, value_name = "ID")]
         volume_ids: Vec<u64>,
+        /// If the replicas may have several histories, continue that of this replica. The others are kept
+        #[arg(long, value_name = "REPLICA_ID")]
+        from: Option<u64>,
     },
+    /// Allow new volumes again. A volume that an absent server reports later may then find its name taken
+    Finish,
     /// Delete unclaimed replicas for good
     Discard {
         /// From `tervol recovery status`
@@ -58,6 +69,10 @@ impl ControllerRecoveryCommand {
             Self::Start { server_count, from_directory } => {
                 start_recovery(client, server_count, from_directory.as_deref()).await?
             }
+            Self::Resume { without } => {
+                api.resume_controllers(without).await?;
+                print_line(format_args!("The controllers are unlocked"))?;
+            }
             Self::Status(format) => format.print_value(&api.get_controller_recovery().await?, format_recovery)?,
             Self::Admit { gateways } => {
                 for gateway in gateways {
@@ -65,12 +80,18 @@ impl ControllerRecoveryCommand {
                     print_line(format_args!("Admitted {gateway}"))?;
                 }
             }
-            Self::Accept { volume_ids } => {
+            Self::Finish => {
+                api.finish_controller_recovery().await?;
+                print_line(format_args!("The recovery is finished"))?;
+            }
+            Self::Accept { volume_ids, from } => {
                 for volume in select_volumes(client, &volume_ids, false).await? {
-                    api.accept_unconfirmed_volume(volume.volume_id).await?;
+                    api.accept_unconfirmed_volume(volume.volume_id, from).await?;
                     print_line(format_args!("Accepted {}", volume.name))?;
                 }
-                eprintln!("Next: stop their guests, then run `tervol volume attach` for each volume");
+                eprintln!(
+                    "Next: run `tervol volume attach --token-only` for each volume, and restart its guest with that URI"
+                );
             }
             Self::Discard { volume_ids, obsolete } => {
                 for volume in select_volumes(client, &volume_ids, obsolete).await? {
@@ -106,7 +127,7 @@ async fn start_recovery(client: &Client, server_count: usize, directory: Option<
         );
     }
     eprintln!(
-        "Next: check `tervol grant list` and `tervol credentials list-revoked`, then run `tervol recovery admit`"
+        "Next: add the grants, check `tervol credentials list-revoked`, then run `tervol recovery admit` and `tervol recovery finish`"
     );
     Ok(())
 }
@@ -150,6 +171,7 @@ async fn select_volumes(client: &Client, volume_ids: &[u64], with_obsolete: bool
 fn format_recovery(status: &ControllerRecoveryStatus) -> String {
     let phase = match status.required_server_count {
         Some(required_count) => format!("waiting for {required_count} servers; guest I/O waits too"),
+        None if status.is_open => "open until `tervol recovery finish`".into(),
         None if status.is_started => "finished".into(),
         None => "not started".into(),
     };
@@ -160,15 +182,25 @@ fn format_recovery(status: &ControllerRecoveryStatus) -> String {
             status.connected_server_count, status.refused_server_count, status.reported_server_count
         ),
     ];
+    lines.extend(status.lock.iter().map(|lock| format!("Lock:\t{lock}")));
     if !status.missing_servers.is_empty() {
         lines.push(format!("Not reported:\t{}", status.missing_servers.join(", ")));
     }
     if !status.unclaimed_volumes.is_empty() {
         let format_row = |volume: &UnclaimedVolume| {
-            format!("{}\t{}\t{}\t{}", volume.volume_id, volume.name, volume.state, volume.servers.join(", "))
+            let replicas = volume.servers.iter().zip(&volume.replica_ids);
+            let replicas = Vec::from_iter(replicas.map(|(server, replica_id)| format!("{server} ({replica_id})")));
+            let suffix = if volume.is_history_ambiguous { ", needs --from" } else { "" };
+            format!("{}\t{}\t{}{suffix}\t{}", volume.volume_id, volume.name, volume.state, replicas.join(", "))
         };
         let rows = status.unclaimed_volumes.iter().map(format_row);
         lines.push(format_table("\nID\tVOLUME\tSTATE\tUNCLAIMED REPLICAS", rows));
+    }
+    if !status.suggested_grants.is_empty() {
+        lines.push("\nThe directory had these grants. Add those that were not removed since:".into());
+    }
+    for grants in &status.suggested_grants {
+        lines.extend(grants.patterns.iter().map(|pattern| format!("tervol grant add {} '{pattern}'", grants.gateway)));
     }
     lines.join("\n")
 }

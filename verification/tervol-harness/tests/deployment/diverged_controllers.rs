@@ -1,4 +1,4 @@
-//! Restored controllers run on the servers that have been offline since their copy, and a controller recovery follows.
+//! Controllers start cold, on their current directories or on restored ones.
 
 use anyhow::{Result, ensure};
 use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
@@ -26,11 +26,63 @@ fn create_saved_cluster() -> Result<(LocalCluster, Vec<String>, Vec<String>)> {
     Ok((cluster, servers, spare_servers))
 }
 
+fn wait_for_refusal(cluster: &LocalCluster, line: &str, expected: &str) -> Result<()> {
+    wait_until(TIMEOUT, || {
+        let message = format!("{:#}", run_line(cluster, line).expect_err("locked controllers refuse the command"));
+        ensure!(message.contains(expected), "line={line:?} has failed with message={message:?}");
+        Ok(())
+    })
+}
+
+fn resume_without(cluster: &LocalCluster, servers: &[String]) -> Result<()> {
+    let line = format!("recovery resume --without {}", servers.join(","));
+    wait_for_refusal(cluster, "recovery resume", &format!("`tervol {line}`"))?;
+    run_line(cluster, &line).map(drop)
+}
+
+#[test]
+fn lock_restored_controllers_that_lack_a_grant_removal_and_a_purge() -> Result<()> {
+    let (cluster, ..) = create_saved_cluster()?;
+    let (controllers, servers) = (cluster.list_node_names("controller")?, cluster.list_node_names("server")?);
+    start_nodes(&cluster, &servers[2..])?;
+    run_line(&cluster, "grant remove gateway-1 *")?;
+    run_line(&cluster, "volume delete db --purge")?;
+
+    cluster.kill_all_nodes()?;
+    controllers.iter().try_for_each(|name| cluster.restore_node_data(name))?;
+    start_nodes(&cluster, &servers[..4])?;
+    for line in
+        ["volume create other --size 1MiB", "grant add gateway-2 *", "grant list", "volume list", "recovery resume"]
+    {
+        wait_for_refusal(&cluster, line, "newer state")?;
+    }
+    let status = String::from_utf8(cluster.create_tervol_command().arg("status").output()?.stdout)?;
+    ensure!(status.contains("tervol recovery start"), "status={status:?} names no next command");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn stay_unlocked_through_rolling_restart_while_half_of_the_servers_are_down() -> Result<()> {
+    let cluster = LocalCluster::start(ClusterOptions { server_count: 4, ..Default::default() })?;
+    cluster.create_volume("db", MIB)?;
+    ["server-1", "server-2"].into_iter().try_for_each(|name| cluster.kill_node(name))?;
+    for name in cluster.list_node_names("controller")? {
+        wait_for_controllers(&cluster)?;
+        cluster.kill_node(&name)?;
+        run_line(&cluster, &format!("grant add {name} *"))?;
+        cluster.start_node(&name)?;
+    }
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn give_reused_name_to_no_volume_after_restore_and_recovery() -> Result<()> {
     let (cluster, servers, spare_servers) = create_saved_cluster()?;
     let controllers = cluster.list_node_names("controller")?;
     start_nodes(&cluster, &spare_servers)?;
+    resume_without(&cluster, &servers)?;
     run_line(&cluster, "volume delete db --purge")?;
     wait_until(TIMEOUT, || run_line(&cluster, "volume create db --size 2MiB"))?;
     cluster.wait_until_healthy("db", TIMEOUT)?;
@@ -38,6 +90,7 @@ fn give_reused_name_to_no_volume_after_restore_and_recovery() -> Result<()> {
     cluster.kill_all_nodes()?;
     controllers.iter().try_for_each(|name| cluster.restore_node_data(name))?;
     start_nodes(&cluster, &servers)?;
+    resume_without(&cluster, &spare_servers)?;
     wait_until(TIMEOUT, || cluster.read_export("db"))?;
     run_line(&cluster, "snapshot create db restored")?;
 

@@ -243,9 +243,9 @@ fn revoke_nbd_client_after_revocation_of_snapshot_reader() -> Result<()> {
     Ok(())
 }
 
-/// Only a config on the replicas makes them refuse restored controllers that still have the grant.
+/// Only the witnesses can expose restored controllers that still have the grant.
 #[test]
-fn fail_removal_of_unused_grant_that_two_members_have_not_received() -> Result<()> {
+fn fail_removal_of_unused_grant_that_too_few_witnesses_have_stored() -> Result<()> {
     let cluster = start_cluster()?;
     cluster.create_volume("db", MIB)?;
     run_line(&cluster, "grant add h1 db")?;
@@ -253,7 +253,7 @@ fn fail_removal_of_unused_grant_that_two_members_have_not_received() -> Result<(
     partition_from_controllers(&cluster, 1)?;
     run_line(&cluster, "grant remove h1 db")?;
     partition_from_controllers(&cluster, 3)?;
-    assert_error(run_line(&cluster, "grant remove h2 db"), "the in-sync replicas of volume=db");
+    assert_error(run_line(&cluster, "grant remove h2 db"), "wait for the offline witnesses");
     cluster.close();
     Ok(())
 }

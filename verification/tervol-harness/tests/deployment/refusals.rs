@@ -125,7 +125,8 @@ fn refuse_credentials_on_node_ports() -> Result<()> {
                 continue;
             }
             let (cluster_id, volume_id, revision) = Default::default();
-            let command = ControlCommand::VolumeDeleted { cluster_id, volume_id, revision };
+            let command =
+                ControlCommand::VolumeDeleted { cluster_id, volume_id, revision, timeline_id: Default::default() };
             assert_closed(result?.exchange_message(&Message::ControlCommand(command.into())), "a controller's message");
         }
         gateway_connections.push(connect(credentials[2].build_client_config(*node_role))?);

@@ -287,6 +287,7 @@ fn recover_controllers_from_released_directories() -> Result<()> {
     ["controller-2", "controller-3"].into_iter().try_for_each(|name| cluster.wipe_node(name))?;
     cluster.list_nodes()?.iter().try_for_each(|node| cluster.start_node(&node.name))?;
     run_line(&cluster, &format!("recovery start --server-count 3 --from-directory {}", survivor.display()))?;
+    run_line(&cluster, "grant add gateway-1 *")?;
     run_line(&cluster, "recovery admit gateway-1")?;
     ensure!(run_line(&cluster, "credentials list-revoked")?.contains("former-admin"), "the revocation is lost");
     for (name, window) in &expected.exports {

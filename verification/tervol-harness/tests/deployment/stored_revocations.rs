@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::run_command;
-use tervol_harness::{LocalCluster, wait_until};
+use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
 use tervol_protocol::Revocation;
 use tervol_transport::{RevocationStore, Role, get_current_serial};
 
@@ -180,7 +180,9 @@ fn fail_revocation_of_controller_that_a_follower_has_not_received() -> Result<()
 
 #[test]
 fn revoke_server_without_acknowledgment_of_revoked_removed_or_ungranted_nodes() -> Result<()> {
-    let cluster = start_cluster()?;
+    // The fourth server is only the second witness that stays online.
+    let cluster = LocalCluster::start(ClusterOptions { server_count: 4, ..Default::default() })?;
+    run_line(&cluster, "server cordon server-4")?;
     cluster.create_volume("db", MIB)?.connect()?;
     run_line(&cluster, "grant add unused db")?;
     cluster.kill_node("gateway-1")?;

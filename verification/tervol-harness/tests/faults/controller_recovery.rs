@@ -34,6 +34,9 @@ fn recover_from_stale_survivor_without_one_server() -> Result<()> {
     let directory = survivor.to_string_lossy();
     scenario.run_tervol(&["recovery", "start", "--server-count", &server_count, "--from-directory", &directory])?;
     scenario.wait_for_progress()?;
+    let suggestion = format!("tervol grant add {GATEWAY} '*'");
+    ensure!(scenario.run_tervol(&["recovery", "status"])?.contains(&suggestion), "the grant is not suggested");
+    scenario.run_tervol(&["grant", "add", GATEWAY, "*"])?;
     scenario.check_export("db@early", &snapshot)?;
     scenario.run_tervol(&["recovery", "admit", GATEWAY])?;
     late_volume.read_back()?;
@@ -79,6 +82,8 @@ fn recover_from_servers_and_refuse_returning_controllers() -> Result<()> {
     ensure!(deleted_volume.read_back().is_err(), "a gateway attached a volume before its admission");
     scenario.run_tervol(&["recovery", "admit", GATEWAY])?;
     deleted_volume.read_back()?;
+    scenario.check_refusal(&["volume", "create", "late", "--size", "1MiB"], "recovery finish")?;
+    scenario.run_tervol(&["recovery", "finish"])?;
 
     // One old directory is kept out of Raft. Two elect a leader, which the servers ignore.
     let restore_controller = |name| {

@@ -79,6 +79,7 @@ fn check_wait_for_primary(loss: DiskLoss) -> Result<()> {
     scenario.heal_partitions()?;
     return_with_lost_disk(&scenario, loss)?;
     controllers.iter().try_for_each(|controller| scenario.start_node(controller))?;
+    crate::power_loss::resume_without_servers(&scenario, &[&scenario.primary, failed_node])?;
 
     scenario.wait_for_event(mark, EventKind::VoteLost, failed_node)?;
     scenario.wait_for(|status| status.primary.is_none())?;

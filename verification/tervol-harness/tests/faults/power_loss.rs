@@ -25,6 +25,12 @@ pub fn start_nodes(scenario: &Scenario, role: &str) -> Result<()> {
     scenario.list_node_names(role)?.iter().try_for_each(|name| scenario.start_node(name))
 }
 
+/// Unlocks controllers that have started cold, once all servers but `omitted_servers` have reported.
+pub fn resume_without_servers(scenario: &Scenario, omitted_servers: &[&str]) -> Result<()> {
+    let arguments = ["recovery", "resume", "--without", &omitted_servers.join(",")];
+    tervol_harness::wait_until(TIMEOUT, || scenario.run_tervol(&arguments)).map(drop)
+}
+
 /// Ends the election's wait for the offline member on `server`: removes `server` until a primary is elected.
 pub fn elect_without_server(scenario: &Scenario, server: &str) -> Result<()> {
     scenario.wait_for(|status| status.primary.is_none())?;
@@ -77,6 +83,7 @@ fn check_power_loss_during_rebuild(is_primary_lost: bool) -> Result<()> {
     scenario.spares.iter().try_for_each(|spare| scenario.start_node(spare))?;
     start_nodes(&scenario, "controller")?;
     start_nodes(&scenario, "gateway")?;
+    resume_without_servers(&scenario, &[&members[0], &members[1], &scenario.backups[1]])?;
     scenario.check_invariant(2 * OBSERVATION_DURATION, |status| !status.is_in_sync_on(&learner))?;
     assert!(scenario.find_events(mark, EventKind::PrimaryElected, None)?.is_empty());
 

@@ -76,9 +76,9 @@ fn recover_from_evicted_replica_and_retain_returning_ones() -> Result<()> {
         scenario.run_tervol(&["volume", "recover", VOLUME, "--confirm", &plan_recovery(&scenario)?.0])
     })?;
     assert!(old_client.read_at(extra_offset, 4096).is_err(), "the old attachment is not fenced");
-    scenario.run_tervol(&["volume", "attach", VOLUME])?;
     scenario.resume_node(&lost_servers[0])?;
     scenario.start_node(&lost_servers[1])?;
+    scenario.run_tervol(&["volume", "attach", VOLUME])?;
     scenario.start_load()?;
     scenario.write_extent(63 * MIB, generate_data(2, MIB))?;
     scenario.wait_for_health()?;
@@ -132,6 +132,7 @@ fn name_and_discard_damaged_blocks_of_survivor() -> Result<()> {
     for node in scenario.list_nodes()?.into_iter().filter(|node| !lost_servers.contains(&node.name)) {
         scenario.start_node(&node.name)?;
     }
+    crate::power_loss::resume_without_servers(&scenario, &[&lost_servers[0], &lost_servers[1]])?;
 
     wait_until(TIMEOUT, || {
         let (plan_id, plan) = plan_recovery(&scenario)?;

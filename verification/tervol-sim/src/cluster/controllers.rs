@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tervol_controller::api::ServerMode;
-use tervol_controller::{AdminRequest, ClusterState, Command, ControllerCore, ControllerOptions};
+use tervol_controller::{AdminRequest, AuthorityReport, ClusterState, Command, ControllerCore, ControllerOptions};
 use tervol_protocol::{GatewayId, NodeId, ReplicaLocation, Timestamp, VolumeConfig};
 
 use super::{Event, Input, Simulation, advance_node, get_volume_name};
@@ -25,6 +25,10 @@ pub(super) struct ControllerGroup {
     has_quorum: bool,
     /// Entries in flight when the controllers were destroyed must not reach the log of their successors.
     is_destroyed: bool,
+    /// A leader has had authority since the controllers last started together.
+    is_unlocked: bool,
+    /// The operator resumes controllers that only witnesses with replaced or rolled-back disks keep locked.
+    is_resumed_by_operator: bool,
     pub leader: Option<ControllerCore>,
     /// A deposed leader that has not noticed, and the nodes that still talk to it. It commits and learns nothing.
     stale_leader: Option<(ControllerCore, BTreeSet<Address>)>,
@@ -192,11 +196,14 @@ impl Simulation {
         group.committed.apply(&command);
         group.log.push(command);
         let mut state = ClusterState::default();
-        group.applied_count = group.log.len().saturating_sub(choose(&mut self.random, &[0, 0, 1, 3, 10]));
+        let lag = choose(&mut self.random, &[0, 0, 1, 3, 10]);
+        group.applied_count = group.log.len().saturating_sub(if group.is_unlocked { lag } else { 0 });
         group.log[..group.applied_count].iter().for_each(|command| drop(state.apply(command)));
         let delay = sample_duration(&mut self.random, self.config.commit_latency, self.config.commit_latency * 16);
         self.scheduler.schedule_event(self.now + delay, Event::Commit(Vec::new()));
         let mut leader = ControllerCore::new(options, state);
+        let report = AuthorityReport { position: leader.get_state().get_position(), is_leader: false };
+        leader.set_peer_reports(vec![group.is_unlocked.then_some(report); 2]);
         leader.start_leading(self.get_local_time(Address::Controller), term + 1);
         self.controllers.leader = Some(leader);
         let mut commands = std::mem::take(&mut self.controllers.uncommitted);
@@ -263,7 +270,12 @@ impl Simulation {
                 self.controllers.recovery_plan_id = Some(status.plan_id);
             }
         }
-        let commands = leader.take_commands();
+        let mut commands = leader.take_commands();
+        self.controllers.is_unlocked = leader.find_authority_report().is_some();
+        if !self.controllers.is_unlocked && self.controllers.is_resumed_by_operator {
+            let lock = self.find_controller_recovery().and_then(|status| status.lock);
+            commands.extend(lock.and_then(|lock| self.plan_resumption(&lock.changed_disk_servers)));
+        }
         self.propose_commands(commands);
         self.send_outputs(Address::Controller, outputs);
         Some(deadline.map_or(leader_deadline, |deadline| leader_deadline.min(deadline)))

@@ -144,7 +144,10 @@ impl FaultInjector<'_> {
                 let mut stale_clients = self.simulation.list_addresses();
                 let stale_fraction = choose(&mut self.random, &[0.0, 0.4, 1.0]);
                 stale_clients.retain(|_| self.random.random_bool(stale_fraction));
-                self.simulation.remove_controller_quorum(&stale_clients);
+                match stale_clients.is_empty() {
+                    true => self.simulation.crash_all_controllers(),
+                    false => self.simulation.remove_controller_quorum(&stale_clients),
+                }
                 let stale_duration = self.sample_fault_duration();
                 self.schedule_action(stale_duration, Action::StopStaleLeader);
             }

@@ -20,7 +20,7 @@ define_tests!(
     ignore_controllers_with_outdated_state,
 );
 
-fn recover_from_servers(simulation: &mut Simulation, server_count: usize) -> Outcome {
+pub fn recover_from_servers(simulation: &mut Simulation, server_count: usize) -> Outcome {
     simulation.replace_controllers(Vec::new())?;
     simulation.start_controller_recovery(None, server_count)?;
     simulation.finish_controller_recovery()
@@ -93,7 +93,10 @@ fn recover_repeatedly_under_random_faults(seed: u64) -> Outcome {
         simulation.run_for(10 * SETTLE_DURATION)?;
         // All servers have reported, so the checks expect that this loses nothing.
         for volume in simulation.get_cluster_state().list_unclaimed_volumes() {
-            simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id: volume.volume_id });
+            simulation.commit_recovery_command(RecoveryCommand::AcceptVolume {
+                volume_id: volume.volume_id,
+                replica_id: volume.replica_ids.first().copied(),
+            });
         }
         simulation.wait_until_healthy(TIMEOUT)?;
         for (volume_id, lost) in lost_state.get_volumes() {
@@ -178,7 +181,7 @@ fn wait_for_current_replica_instead_of_using_stale_one(seed: u64) -> Outcome {
 fn keep_diverged_replicas_until_discarded(seed: u64) -> Outcome {
     let (mut simulation, holders, _) = recover_with_stale_replica_only(seed)?;
     let volume_id = simulation.get_cluster_state().list_unclaimed_volumes()[0].volume_id;
-    simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id });
+    simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id, replica_id: None });
     simulation.cut_both_directions(Controller, Server(simulation.list_members(0)[0]));
     for _ in 0..2 {
         holders.into_iter().for_each(|server| simulation.restart_server(server, CrashKind::PowerLoss));
@@ -209,7 +212,7 @@ fn ignore_controllers_with_outdated_state(seed: u64) -> Outcome {
             simulation.run_for(3 * SETTLE_DURATION)?;
         }
         assert_eq!(members.map(|server| simulation.count_stored_replicas(server)), [1; 3]);
-        assert_eq!(simulation.find_controller_recovery().map(|status| status.refused_server_count), Some(3));
+        assert_eq!(simulation.find_controller_recovery().map(|status| status.refused_server_count), Some(server_count));
         simulation.destroy_controllers(&[]);
         recover_from_servers(&mut simulation, server_count)?;
         simulation.wait_until_healthy(TIMEOUT)?;

@@ -309,7 +309,8 @@ fn keep_saved_writes_despite_wal_damage_on_the_sole_member(seed: u64) -> Outcome
     simulation.finish().map(drop)
 }
 
-/// The disk ID is in the manifest of shard 0, which has never held a replica. Without it, A's disk counts as replaced.
+/// The disk ID is in the manifest of shard 0, which has never held a replica. Its WAL has controller positions, so the
+/// store refuses to open without a manifest, and the operator replaces the disk.
 fn elect_after_removal_of_server_with_lost_disk_id(seed: u64) -> Outcome {
     let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
     config.server_shards.fill(ShardOptions { count: 3, min_replica_count: 0 });
@@ -318,7 +319,7 @@ fn elect_after_removal_of_server_with_lost_disk_id(seed: u64) -> Outcome {
     simulation.corrupt_manifests(a, 0);
     [a, b].into_iter().for_each(|server| simulation.start_server(server));
     let statistics = simulation.finish()?;
-    assert_eq!(statistics.get_count("unopenable_disks"), 0);
+    assert_eq!(statistics.get_count("unopenable_disks"), 1);
     assert_eq!(statistics.get_count("removals_of_awaited_servers"), 1);
     Ok(())
 }

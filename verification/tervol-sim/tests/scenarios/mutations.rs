@@ -7,7 +7,8 @@ use crate::divergence::{clones, detection, kept_copies};
 use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
-    checksums, elections, fencing, old_disks, proof, read_probes, repairs, snapshots, stale_sessions, writers, writes,
+    checksums, elections, fencing, old_disks, proof, read_probes, repairs, restored_controllers, snapshots,
+    stale_sessions, writers, writes,
 };
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
@@ -132,6 +133,24 @@ define_mutation_tests! {
     }
     remove_learner_rotation: SkipLearnerRotation {
         (crate::last_copies::promote_former_member_that_needs_no_damaged_block, Timeout { .. });
+    }
+    remove_controller_lock: SkipControllerLock {
+        (restored_controllers::take_no_proof_from_changed_disk, ChangeUndone { .. });
+    }
+    remove_wait_for_witnesses: AcknowledgeBeforeWitnesses {
+        (restored_controllers::refuse_copy_that_lacks_a_grant_removal, ChangeUndone { .. });
+    }
+    remove_witness_disk_check: SkipWitnessDiskCheck {
+        (restored_controllers::take_no_proof_from_changed_disk, ChangeUndone { .. });
+    }
+    remove_previous_witnesses: SkipPreviousWitnesses {
+        (restored_controllers::acknowledge_nothing_through_witnesses_that_a_copy_lacks, ChangeUndone { .. });
+    }
+    remove_witnesses_of_promotion: PromoteWithoutWitnesses {
+        (restored_controllers::promote_no_learner_without_witnesses, ChangeUndone { .. });
+    }
+    remove_proof_of_one_history: OrderHistoriesByRevision {
+        (restored_controllers::choose_no_history_after_resumption_of_a_copy, ChangeUndone { .. });
     }
     remove_voter_wait: SkipVoterWait {
         (old_disks::lost_tails::wait_for_paused_holder_in_set_of_three, SavedWriteLost { .. });

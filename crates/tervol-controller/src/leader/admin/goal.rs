@@ -34,7 +34,7 @@ pub(super) enum InitialContent {
 
 impl InitialContent {
     fn place_replicas(&self, cluster: ClusterView, name: &str, token: u64) -> Result<Step, ApiError> {
-        cluster.state.validate_unreserved_name(name)?;
+        cluster.state.validate_new_name(name)?;
         match self {
             Self::Empty { size_bytes, import_token } => place_volume(cluster, name, *size_bytes, token, *import_token),
             Self::Clone(goal) => place_clone(cluster, goal, name, token),

@@ -89,7 +89,7 @@ impl Leader {
         if self.operations.count_operations() + self.admin_replies.len() >= OPERATION_CAPACITY {
             return Err(ApiError::Overloaded);
         }
-        self.gate.validate_state(state)?;
+        self.validate_authority(now, state)?;
         if matches!(request, AdminRequest::CreateVolume(_) | AdminRequest::CloneVolume { .. }) {
             // A new leader may only have entries left to apply, so its client retries.
             let result = self.gate.validate_creation(state);

@@ -4,11 +4,14 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::response::IntoResponse;
-use tervol_protocol::VolumeId;
+use tervol_protocol::{ReplicaId, VolumeId};
 use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state, read_status};
-use crate::api::{ApiError, ControllerRecoveryStatus, DiscardRequest, StartRecoveryQuery, UnclaimedState};
+use crate::api::{
+    AcceptVolumeQuery, ApiError, ControllerRecoveryStatus, DiscardRequest, ResumeRequest, StartRecoveryQuery,
+    UnclaimedState,
+};
 use crate::runtime::driver::commit_commands;
 use crate::runtime::format::decode_state;
 use crate::runtime::raft_rpc::MAX_BODY_BYTES;
@@ -19,6 +22,8 @@ pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_controller_recovery, start_controller_recovery))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .routes(routes!(resume_controllers))
+        .routes(routes!(finish_controller_recovery))
         .routes(routes!(accept_volume))
         .routes(routes!(discard_replicas))
         .routes(routes!(admit_gateway))
@@ -67,16 +72,48 @@ async fn start_controller_recovery(
     commit_in_order(&context, commands).await
 }
 
+/// Unlocks controllers without the proof that their state is current. If they were restored, that undoes all later changes.
+#[utoipa::path(post, path = "/v1/controller-recovery/resumption", responses((status = OK, body = ())))]
+async fn resume_controllers(State(context): SharedContext, Json(request): Json<ResumeRequest>) -> ApiResult {
+    confirm_leadership(&context).await?;
+    let command = {
+        let (locked, now) = context.shared.lock();
+        locked.core.read_status(now)?.plan_resumption(&request.omitted_servers)?
+    };
+    commit_commands(&context, Vec::from_iter(command)).await?;
+    Ok(Json(()).into_response())
+}
+
+/// Ends a controller recovery, so that volumes can be created again. Every gateway with a grant must be admitted.
+#[utoipa::path(post, path = "/v1/controller-recovery/completion", responses((status = OK, body = ())))]
+async fn finish_controller_recovery(State(context): SharedContext) -> ApiResult {
+    read_state(&context, crate::ClusterState::validate_recovery_finish).await??;
+    let response = commit_in_order(&context, [RecoveryCommand::Finish]).await?;
+    // A grant may have preceded the command.
+    read_state(&context, crate::ClusterState::validate_recovery_finish).await?.map(|()| response)
+}
+
 /// Reconstructs an unconfirmed volume from its most current replica, although that may lack saved writes.
-#[utoipa::path(post, path = "/v1/unclaimed-volumes/{volume_id}/acceptance", responses((status = OK, body = ())))]
-async fn accept_volume(State(context): SharedContext, Path(volume_id): Path<u64>) -> ApiResult {
+#[utoipa::path(post, path = "/v1/unclaimed-volumes/{volume_id}/acceptance", params(AcceptVolumeQuery), responses((status = OK, body = ())))]
+async fn accept_volume(
+    State(context): SharedContext,
+    Path(volume_id): Path<u64>,
+    Query(query): Query<AcceptVolumeQuery>,
+) -> ApiResult {
     let volume_id = VolumeId(volume_id);
-    let state = read_state(&context, |state| state.describe_unclaimed_volume(volume_id)).await??.state;
+    let volume = read_state(&context, |state| state.describe_unclaimed_volume(volume_id)).await??;
+    let (state, replica_id) = (volume.state, query.replica_id.map(ReplicaId));
     if state != UnclaimedState::Unconfirmed {
         let reason = format!("volume_id={volume_id} has state={state}, and only an unconfirmed volume can be accepted");
         return Err(ApiError::ControllerRecoveryRefused { reason });
     }
-    commit_in_order(&context, [RecoveryCommand::AcceptVolume { volume_id }]).await
+    if replica_id.map_or(volume.is_history_ambiguous, |replica_id| !volume.replica_ids.contains(&replica_id)) {
+        let reason = format!(
+            "choose the history of volume_id={volume_id}: pass --from with one of its replica IDs in `tervol recovery status`"
+        );
+        return Err(ApiError::ControllerRecoveryRefused { reason });
+    }
+    commit_in_order(&context, [RecoveryCommand::AcceptVolume { volume_id, replica_id }]).await
 }
 
 /// Makes the servers delete unclaimed replicas.

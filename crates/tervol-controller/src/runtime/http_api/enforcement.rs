@@ -18,8 +18,6 @@ pub(super) struct AffectedVolumes {
     pub with_snapshot_reader: Vec<String>,
     /// Its primary confirms its snapshots to a gateway that is cut off from the controllers.
     pub deleted: Option<DeletedVolume>,
-    /// Their members must have the config that makes them refuse restored controllers which still have the grant.
-    pub ungranted: Vec<String>,
     /// The servers and gateways that enforce a revocation, whatever their volumes.
     pub node_ids: BTreeSet<NodeId>,
     /// The Raft node IDs of the followers that enforce the revocation of a controller.
@@ -78,7 +76,6 @@ impl AffectedVolumes {
                         reader.is_deletion_delivered(volume.volume_id, &volume.server_ids, commit_time)
                     });
                     self.with_snapshot_reader.retain(|name| !list_stale_ids(name).is_empty());
-                    self.ungranted.retain(|name| !reader.is_config_in_every_quorum(name, &list_stale_ids(name)));
                 }
                 self.node_ids.retain(|node_id| lacks_revocation(*node_id));
                 let Some(nodes) = self.describe_pending_nodes(context, locked.core.get_state()) else { return Ok(()) };
@@ -119,7 +116,6 @@ impl AffectedVolumes {
         (self.attached.first().map(|name| format!("the primary of volume={name}")))
             .or_else(|| self.deleted.as_ref().map(|volume| format!("the replicas of volume={}", volume.name)))
             .or_else(|| self.with_snapshot_reader.first().map(|name| format!("all replicas of volume={name}")))
-            .or_else(|| self.ungranted.first().map(|name| format!("the in-sync replicas of volume={name}")))
             .or_else(|| self.node_ids.first().map(describe_node))
             .or_else(|| self.member_ids.first().map(|id| format!("controller={}", context.peers.members[id].0)))
     }

@@ -100,7 +100,6 @@ async fn remove_grant(
         AffectedVolumes {
             attached: list_volume_names(state, |record| has_lost_grant(record) && may_be_attached(record, gateway_id)),
             with_snapshot_reader: list_volume_names(state, |record| has_lost_grant(record) && may_be_reader(record)),
-            ungranted: list_volume_names(state, has_lost_grant),
             is_change_unknown: !has_grant,
             ..AffectedVolumes::default()
         }

@@ -1,6 +1,7 @@
 //! Routes of the public API, one module per topic. A route is registered only through its `#[utoipa::path]`, so the
 //! OpenAPI description covers all of them.
 
+mod acknowledgment;
 mod activity;
 mod authorization;
 mod cluster;
@@ -84,6 +85,7 @@ pub(super) fn build_router(context: Arc<Context>) -> Router<Arc<Context>> {
     Router::from(collect_routes())
         .fallback((axum::http::StatusCode::NOT_FOUND, "no such route in API version v1, which is the only one"))
         .layer(middleware::map_response(convert_rejection))
+        .layer(middleware::from_fn_with_state(context.clone(), acknowledgment::delay_response))
         .layer(middleware::from_fn_with_state(context.clone(), revocations::add_version_header))
         .layer(middleware::from_fn_with_state(context, revocations::record_client))
         .layer(middleware::from_fn(authorization::authorize_request))

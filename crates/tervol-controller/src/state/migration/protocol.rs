@@ -88,16 +88,6 @@ impl Convert<WalPositions> for legacy::WalPositions {
     }
 }
 
-impl Convert<RemovedReplicas> for legacy::RemovedReplicas {
-    fn convert(self) -> RemovedReplicas {
-        let mut removed = RemovedReplicas::new(self.max_unlisted_id.convert());
-        for (replica_id, volume_id) in self.volume_ids {
-            removed.insert_replica(replica_id.convert(), volume_id.convert());
-        }
-        removed
-    }
-}
-
 impl Convert<SnapshotRef> for legacy::SnapshotId {
     fn convert(self) -> SnapshotRef {
         const IMAGE_FLAG: u64 = 1 << 63;

@@ -37,6 +37,7 @@ convert_structs! {
         has_fences, first_revision,
     } added {
         cluster_version: tervol_protocol::ClusterVersion::FIRST,
+        witnesses: Default::default(),
     };
 
     Deletion { retention, gateways };
@@ -59,7 +60,9 @@ convert_structs! {
 
     ServerRecord {
         registration, load, mode, mode_revision, absent_disks, previous_boot_id, is_name_contested,
-        logged_space_level, slow_flag, last_replica_id, removed_replicas,
+        logged_space_level, slow_flag,
+    } removed {
+        last_replica_id, removed_replicas,
     } added { was_boot_removed: false };
 
     SlowDelay { cause, delay, peer_delay };

@@ -8,7 +8,7 @@ use crate::state::ClusterState;
 impl<'a> Evidence<'a> {
     /// Returns the newest membership that a reported replica has stored, with the revision of its config.
     pub fn find_stored_membership(&self) -> Option<(Revision, &'a StoredMembership)> {
-        let entries = self.replicas.iter().map(|replica| &replica.entry);
+        let entries = self.replicas.iter().map(|replica| &replica.entry).filter(|entry| self.is_in_history(entry));
         let memberships = entries.filter_map(|entry| Some((entry.config_revision, entry.membership.as_deref()?)));
         memberships.max_by_key(|(revision, _)| *revision)
     }

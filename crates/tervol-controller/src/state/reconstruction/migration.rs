@@ -1,20 +1,50 @@
 //! Conversion of a legacy controller recovery.
 
 use tervol_legacy_state as legacy;
+use tervol_protocol::{Revision, TimelinePosition, VolumeId};
 
-use super::{Reconstruction, ReportedReplica, TimelineChecks, VolumeHistory};
+use super::{History, Reconstruction, ReportedReplica, ResolvedVolume};
 use crate::state::migration::convert::*;
 
 convert_structs! {
-    Reconstruction {
-        required_server_count, reported_servers, unclaimed_replicas, resolved_positions, surviving_volumes,
-        surviving_modes, admitted_gateways, purged_volume_ids, fenced_names, granted_volume_ids,
-        surviving_timeline_ids, timeline_checks,
-    };
-
     ReportedReplica { server_id, entry };
+}
 
-    TimelineChecks { ambiguous_volume_ids, surviving_timeline_ends, resolved_histories };
-
-    VolumeHistory { timeline_id, config_revision, replica_ids };
+impl Convert<Reconstruction> for legacy::Reconstruction {
+    fn convert(self) -> Reconstruction {
+        let mut checks = self.timeline_checks.unwrap_or_default();
+        let resolved_volumes = self.resolved_positions.into_iter().map(|(volume_id, position)| {
+            let mut history = History { last_position: position.convert(), ..History::default() };
+            if let Some(stored) = checks.resolved_histories.remove(&volume_id) {
+                let (revision, timeline_id) = (stored.config_revision.convert(), stored.timeline_id.convert());
+                history.config_position = TimelinePosition { revision, timeline_id };
+                history.replica_ids = stored.replica_ids.convert();
+            }
+            (volume_id.convert(), ResolvedVolume { history, claimed_ids: Vec::new() })
+        });
+        // The survivor's revision was not stored, but it follows the creation of each volume that it has purged.
+        let purged_ids = self.purged_volume_ids.into_iter().map(Convert::convert);
+        let purge_revisions = purged_ids.map(|volume_id: VolumeId| Revision(volume_id.get_revision().0 + 1));
+        Reconstruction {
+            required_server_count: self.required_server_count,
+            is_open: self.required_server_count.is_some(),
+            reported_servers: self.reported_servers.convert(),
+            unclaimed_replicas: self.unclaimed_replicas.convert(),
+            resolved_volumes: resolved_volumes.collect(),
+            surviving_volumes: self.surviving_volumes.convert(),
+            surviving_modes: self.surviving_modes.convert(),
+            surviving_revision: purge_revisions.max().unwrap_or_default(),
+            surviving_timeline_ends: checks.surviving_timeline_ends.convert(),
+            admitted_gateways: self.admitted_gateways.convert(),
+            // These include the names that the recovery has withheld.
+            contested_names: self
+                .fenced_names
+                .iter()
+                .filter(|_| !checks.ambiguous_volume_ids.is_empty())
+                .cloned()
+                .collect(),
+            fenced_names: self.fenced_names,
+            ..Reconstruction::default()
+        }
+    }
 }

@@ -8,92 +8,95 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tervol_protocol::{
-    Epoch, InventoryEntry, Learner, Member, REPLICA_COUNT, ReplicaId, Revision, Sharing, TimelineId, VolumeConfig,
-    VolumeId,
+    Epoch, InventoryEntry, Learner, Member, REPLICA_COUNT, ReplicaId, Revision, Sharing, TimelinePosition,
+    VolumeConfig, VolumeId,
 };
 
-use super::divergence::VolumeHistory;
-use super::names::NameOwners;
-use super::{Reconstruction, ReportedReplica};
+use super::history::History;
+use super::names::NameClaims;
+use super::{Reconstruction, ReportedReplica, ResolvedVolume};
 use crate::api::EventKind;
-use crate::state::{ClusterState, Transaction, VolumeRecord, parse_deleted_name, validate_name};
+use crate::state::{ClusterState, Transaction, VolumeRecord};
 
 /// All that is known about a volume from before the recovery.
 pub(super) struct Evidence<'a> {
-    /// The best first: a replica that can vote, with the highest position.
+    volume_id: VolumeId,
+    /// The best first: a replica of `history` that can vote, with the highest position.
     pub replicas: Vec<&'a ReportedReplica>,
+    /// `None` if only the operator can choose one.
+    pub history: Option<History>,
     surviving_record: Option<&'a VolumeRecord>,
-    /// The replicas that may have saved writes in another history than that of the best.
-    diverged_ids: BTreeSet<ReplicaId>,
     reconstruction: &'a Reconstruction,
 }
 
 impl<'a> Evidence<'a> {
+    pub fn is_in_history(&self, entry: &InventoryEntry) -> bool {
+        self.history.as_ref().is_some_and(|history| history.replica_ids.contains(&entry.replica_id))
+    }
+
+    fn sort_replicas(mut self) -> Self {
+        let mut replicas = std::mem::take(&mut self.replicas);
+        replicas.sort_by_key(|ReportedReplica { entry, .. }| {
+            Reverse((self.is_in_history(entry), entry.can_vote, entry.last_position))
+        });
+        Self { replicas, ..self }
+    }
+
+    /// If there may be several histories, keeps only that of `replica_id`.
+    fn choose_history(mut self, replica_id: Option<ReplicaId>) -> Option<Self> {
+        if self.history.is_some() {
+            return Some(self);
+        }
+        let entries = self.replicas.iter().map(|replica| &replica.entry);
+        let timeline_id = entries.clone().find(|entry| Some(entry.replica_id) == replica_id)?.timeline_id;
+        let position =
+            entries.filter(|entry| entry.timeline_id == timeline_id).map(InventoryEntry::get_config_position).max()?;
+        let history = self.reconstruction.collect_history(&self.replicas, position);
+        self.replicas.retain(|replica| history.replica_ids.contains(&replica.entry.replica_id));
+        Some(Self { history: Some(history), ..self }.sort_replicas())
+    }
+
+    /// Returns each name that the volume may have had last, and when. A rename writes no log record, so the best replica
+    /// may have missed it.
+    pub fn collect_names(&self) -> BTreeSet<(&'a str, TimelinePosition)> {
+        let entries = self.reconstruction.iter_latest_entries(&self.replicas);
+        let surviving_config = self.surviving_record.map(|record| &record.config).filter(|_| self.replicas.is_empty());
+        (entries.map(|entry| (entry.volume_name.as_str(), entry.get_config_position())))
+            .chain(surviving_config.map(|config| (config.name.as_str(), config.get_timeline_position())))
+            .collect()
+    }
+
     pub fn find_name(&self) -> Option<&'a str> {
-        let surviving_name = self.surviving_record.map(|record| &record.config.name);
-        // A rename writes no log record, so the best replica may have missed it.
-        let entries = self.replicas.iter().map(|replica| &replica.entry);
-        let names = entries
-            .filter(|entry| entry.sealed_epoch.get_election_count() == self.count_elections())
-            .map(|entry| &entry.volume_name);
-        let rank_name =
-            |name: &&String| (names.clone().filter(|other| other == name).count(), Some(*name) == surviving_name);
-        let header_name = names.clone().min_by_key(|name| Reverse(rank_name(name)));
-        // The majority decides only among headers of an older format, which have no revision.
-        let entries = self.replicas.iter().map(|replica| &replica.entry);
-        let revised_names = entries.map(|entry| (entry.config_revision, &entry.volume_name));
-        let config_name = self.find_current_config().map(|config| (config.revision, &config.name));
-        let newest_name = revised_names.filter(|(revision, _)| revision.0 > 0).chain(config_name).max();
-        newest_name.map(|(_, name)| name).or(header_name).or(surviving_name).map(String::as_str)
+        self.collect_names().first().map(|(name, _)| *name)
     }
 
-    /// Returns the highest revision at which the volume is known to have had `name`.
-    pub fn find_name_revision(&self, name: &str) -> Revision {
-        let entries = self.replicas.iter().map(|replica| &replica.entry).filter(|entry| entry.volume_name == name);
-        let config_revision = self.find_newest_config().filter(|config| config.name == name).map(|last| last.revision);
-        entries.map(|entry| entry.config_revision).chain(config_revision).max().unwrap_or_default()
+    /// Returns whether the surviving controller has purged the volume, or belongs to another history.
+    fn is_denied_by_survivor(&self) -> bool {
+        self.surviving_record.is_none() && self.volume_id.get_revision() < self.reconstruction.surviving_revision
     }
 
-    /// Returns the timeline of the config with `revision`, unless that is of an older format.
-    pub fn find_timeline_id(&self, revision: Revision) -> Option<TimelineId> {
-        let stored = self.replicas.iter().map(|replica| (replica.entry.config_revision, replica.entry.timeline_id));
-        let mut positions = stored.chain(self.find_newest_config().map(|config| (config.revision, config.timeline_id)));
-        positions.find(|(found, id)| *found == revision && id.0 != 0).map(|(_, timeline_id)| timeline_id)
+    pub fn is_purged(&self) -> bool {
+        let mut positions = self.replicas.iter().map(|replica| replica.entry.get_config_position());
+        self.is_denied_by_survivor()
+            && positions.all(|position| {
+                // A survivor of a later generation may never have heard of the volume.
+                self.reconstruction.is_known_to_survivor(position)
+                    && position.revision.get_generation() == self.reconstruction.surviving_revision.get_generation()
+            })
     }
 
-    /// Returns false if all reported replicas are empty and incomplete, and at most one member's server has yet to report.
-    pub fn may_have_data(&self, state: &ClusterState) -> bool {
-        let members = self.find_newest_config().into_iter().flat_map(|config| &config.members);
-        self.replicas.iter().any(|replica| replica.entry.can_vote || replica.entry.last_position.lsn.0 > 0)
+    /// Returns false if no replica is reported, and at most one member's server has yet to report.
+    pub fn may_have_replicas(&self, state: &ClusterState) -> bool {
+        let members = self.surviving_record.into_iter().flat_map(|record| &record.config.members);
+        !self.replicas.is_empty()
             || members.filter(|member| state.is_inventory_required(member.location.server_id)).count() >= 2
     }
 
-    /// Returns a timeline in which the primary, or two replicas, know the last writer and have no unfinished import.
-    fn find_timeline_without_import(&self) -> Option<TimelineId> {
-        let best = &self.replicas.first().filter(|_| self.reconstruction.timeline_checks.is_some())?.entry;
-        let entries = self.replicas.iter().map(|replica| &replica.entry).filter(|entry| {
-            !entry.has_unfinished_import
-                && entry.attachment_generation == best.attachment_generation
-                && entry.config_revision.0 >= best.attachment_generation.0.max(1)
-        });
-        let is_witnessed = |entry: &&InventoryEntry| {
-            entry.membership.as_ref().is_some_and(|membership| membership.primary_id == Some(entry.replica_id))
-                || entries.clone().filter(|other| other.timeline_id == entry.timeline_id).count() >= 2
-        };
-        entries.clone().find(is_witnessed).map(|entry| entry.timeline_id)
-    }
-
-    /// The surviving record decides only if all headers are of an older format.
-    fn has_unfinished_import(&self) -> bool {
+    /// The surviving record decides only if all headers are of server format 1.
+    fn has_unfinished_import(&self, history: &History) -> bool {
         let mut entries = self.replicas.iter().map(|replica| &replica.entry);
-        // A mark in another timeline is then of an import that has written nothing, or one that a restore has revived.
-        let timeline_id = self.find_timeline_without_import();
-        let is_comparable = |entry: &&InventoryEntry| timeline_id.is_none_or(|id| id == entry.timeline_id);
-        let header_mark = entries
-            .clone()
-            .filter(is_comparable)
-            .map(|entry| (entry.config_revision, entry.has_unfinished_import))
-            .max();
+        let newest = entries.clone().find(|entry| entry.get_config_position() == history.config_position);
+        let header_mark = newest.map(|entry| (entry.config_revision, entry.has_unfinished_import));
         let read_mark = |record: &VolumeRecord| (record.config.revision, record.import_token.is_some());
         let mark = header_mark.filter(|(revision, _)| revision.0 > 0).or(self.surviving_record.map(read_mark));
         // A later attachment may be that of a guest, whose writes the rollback of an import would discard.
@@ -101,32 +104,21 @@ impl<'a> Evidence<'a> {
     }
 
     fn iter_reported_configs(&self) -> impl Iterator<Item = &'a VolumeConfig> {
-        let replicas = self.replicas.iter().filter(|replica| !self.diverged_ids.contains(&replica.entry.replica_id));
-        replicas.filter_map(|replica| replica.entry.config.as_deref())
+        let entries = self.replicas.iter().map(|replica| &replica.entry).filter(|entry| self.is_in_history(entry));
+        entries.filter_map(|entry| entry.config.as_deref())
     }
 
+    fn is_earlier_config(&self, earlier: &VolumeConfig, later: &VolumeConfig) -> bool {
+        self.reconstruction.is_ancestor(earlier.get_timeline_position(), later.get_timeline_position())
+    }
+
+    /// Takes the surviving config only if it is proved to follow the reported ones.
     fn find_newest_config(&self) -> Option<&'a VolumeConfig> {
-        let surviving_config = self.surviving_record.map(|record| &record.config);
-        surviving_config.into_iter().chain(self.iter_reported_configs()).max_by_key(|config| config.revision)
-    }
-
-    /// A restored survivor may have a higher revision than the running servers, which have refused it.
-    fn find_settings_config(&self) -> Option<&'a VolumeConfig> {
-        let newest = self.find_newest_config()?;
-        let reported = self.iter_reported_configs().max_by_key(|config| config.revision).filter(|config| {
-            self.reconstruction.timeline_checks.is_some()
-                && self.reconstruction.is_unknown_to_survivor(config.timeline_id, config.revision)
-                && config.revision.get_generation() == newest.revision.get_generation()
-                && self.replicas[0].entry.config.as_deref() == Some(config)
-        });
-        reported.or(Some(newest))
-    }
-
-    /// Returns the newest config, if a server runs with it and no replica has seen a later epoch.
-    fn find_current_config(&self) -> Option<&'a VolumeConfig> {
-        let config = self.find_newest_config()?;
-        let is_reported = self.iter_reported_configs().any(|reported| reported.revision == config.revision);
-        (is_reported && config.epoch.get_election_count() >= self.count_elections()).then_some(config)
+        let reported = self.iter_reported_configs().max_by_key(|config| config.revision);
+        let surviving = self.surviving_record.map(|record| &record.config);
+        surviving
+            .filter(|surviving| reported.is_none_or(|reported| self.is_earlier_config(reported, surviving)))
+            .or(reported)
     }
 
     pub fn count_elections(&self) -> u64 {
@@ -137,13 +129,10 @@ impl<'a> Evidence<'a> {
     /// recovery has dropped holds other records at the same LSNs, but it has sealed no later epoch.
     fn list_related_replicas(&self) -> Vec<&'a ReportedReplica> {
         let Some(position) = self.replicas.first().map(|best| best.entry.last_position) else { return Vec::new() };
-        let preserved_ids = self.reconstruction.collect_preserved_ids(&self.replicas);
         let mut related = Vec::<&ReportedReplica>::new();
         for &replica in &self.replicas {
             let is_related = replica.entry.sealed_epoch.get_election_count() >= position.epoch.get_election_count()
                 && replica.entry.applied <= position
-                && !self.diverged_ids.contains(&replica.entry.replica_id)
-                && !preserved_ids.contains(&replica.entry.replica_id)
                 && related.iter().all(|other| other.server_id != replica.server_id);
             related.extend((is_related || related.is_empty()).then_some(replica));
         }
@@ -180,9 +169,9 @@ impl<'a> Evidence<'a> {
         let absent_member_count = config.map_or(0, |config| self.count_absent_members(state, config));
         voter_count >= 2
             && absent_member_count < 2
-            && self.diverged_ids.is_empty()
-            && stored.is_none_or(|(_, membership)| self.has_saved_writes(state, membership))
-            && !state.reconstruction.purged_volume_ids.contains(&best.entry.volume_id)
+            && self.history.is_some()
+            && stored.map_or(config.is_some(), |(_, membership)| self.has_saved_writes(state, membership))
+            && !self.is_denied_by_survivor()
             && self.replicas.iter().all(|replica| replica.entry.applied <= best.entry.last_position)
     }
 
@@ -192,7 +181,11 @@ impl<'a> Evidence<'a> {
         let config = self.iter_reported_configs().max_by_key(|config| config.revision)?;
         // The surviving controller may have a later config that reached no server.
         let is_current = config.epoch.get_election_count() >= self.count_elections()
-            && config.attachment == self.find_newest_config()?.attachment;
+            && config.attachment == self.find_newest_config()?.attachment
+            && self.replicas.iter().filter_map(|replica| replica.entry.config.as_deref()).all(|other| {
+                (other.attachment, &other.writer) == (config.attachment, &config.writer)
+                    || self.is_earlier_config(other, config)
+            });
         let has_config = |replica: &&&ReportedReplica| replica.entry.config.as_deref() == Some(config);
         let witness_ids: Vec<_> =
             self.replicas.iter().filter(has_config).map(|replica| replica.entry.replica_id).collect();
@@ -203,7 +196,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// Returns a config for the first election. Pending operations are dropped: each is in the log, or never happens.
-    fn build_config(&self, state: &ClusterState) -> Option<VolumeConfig> {
+    fn build_config(&self, state: &ClusterState, is_confirmed: bool) -> Option<VolumeConfig> {
         let best = &self.replicas.first()?.entry;
         let name = self.find_name()?.to_owned();
         let mut config = VolumeConfig::new(state.get_cluster_id(), best.volume_id, name, best.size_bytes, Vec::new());
@@ -212,14 +205,14 @@ impl<'a> Evidence<'a> {
         config.epoch = Epoch(self.count_elections() + 1).with_generation(state.revision.get_generation());
         for ReportedReplica { server_id, entry } in self.list_related_replicas() {
             let location = state.locate_replica(*server_id, entry.replica_id);
-            let is_equal = entry.can_vote && entry.last_position == best.last_position;
+            let is_equal = entry.can_vote && self.is_in_history(entry) && entry.last_position == best.last_position;
             if config.members.is_empty() || is_equal && config.members.len() < config.get_max_member_count() {
                 config.members.push(Member { location, has_vote: entry.can_vote });
             } else {
                 config.learners.push(Learner::new(location));
             }
         }
-        if let Some(previous) = self.find_settings_config() {
+        if let Some(previous) = self.find_newest_config() {
             config.limits = previous.limits;
             config.held_regions = previous.held_regions.clone();
             config.is_multi_writer = previous.is_multi_writer;
@@ -228,7 +221,7 @@ impl<'a> Evidence<'a> {
             config.ancestor_ids = previous.ancestor_ids.clone();
             config.sharing = if best.has_image { previous.sharing } else { previous.sharing.max(Sharing::NoImage) };
         }
-        if let Some(previous) = self.find_attached_config().filter(|_| self.is_confirmed(state)) {
+        if let Some(previous) = self.find_attached_config().filter(|_| is_confirmed) {
             config.attachment = previous.attachment;
             config.takeover = previous.takeover;
             config.writer = previous.writer.clone();
@@ -239,48 +232,50 @@ impl<'a> Evidence<'a> {
 
 impl ClusterState {
     pub(super) fn collect_evidence(&self, volume_id: VolumeId) -> Evidence<'_> {
-        let mut replicas = Vec::from_iter(self.reconstruction.unclaimed_replicas.get(&volume_id).into_iter().flatten());
-        replicas.sort_by_key(|replica| Reverse((replica.entry.can_vote, replica.entry.last_position)));
         let reconstruction = &self.reconstruction;
-        let diverged_ids = reconstruction.collect_diverged_ids(&replicas);
-        Evidence {
-            replicas,
-            surviving_record: reconstruction.surviving_volumes.get(&volume_id),
-            diverged_ids,
-            reconstruction,
-        }
+        let replicas = Vec::from_iter(reconstruction.unclaimed_replicas.get(&volume_id).into_iter().flatten());
+        let history = reconstruction.find_only_history(&replicas);
+        let surviving_record = reconstruction.surviving_volumes.get(&volume_id);
+        Evidence { volume_id, replicas, history, surviving_record, reconstruction }.sort_replicas()
     }
 }
 
 impl Transaction<'_> {
     pub(super) fn reconstruct_confirmed_volumes(&mut self, volume_ids: BTreeSet<VolumeId>) {
         let mut source_ids = BTreeSet::new();
-        let name_owners = self.state.collect_name_owners();
+        let name_claims = self.state.collect_name_claims();
         let mut volume_ids = Vec::from_iter(volume_ids);
         volume_ids.sort_by_key(|volume_id| Reverse(volume_id.get_revision()));
         for volume_id in volume_ids {
             if self.state.is_volume_unresolved(volume_id)
                 && self.state.collect_evidence(volume_id).is_confirmed(self.state)
             {
-                self.reconstruct_volume(volume_id, &name_owners);
+                self.reconstruct_volume(volume_id, None, &name_claims);
                 source_ids.extend(self.state.volumes[&volume_id].config.origin.map(|origin| origin.volume_id));
             }
         }
         source_ids.into_iter().for_each(|source_id| self.release_orphaned_images(source_id));
     }
 
-    pub(super) fn reconstruct_volume(&mut self, volume_id: VolumeId, name_owners: &NameOwners) -> Option<()> {
+    /// If the replicas may have several histories, the volume continues with that of `replica_id`.
+    pub(super) fn reconstruct_volume(
+        &mut self,
+        volume_id: VolumeId,
+        replica_id: Option<ReplicaId>,
+        name_claims: &NameClaims,
+    ) -> Option<()> {
         let evidence = self.state.collect_evidence(volume_id);
-        // No position in another history shows that its replica is obsolete.
-        let position = match evidence.diverged_ids.is_empty() {
-            true => evidence.replicas.first()?.entry.last_position,
-            false => Default::default(),
-        };
-        let history = VolumeHistory::from_replicas(&evidence.replicas)?;
-        let was_attached = evidence.replicas.iter().any(|replica| replica.entry.attachment_generation.0 > 0);
         let is_confirmed = evidence.is_confirmed(self.state);
-        let config = evidence.build_config(self.state)?;
-        let has_unfinished_import = evidence.has_unfinished_import();
+        let evidence = evidence.choose_history(replica_id)?;
+        let history = evidence.history.clone()?;
+        let generation = history.config_position.revision.get_generation();
+        let position = evidence.replicas.first()?.entry.last_position;
+        let names = evidence.collect_names().into_iter().map(|(name, _)| name.to_owned()).collect();
+        let config = evidence.build_config(self.state, is_confirmed)?;
+        let has_unfinished_import = evidence.has_unfinished_import(&history);
+        if !is_confirmed {
+            self.fence_unresolved_names(volume_id);
+        }
         let mut record = VolumeRecord::new(config, 0, Revision(self.allocate_id()));
         // No import has this token, so the volume stays incomplete until it is rolled back or imported again.
         let timeline_id = self.state.find_timeline_id(self.state.revision).filter(|_| has_unfinished_import);
@@ -289,55 +284,26 @@ impl Transaction<'_> {
 
         let reconstruction = &mut self.state.reconstruction;
         reconstruction.remove_replicas(volume_id, &replica_ids);
-        reconstruction.resolved_positions.insert(volume_id, position);
-        if let Some(checks) = &mut reconstruction.timeline_checks {
-            checks.resolved_histories.insert(volume_id, history);
-        }
+        reconstruction.resolved_volumes.insert(volume_id, ResolvedVolume { history, claimed_ids: replica_ids });
         if let Some(surviving) = reconstruction.surviving_volumes.remove(&volume_id) {
             record.creation_token = surviving.creation_token;
-            record.deletion = surviving.deletion;
             record.is_protected = surviving.is_protected;
             record.registry.snapshots = surviving.registry.snapshots;
+            // An intervening recovery may have shown a hidden snapshot to its users, as `recovered-ID`.
+            let may_be_visible = surviving.config.revision.get_generation() < generation;
+            for snapshot in &mut record.registry.snapshots {
+                snapshot.retention = snapshot.retention.filter(|_| !may_be_visible).map(|_| self.start_retention());
+            }
         }
-        for retention in record.registry.snapshots.iter_mut().filter_map(|snapshot| snapshot.retention.as_mut()) {
-            *retention = self.start_retention();
-        }
-        // A volume that was never attached may have inherited the fences of its name.
-        if was_attached || self.state.has_timeline() {
-            record.fences.fence_all_gateways(record.config.attachment.map(|holder| holder.gateway_id));
-        }
+        record.fences.fence_all_gateways(record.config.attachment.map(|holder| holder.gateway_id));
         self.start_synchronization(&mut record);
-        let name = self.assign_recovered_name(&mut record, name_owners);
-        if self.state.has_timeline() {
-            self.state.reconstruction.fenced_names.insert(name.clone());
-        }
+        let name = self.assign_recovered_name(&mut record, &names, name_claims);
+        self.state.reconstruction.fenced_names.insert(name.clone());
         let detail = format!(
             "volume_id={volume_id} continues after epoch={} lsn={} is_confirmed={is_confirmed}",
             position.epoch, position.lsn
         );
         self.log_event(EventKind::ControllerRecovery, Some(&name), None, detail);
         self.publish_volume(record)
-    }
-
-    /// Returns the name that users know.
-    fn assign_recovered_name(&mut self, record: &mut VolumeRecord, name_owners: &NameOwners) -> String {
-        let volume_id = record.config.volume_id;
-        let mut name = record.config.name.clone();
-        let gateways = record.deletion.take().map(|deletion| deletion.gateways).unwrap_or_default();
-        if let Some(former_name) = parse_deleted_name(&name).filter(|name| validate_name(name).is_ok()) {
-            record.mark_deleted(former_name, self.recover_retention(&name), gateways);
-            return former_name.to_owned();
-        }
-        let withheld_name = self.withhold_ambiguous_name(volume_id, &name, name_owners).then(|| name.clone());
-        let is_reserved = |name: &String| {
-            withheld_name.as_ref() == Some(name)
-                || name_owners.get(name).is_some_and(|owner| owner.volume_id != volume_id)
-        };
-        while validate_name(&name).is_err() || is_reserved(&name) || self.state.volume_ids_by_name.contains_key(&name) {
-            name = format!("recovered-{}", self.allocate_id());
-        }
-        self.state.volume_ids_by_name.insert(name.clone(), volume_id);
-        record.config.name = name.clone();
-        name
     }
 }

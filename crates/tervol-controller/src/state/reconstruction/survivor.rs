@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{Revision, TimelineId, VolumeId};
+use tervol_protocol::{Revision, TimelineId};
 
 use super::RecoveryCommand;
 use crate::api::{RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
@@ -13,26 +13,29 @@ use crate::state::{ClusterState, Transaction, VolumeRecord};
 
 /// Keeps a log entry near 1 MB.
 const VOLUMES_PER_COMMAND: usize = 512;
-const VOLUME_IDS_PER_COMMAND: usize = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SurvivingSettings {
     #[n(0)]
     access: AccessState,
     #[n(1)]
-    limits: RebuildLimits,
+    grants: Vec<(String, Vec<String>)>,
     #[n(2)]
-    space_limits: SpaceLimits,
+    limits: RebuildLimits,
     #[n(3)]
-    retention: RetentionSettings,
+    space_limits: SpaceLimits,
     #[n(4)]
-    server_modes: BTreeMap<String, ServerMode>,
-    #[serde(default)]
+    retention: RetentionSettings,
     #[n(5)]
-    fenced_names: BTreeSet<String>,
-    #[serde(default)]
+    server_modes: BTreeMap<String, ServerMode>,
     #[n(6)]
-    timeline_ids: BTreeSet<TimelineId>,
+    fenced_names: BTreeSet<String>,
+    #[n(7)]
+    attach_only_names: BTreeSet<String>,
+    #[n(8)]
+    timeline_ends: Vec<(TimelineId, Revision)>,
+    #[n(9)]
+    revision: Revision,
 }
 
 impl ClusterState {
@@ -44,28 +47,21 @@ impl ClusterState {
         let fenced_names = fenced_names.chain(&self.reconstruction.fenced_names);
         let settings = SurvivingSettings {
             access: self.access.clone(),
+            grants: self.iter_grants().map(|(gateway, patterns)| (gateway.to_owned(), patterns)).collect(),
             limits: self.limits,
             space_limits: self.space_limits,
             retention: self.retention.settings,
             server_modes: self.servers.values().map(|server| (server.registration.name.clone(), server.mode)).collect(),
             fenced_names: fenced_names.cloned().collect(),
-            timeline_ids: self.iter_timeline_ids().collect(),
+            revision: self.revision,
+            attach_only_names: self.reconstruction.attach_only_names.clone(),
+            timeline_ends: self.iter_timeline_ends().collect(),
         };
-        // The volumes that an earlier recovery left unresolved still own their names and grants.
+        // The volumes that an earlier recovery left unresolved still have their names.
         let records: Vec<_> =
             self.volumes.values().chain(self.reconstruction.surviving_volumes.values()).cloned().collect();
         let imports = records.chunks(VOLUMES_PER_COMMAND).map(|chunk| RecoveryCommand::ImportVolumes(chunk.to_vec()));
-        let purged_ids = Vec::from_iter(self.collect_purged_volume_ids());
-        let purges = purged_ids.chunks(VOLUME_IDS_PER_COMMAND).map(Vec::from).map(RecoveryCommand::ImportPurgedVolumes);
-        let timeline_ends = RecoveryCommand::ImportTimelineEnds(self.iter_timeline_ends().collect());
-        imports.chain(purges).chain([timeline_ends, RecoveryCommand::ImportSettings(Box::new(settings))]).collect()
-    }
-
-    /// The absence of a lower ID proves no purge, because this state may have been restored from a copy.
-    fn collect_purged_volume_ids(&self) -> BTreeSet<VolumeId> {
-        let volume_ids = self.servers.values().flat_map(|server| server.removed_replicas.iter_volume_ids());
-        let volume_ids = volume_ids.chain(self.reconstruction.purged_volume_ids.iter().copied());
-        volume_ids.filter(|volume_id| !self.volumes.contains_key(volume_id)).collect()
+        imports.chain([RecoveryCommand::ImportSettings(Box::new(settings))]).collect()
     }
 }
 
@@ -77,22 +73,12 @@ impl Transaction<'_> {
         self.state.space_limits = settings.space_limits;
         self.state.retention.settings = settings.retention;
         self.state.limits_version += 1;
+        self.state.reconstruction.surviving_revision = settings.revision;
         self.state.reconstruction.surviving_modes = settings.server_modes.clone();
-        self.state.reconstruction.surviving_timeline_ids.clone_from(&settings.timeline_ids);
+        self.state.reconstruction.surviving_timeline_ends = settings.timeline_ends.iter().copied().collect();
+        self.state.reconstruction.surviving_grants.clone_from(&settings.grants);
+        self.state.reconstruction.attach_only_names.extend(settings.attach_only_names.iter().cloned());
         self.state.reconstruction.fenced_names.extend(settings.fenced_names.iter().cloned());
-        Some(())
-    }
-
-    pub(super) fn import_timeline_ends(&mut self, ends: &[(TimelineId, Revision)]) -> Option<()> {
-        self.state.validate_recovery_start().ok()?;
-        let checks = self.state.reconstruction.timeline_checks.get_or_insert_default();
-        checks.surviving_timeline_ends = ends.iter().copied().collect();
-        Some(())
-    }
-
-    pub(super) fn import_purged_volumes(&mut self, volume_ids: &[VolumeId]) -> Option<()> {
-        self.state.validate_recovery_start().ok()?;
-        self.state.reconstruction.purged_volume_ids.extend(volume_ids);
         Some(())
     }
 

@@ -49,10 +49,11 @@ fn accept_only_later_replicas_as_replacements_of_members() {
     assert_eq!(find_unclaimed_state(&recover_with_members([12, 13, 14], &entries)), Some(UnclaimedState::Unconfirmed));
 }
 
+/// Headers of server format 1 name no members, so both replicas may have been replaced long ago.
 #[test]
-fn replay_confirmation_of_format_3() {
-    let entries = [build_entry(1, 5), build_entry(1, 5), build_other_entry()];
-    assert_eq!(find_unclaimed_state(&recover_with_imports(&entries, build_imports([8, 9, 11]))), None);
+fn confirm_no_volume_whose_members_are_unknown() {
+    let fixture = recover_with_imports(&[build_entry(1, 5), build_entry(1, 5)], Vec::new());
+    assert_eq!(find_unclaimed_state(&fixture), Some(UnclaimedState::Unconfirmed));
 }
 
 /// Replica 10 was replaced, and replica 11 was evicted later. Of the two members with the latest writes, one is omitted
@@ -123,7 +124,7 @@ fn keep_holder_of_accepted_volume_without_lost_write() {
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
     assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Unconfirmed]);
-    fixture.commit(Command::Recover(RecoveryCommand::AcceptVolume { volume_id: config.volume_id }));
+    fixture.commit(build_acceptance(config.volume_id));
     let attachment = fixture.get_config().attachment;
     let check_attachment = || {
         assert!(attachment == config.attachment, "the acceptance has ended the attachment");

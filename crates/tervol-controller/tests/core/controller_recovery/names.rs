@@ -1,6 +1,6 @@
 //! The names, fences, grants and import marks that a recovery must keep.
 
-use tervol_controller::{AttachCommand, ClusterState};
+use tervol_controller::{AttachCommand, ClusterState, Retention};
 
 use super::*;
 
@@ -20,8 +20,15 @@ fn start_recovery(survivor: Option<&ClusterState>, server_count: usize) -> Clust
 fn report_entries(state: &mut ClusterState, server_indexes: std::ops::Range<usize>, entries: &[InventoryEntry]) {
     for server_index in server_indexes {
         let (&server_id, server) = state.get_servers().iter().nth(server_index).unwrap();
-        let assign_id = |(entry, id)| InventoryEntry { replica_id: ReplicaId(id), ..entry };
-        let replicas = entries.iter().cloned().zip(100 + 10 * server_index as u64..).map(assign_id).collect();
+        let assign_id = |entry: &InventoryEntry| {
+            // A new volume's replicas have the next three IDs.
+            let first_id = entry.volume_id.get_revision().0 + 1;
+            InventoryEntry {
+                replica_id: ReplicaId(first_id + server_index as u64),
+                ..add_default_members(entry, first_id..first_id + 3)
+            }
+        };
+        let replicas = entries.iter().map(assign_id).collect();
         let inventory = Inventory { boot_id: server.registration.boot_id, generation: GENERATION, replicas };
         state.apply(&Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
@@ -89,7 +96,7 @@ fn revive_purged_volume_only_on_acceptance() {
     survivor.apply(&Command::DeleteVolume { volume_id, with_snapshots: false });
     let mut state = recover_state(Some(&survivor), &[InventoryEntry { volume_id, ..build_entry(1, 5) }]);
     assert!(state.get_volumes().is_empty());
-    state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
+    state.apply(&build_acceptance(volume_id));
     assert!(state.find_volume("db").is_some());
 }
 
@@ -130,51 +137,26 @@ fn keep_mark_of_unfinished_import_unless_a_later_attachment_wrote() {
 }
 
 #[test]
-fn keep_grant_of_late_volume_unless_its_name_is_reused() {
-    let (mut survivor, volume_id) = build_survivor();
-    add_grant(&mut survivor, "db");
-    let entries = [InventoryEntry { volume_id, ..build_entry(1, 5) }];
-    let mut state = start_recovery(Some(&survivor), 1);
-    report_entries(&mut state, 0..1, &entries);
-    let mut reused_state = state.clone();
-    create_volume(&mut reused_state);
-    assert!(!reused_state.is_granted(GatewayId::from_name(TENANT), "db"));
-    report_entries(&mut state, 1..3, &entries);
-    assert!(state.find_volume("db").is_some() && state.is_granted(GatewayId::from_name(TENANT), "db"));
-}
-
-#[test]
-fn pass_no_grant_of_missing_volume_through_second_recovery() {
-    let (mut survivor, volume_id) = build_survivor();
-    add_grant(&mut survivor, "db");
-    for is_discarded in [true, false] {
-        let mut state = recover_state(Some(&survivor), &[]);
-        if is_discarded {
-            state.apply(&Command::Recover(RecoveryCommand::DiscardReplicas { volume_id, replica_ids: Vec::new() }));
-        }
-        assert_eq!(state.is_granted(GatewayId::from_name(TENANT), "db"), !is_discarded);
-        let mut state = recover_state(Some(&state), &[]);
-        create_volume(&mut state);
-        assert!(!state.is_granted(GatewayId::from_name(TENANT), "db"), "is_discarded={is_discarded}");
+fn restore_no_grant_from_a_directory() {
+    for pattern in ["db", "*"] {
+        let (mut survivor, volume_id) = build_survivor();
+        add_grant(&mut survivor, pattern);
+        let state = recover_state(Some(&survivor), &[InventoryEntry { volume_id, ..build_entry(1, 5) }]);
+        assert!(state.find_volume("db").is_some() && !state.is_granted(GatewayId::from_name(TENANT), "db"));
     }
 }
 
-/// The survivor was restored from a copy that precedes its volume's purge, and may have created empty replicas of it.
+/// The survivor precedes its volume's purge, and all of that volume's servers have reported without it.
 #[test]
-fn give_name_to_volume_with_data_despite_later_revision_of_purged_one() {
-    let (survivor, volume_id) = build_survivor();
-    let config_revision = survivor.get_revision();
-    let entries =
-        [build_entry(1, 5), InventoryEntry { volume_id, config_revision, can_vote: false, ..build_entry(0, 0) }];
-    for (survivor, entries) in [(Some(&survivor), &entries[..1]), (Some(&survivor), &entries), (None, &entries)] {
-        let state = recover_state(survivor, entries);
-        assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), Some(VolumeId(1)));
-    }
+fn give_name_to_successor_of_missing_volume() {
+    let entry = InventoryEntry { volume_id: VolumeId(1000), ..build_entry(1, 5) };
+    let state = recover_state(Some(&build_survivor().0), &[entry]);
+    assert_eq!(state.find_volume("db").unwrap().config.volume_id, VolumeId(1000));
 }
 
 /// The survivor was restored, and has skipped a greater gap than timeline 101, in which the name was reused.
 #[test]
-fn give_name_to_volume_of_lost_timeline() {
+fn give_no_name_if_the_survivor_lacks_a_timeline() {
     let mut survivor = Fixture::new(3).core.get_state().clone();
     survivor.apply(&Command::StartTimeline { timeline_id: TimelineId(1000) });
     let volume_id = create_volume(&mut survivor);
@@ -185,12 +167,11 @@ fn give_name_to_volume_of_lost_timeline() {
         ..build_entry(1, 5)
     };
     // Timeline 1001 has either restored the survivor's volume, or belongs to restored controllers that lack its deletion.
-    for (timeline_id, expected) in [(1000, Some(VolumeId(101))), (1001, None)] {
+    for timeline_id in [1000, 1001] {
         let entries = [build_claim(VolumeId(101), 101), build_claim(volume_id, timeline_id)];
         let mut state = recover_state(Some(&survivor), &entries);
-        // The reported replica IDs are not those of the surviving config.
-        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
-        assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), expected);
+        state.apply(&build_acceptance(VolumeId(101)));
+        assert!(state.find_volume("db").is_none());
         assert_eq!(state.get_volumes().len(), 2);
     }
 }
@@ -232,15 +213,6 @@ fn withhold_ambiguous_name_from_volume_that_is_confirmed_later() {
     }
 }
 
-#[test]
-fn give_name_to_successor_despite_one_replica_from_an_earlier_timeline() {
-    let entries = [(101, 105, 101), (1, 5, 100)].map(build_name_claim);
-    let mut state = start_recovery(None, 3);
-    report_entries(&mut state, 0..1, &entries);
-    report_entries(&mut state, 1..3, &entries[..1]);
-    assert_eq!(state.find_volume("db").unwrap().config.volume_id, VolumeId(101));
-}
-
 /// The survivor was restored, and has deleted its volume again after running it in timeline 1000.
 #[test]
 fn give_no_name_to_volume_that_restored_directory_retains() {
@@ -251,13 +223,13 @@ fn give_no_name_to_volume_that_restored_directory_retains() {
     survivor.apply(&Command::RetainVolume { volume_id, config_revision, with_snapshots: false });
     let entries = [(volume_id.0, config_revision.0, 1000), (101, 105, 101)].map(build_name_claim);
     let mut state = recover_state(Some(&survivor), &entries);
-    state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
+    state.apply(&build_acceptance(VolumeId(101)));
     assert!(state.get_volumes().len() == 2 && state.find_volume("db").is_none());
 }
 
 /// The replicas of the survivor's deleted volume have the name "db" in timeline 1001, which the survivor lacks.
 #[test]
-fn rank_by_revision_if_survivor_has_deleted_a_volume_with_the_name() {
+fn order_claims_only_within_one_timeline() {
     let mut survivor = Fixture::new(3).core.get_state().clone();
     survivor.apply(&Command::StartTimeline { timeline_id: TimelineId(1000) });
     let volume_id = create_volume(&mut survivor);
@@ -272,12 +244,11 @@ fn rank_by_revision_if_survivor_has_deleted_a_volume_with_the_name() {
     };
     // Timeline 1001 is that of restored controllers in the first case, and undoes the deletion in the third.
     // In the second, it may be either.
-    for (revision_offset, other_timeline_id, expected) in
-        [(1, 1000, Some(other_id)), (9, 1000, None), (9, 1001, Some(volume_id))]
+    for (revision_offset, other_timeline_id, expected) in [(1, 1000, None), (9, 1000, None), (9, 1001, Some(volume_id))]
     {
         let entries = [build_claim(volume_id, revision_offset, 1001), build_claim(other_id, 5, other_timeline_id)];
         let mut state = recover_state(Some(&survivor), &entries);
-        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
+        state.apply(&build_acceptance(volume_id));
         assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), expected);
         assert_eq!(state.get_volumes().len(), 2);
     }
@@ -285,7 +256,7 @@ fn rank_by_revision_if_survivor_has_deleted_a_volume_with_the_name() {
 
 /// The survivor was restored from a copy of running controllers, whose timeline 100 went on to reuse the name.
 #[test]
-fn give_name_to_volume_from_lost_end_of_known_timeline() {
+fn give_no_name_if_the_survivor_lacks_the_end_of_a_timeline() {
     let mut survivor = Fixture::new(3).core.get_state().clone();
     survivor.apply(&Command::StartTimeline { timeline_id: TimelineId(100) });
     let volume_id = create_volume(&mut survivor);
@@ -297,8 +268,8 @@ fn give_name_to_volume_from_lost_end_of_known_timeline() {
     }
     let entries = [(volume_id.0, survivor.get_revision().0, 1000), (other_id, other_id + 4, 100)].map(build_name_claim);
     let mut state = recover_state(Some(&survivor), &entries);
-    state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
-    assert_eq!(state.find_volume("db").unwrap().config.volume_id, VolumeId(other_id));
+    state.apply(&build_acceptance(VolumeId(other_id)));
+    assert!(state.get_volumes().len() == 2 && state.find_volume("db").is_none());
 }
 
 #[test]
@@ -309,18 +280,21 @@ fn fence_admitted_gateway_from_volume_that_is_accepted_later() {
     let mut confirmed_state = state.clone();
     report_entries(&mut confirmed_state, 1..3, &[build_entry(1, 5)]);
     attach_volume(&mut confirmed_state).unwrap();
-    state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id: VolumeId(1) }));
+    state.apply(&build_acceptance(VolumeId(1)));
     assert_eq!(attach_volume(&mut state), Err(AttachError::Fenced { name: "db".into() }));
 }
 
-/// One server has missed the purge of volume 1. A later leader has renamed volume 2 to its name.
+/// One replica has the name "other", with the highest revision.
 #[test]
-fn give_name_to_renamed_volume_despite_one_replica_from_an_earlier_timeline() {
-    let entries = [(2, 105, 101), (1, 5, 100)].map(build_name_claim);
-    let mut state = start_recovery(None, 3);
-    report_entries(&mut state, 0..1, &entries);
-    report_entries(&mut state, 1..3, &entries[..1]);
-    assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), Some(VolumeId(2)));
+fn order_names_of_one_volume_only_within_one_timeline() {
+    for (timeline_id, expected_prefix) in [(100, "other"), (1000, "recovered-")] {
+        let mut state = start_recovery(None, 3);
+        let renamed_entry = InventoryEntry { volume_name: "other".into(), ..build_name_claim((1, 50, timeline_id)) };
+        report_entries(&mut state, 0..1, &[renamed_entry]);
+        report_entries(&mut state, 1..3, &[build_name_claim((1, 5, 100))]);
+        let name = &state.get_volumes()[&VolumeId(1)].config.name;
+        assert!(name.starts_with(expected_prefix), "timeline_id={timeline_id} name={name}");
+    }
 }
 
 /// Restored controllers have run the purged volume 1. Two servers of volume 101 are down, so they have not registered.
@@ -330,80 +304,45 @@ fn give_no_name_to_purged_volume_while_servers_of_its_successor_are_absent() {
     let mut state = start_recovery(None, 3);
     report_entries(&mut state, 0..1, &entries);
     report_entries(&mut state, 1..3, &entries[..1]);
-    let check_owner = || {
-        let owner_id = state.find_volume("db").map(|record| record.config.volume_id);
-        assert_ne!(owner_id, Some(VolumeId(1)), "the purged volume has the name");
-        Ok(())
-    };
-    tervol_harness::known_issue::expect_known_failure("the purged volume has the name", check_owner).unwrap();
+    assert!(state.get_volumes().len() == 1 && state.find_volume("db").is_none());
 }
 
-fn build_state_with_retained_grant() -> (ClusterState, VolumeConfig) {
-    let (mut state, volume_id) = build_survivor();
-    add_grant(&mut state, "db");
-    let config_revision = state.get_volumes()[&volume_id].config.revision;
-    state.apply(&Command::RetainVolume { volume_id, config_revision, with_snapshots: false });
-    let config = state.get_volumes()[&volume_id].config.clone();
-    (state, config)
-}
-
+/// The old guest would reconnect by name, and read data that is older than its own writes.
 #[test]
-fn remove_grant_of_deleted_volume_before_its_reconstruction() {
-    let (survivor, VolumeConfig { volume_id, name, .. }) = build_state_with_retained_grant();
-    for is_removed in [false, true] {
-        let mut state = start_recovery(Some(&survivor), 1);
-        let entry = InventoryEntry { volume_id, volume_name: name.clone(), ..build_entry(1, 5) };
-        report_entries(&mut state, 0..1, &[entry]);
-        if is_removed {
-            state.apply(&Command::RemoveGrant {
-                gateway_id: tervol_protocol::GatewayId::from_name(TENANT),
-                pattern: "db".into(),
-            });
+fn lift_fence_of_accepted_or_discarded_name_by_no_admission() {
+    let volume_id = VolumeId(1);
+    let discard = Command::Recover(RecoveryCommand::DiscardReplicas { volume_id, replica_ids: vec![ReplicaId(2)] });
+    let admission = Command::Recover(RecoveryCommand::AdmitGateway { gateway: TENANT.into() });
+    for command in [build_acceptance(volume_id), discard] {
+        for commands in [[&admission, &command], [&command, &admission]] {
+            let mut state = start_recovery(None, 1);
+            report_entries(&mut state, 0..1, &[build_entry(1, 5)]);
+            commands.into_iter().for_each(|command| drop(state.apply(command)));
+            if state.find_volume("db").is_none() {
+                create_volume(&mut state);
+            }
+            assert_eq!(attach_volume(&mut state), Err(AttachError::Fenced { name: "db".into() }), "{commands:?}");
         }
-        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
-        let retention_id = state.get_volumes()[&volume_id].config.name.strip_prefix("db~").unwrap().parse().unwrap();
-        state.apply(&Command::RestoreVolume { retention_id, name: "db".into() });
-        assert_eq!(state.is_granted(GatewayId::from_name(TENANT), "db"), !is_removed);
     }
 }
 
-/// Servers refuse restored controllers that lack the revision of a stored config.
+/// A recovery without a directory has listed the hidden snapshot of the survivor as `recovered-ID`.
 #[test]
-fn publish_config_of_deleted_volume_after_grant_removal() {
-    let (mut state, config) = build_state_with_retained_grant();
-    state.apply(&Command::RemoveGrant {
-        gateway_id: tervol_protocol::GatewayId::from_name(TENANT),
-        pattern: "db".into(),
-    });
-    assert!(state.get_volumes()[&config.volume_id].config.revision > config.revision);
-}
+fn hide_no_snapshot_in_second_recovery_from_older_directory() {
+    let (survivor, volume_id) = build_survivor();
+    let mut record = survivor.get_volumes()[&volume_id].clone();
+    let mut first_state = recover_state(None, &[InventoryEntry { volume_id, ..build_entry(1, 5) }]);
+    let VolumeConfig { epoch, snapshot_operation, revision, .. } = first_state.get_volumes()[&volume_id].config;
+    let snapshots = vec![SavedSnapshot { id: SnapshotId(3), lsn: Lsn(2), size_bytes: VOLUME_BYTES }];
+    let report = SnapshotReport { volume_id, epoch, operation_id: snapshot_operation.unwrap().id, snapshots };
+    first_state.apply(&Command::FinishSnapshotOperation(report));
+    record.registry = first_state.get_volumes()[&volume_id].registry.clone();
+    record.registry.snapshots[0].retention = Some(Retention { id: 4, start_seconds: Some(0), unix_milliseconds: 0 });
 
-#[test]
-fn fence_later_volume_with_name_of_discarded_volume() {
-    let mut state = start_recovery(None, 1);
-    report_entries(&mut state, 0..1, &[build_entry(1, 5)]);
-    let replica_ids = vec![ReplicaId(100)];
-    state.apply(&Command::Recover(RecoveryCommand::DiscardReplicas { volume_id: VolumeId(1), replica_ids }));
-    create_volume(&mut state);
-    assert_eq!(attach_volume(&mut state.clone()), Err(AttachError::Fenced { name: "db".into() }));
-    state.apply(&Command::Recover(RecoveryCommand::AdmitGateway { gateway: TENANT.into() }));
-    attach_volume(&mut state).unwrap();
-}
-
-#[test]
-fn fence_admitted_gateway_in_recovery_of_earlier_build() {
-    let volume_id = VolumeId(1);
-    let discard = RecoveryCommand::DiscardReplicas { volume_id, replica_ids: vec![ReplicaId(100)] };
-    for command in [RecoveryCommand::AcceptVolume { volume_id }, discard] {
-        let mut state = Fixture::new(3).core.get_state().clone();
-        let start = serde_json::from_str(r#"{"Start":{"cluster_id":7,"generation":2,"server_count":1}}"#).unwrap();
-        state.apply(&Command::Recover(start));
-        report_entries(&mut state, 0..1, &[build_entry(1, 5)]);
-        state.apply(&Command::Recover(RecoveryCommand::AdmitGateway { gateway: TENANT.into() }));
-        state.apply(&Command::Recover(command.clone()));
-        if state.find_volume("db").is_none() {
-            create_volume(&mut state);
-        }
-        assert_eq!(attach_volume(&mut state), Err(AttachError::Fenced { name: "db".into() }), "command={command:?}");
+    for (config_revision, expected_count) in [(revision, 1), (record.config.revision, 0)] {
+        let mut state = start_recovery(None, 3);
+        state.apply(&Command::Recover(RecoveryCommand::ImportVolumes(vec![record.clone()])));
+        report_entries(&mut state, 0..3, &[InventoryEntry { volume_id, config_revision, ..build_entry(1, 5) }]);
+        assert_eq!(state.get_volumes()[&volume_id].registry.iter_visible_snapshots().count(), expected_count);
     }
 }

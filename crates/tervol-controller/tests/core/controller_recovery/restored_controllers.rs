@@ -1,7 +1,9 @@
 //! Controllers that continue from an old copy of their state.
 
-use tervol_controller::api::Health;
-use tervol_controller::{ClusterState, SnapshotCommand, SnapshotCommandKind};
+use tervol_controller::api::{ApiError, Health};
+use tervol_controller::{
+    AuthorityReport, ClusterState, ControllerCore, ControllerOptions, SnapshotCommand, SnapshotCommandKind,
+};
 
 use super::*;
 
@@ -62,28 +64,63 @@ fn keep_a_quarter_of_the_generation_after_many_gaps() {
     assert_eq!(state.get_revision().0 / (Revision::from_generation(1).0 / 4), 2);
 }
 
+/// Replaces the leader by a new process with its state, whose peers report `peer_reports`.
+fn restart_leader(fixture: &mut Fixture, peer_reports: [Option<AuthorityReport>; 2]) {
+    let options = ControllerOptions { failure_timeout: TIMEOUT, replacement_delay: REPLACEMENT_DELAY };
+    fixture.core = ControllerCore::new(options, fixture.core.get_state().clone());
+    fixture.core.set_peer_reports(peer_reports.into());
+    fixture.replace_leader();
+}
+
 #[test]
-fn refuse_controllers_that_lack_the_removal_of_an_unused_grant() {
-    for pattern in ["db", "*", "other*"] {
-        let gateway_id = GatewayId::from_name("tenant");
-        let [mut lost, mut restored] = [(); 2].map(|()| {
-            let (mut fixture, _) = Fixture::with_volume(3);
-            fixture.create_volume("second").unwrap();
-            fixture.commit(Command::AddGrant { gateway_id, gateway: "tenant".into(), pattern: pattern.into() });
-            fixture
-        });
-        lost.commit(Command::StartTimeline { timeline_id: TimelineId(101) });
-        lost.sent.clear();
-        lost.commit(Command::RemoveGrant { gateway_id, pattern: pattern.into() });
-        let mut config_count = 0;
-        for message in lost.sent {
-            let (NodeId::Server(server_id), ControlCommand::Volume(config)) = message else { continue };
-            let holdings = Holdings { revision: config.revision, ..Holdings::default() };
-            let heartbeat = Heartbeat { holdings, ..restored.build_heartbeat(server_id) };
-            restored.send(server_id, ControlRequest::Heartbeat(heartbeat));
-            config_count += 1;
-        }
-        let status = restored.core.read_status(restored.now).unwrap().get_controller_recovery();
-        assert_eq!((config_count, status.refused_server_count), (3, 3), "pattern={pattern}");
+fn skip_the_proof_only_with_an_unlocked_majority_of_the_same_history() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    let leader = fixture.core.find_authority_report().unwrap();
+    let follower = AuthorityReport { is_leader: false, ..leader };
+    let position = TimelinePosition { revision: Revision(leader.position.revision.0 + 1), ..leader.position };
+    for (reports, expected) in [
+        ([None, None], false),
+        ([Some(follower), None], false),
+        ([Some(follower), Some(AuthorityReport { position, ..leader })], false),
+        ([Some(follower), Some(follower)], true),
+        ([Some(leader), None], true),
+    ] {
+        restart_leader(&mut fixture, reports);
+        assert_eq!(fixture.core.validate_authority(fixture.now).is_ok(), expected, "reports={reports:?}");
     }
+}
+
+#[test]
+fn unlock_while_any_rack_is_down() {
+    let build_server = |index| build_registration(index, format!("host-{}", index / 4), format!("rack-{}", index / 40));
+    for rack in 0..4 {
+        let mut fixture = Fixture::with_servers((0..160).map(build_server));
+        assert_eq!(fixture.core.get_state().collect_witness_ids().len(), 15);
+        for server in fixture.servers.values_mut() {
+            server.is_running = server.registration.rack != format!("rack-{rack}");
+        }
+        restart_leader(&mut fixture, [None, None]);
+        assert_eq!(fixture.core.validate_authority(fixture.now), Err(ApiError::NotLeader));
+        fixture.run_for(TIMEOUT);
+        assert_eq!(fixture.core.validate_authority(fixture.now), Ok(()));
+
+        fixture.run_for(TIMEOUT * 20);
+        let witness_ids = fixture.core.get_state().collect_witness_ids();
+        assert_eq!(witness_ids.iter().filter(|server_id| fixture.servers[server_id].is_running).count(), 15);
+    }
+}
+
+#[test]
+fn answer_no_gateway_and_name_the_next_command_while_locked() {
+    let (mut fixture, [_, b, c]) = Fixture::with_volume(3);
+    [b, c].into_iter().for_each(|server_id| fixture.kill_server(server_id));
+    restart_leader(&mut fixture, [None, None]);
+    let command_count = fixture.log.len();
+    assert_eq!(fixture.attach(GATEWAY, 2, false), None);
+    fixture.deliver(GATEWAY, ControlRequest::GetVolume { volume_id: fixture.get_config().volume_id });
+    fixture.run_for(REPLACEMENT_DELAY * 2);
+    assert_eq!((fixture.log.len(), &fixture.sent[..]), (command_count, &[][..]));
+    let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
+    let advice = status.describe_advice(&status.degraded_volumes).unwrap();
+    assert!(advice.contains(&fixture.servers[&b].registration.name) && advice.contains("recovery resume"), "{advice}");
 }

@@ -14,7 +14,12 @@ fn recover_with_unconfirmed_volume() -> Fixture {
     fixture.is_seal_automatic = false;
     let mut entries = [(20, "db", 21), (1, "db~9", 2), (1, "db~9", 3)].into_iter().map(|(volume_id, name, id)| {
         let (volume_id, replica_id) = (VolumeId(volume_id), ReplicaId(id));
-        InventoryEntry { volume_id, replica_id, volume_name: name.into(), ..build_entry(1, 5) }
+        InventoryEntry {
+            volume_id,
+            replica_id,
+            volume_name: name.into(),
+            ..add_default_members(&build_entry(1, 5), 2..4)
+        }
     });
     for server_id in Vec::from_iter(fixture.servers.keys().copied()) {
         let replicas = Vec::from_iter(entries.next());
@@ -31,11 +36,30 @@ fn discard_volume(fixture: &mut Fixture) {
     fixture.commit(Command::Recover(command));
 }
 
+fn finish_recovery(fixture: &mut Fixture) {
+    for gateway in ["gateway-1", "gateway-2"] {
+        fixture.commit(Command::Recover(RecoveryCommand::AdmitGateway { gateway: gateway.into() }));
+    }
+    fixture.commit(Command::Recover(RecoveryCommand::Finish));
+}
+
+/// An absent server may have a volume called "unknown", whose guest would reconnect to the new one.
+#[test]
+fn create_no_volume_until_the_recovery_is_finished_and_all_gateways_are_admitted() {
+    let mut fixture = recover_with_unconfirmed_volume();
+    fixture.is_seal_automatic = true;
+    fixture.commit(Command::Recover(RecoveryCommand::Finish));
+    assert!(matches!(fixture.create_volume("unknown"), Err(ApiError::ControllerRecoveryRefused { .. })));
+    finish_recovery(&mut fixture);
+    fixture.create_volume("unknown").unwrap();
+}
+
 #[test]
 fn reserve_name_of_unconfirmed_volume_until_its_discard() {
     for is_restoration in [false, true] {
         let mut fixture = recover_with_unconfirmed_volume();
         fixture.is_seal_automatic = true;
+        finish_recovery(&mut fixture);
         let items = fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default());
         let restoration = AdminRequest::RestoreVolume { retention_id: items[0].retention_id, name: "db".into() };
         let request = if is_restoration { restoration } else { build_creation("db", VOLUME_BYTES) };

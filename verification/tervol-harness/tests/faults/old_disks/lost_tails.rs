@@ -5,10 +5,9 @@ use std::fs;
 use anyhow::{Context, Result};
 use rustix::process::{Signal, kill_process};
 use tervol_harness::faults::{EventKind, FaultOptions};
-use tervol_harness::wait_until;
 
 use crate::lost_files::recover_volume;
-use crate::power_loss::{elect_without_server, start_nodes};
+use crate::power_loss::{elect_without_server, resume_without_servers, start_nodes};
 use crate::scenario::*;
 
 pub const BLOCK: [u8; 4096] = [0x5a; 4096];
@@ -61,7 +60,7 @@ fn restore_backup_without_write(scenario: &Scenario) -> Result<()> {
     start_nodes(scenario, "controller")?;
     start_nodes(scenario, "gateway")?;
     scenario.start_node(restored)?;
-    Ok(())
+    resume_without_servers(scenario, &[&scenario.primary, &scenario.backups[1]])
 }
 
 /// The intact holder starts once without its disk, and regains its vote with that disk.
@@ -176,7 +175,7 @@ fn detect_damage_to_the_last_write_before_a_clean_stop() -> Result<()> {
 
     start_nodes(&scenario, "controller")?;
     scenario.start_node(backup)?;
-    wait_until(TIMEOUT, || scenario.get_status())?;
+    resume_without_servers(&scenario, &[&scenario.primary, backup, &scenario.backups[1]])?;
     let event = scenario.wait_for_event(0, EventKind::VoteLost, backup)?;
     assert!(event.detail.contains("damaged"), "detail={}", event.detail);
     Ok(())

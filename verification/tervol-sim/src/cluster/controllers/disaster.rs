@@ -18,7 +18,38 @@ impl Simulation {
     pub fn destroy_controllers(&mut self, stale_clients: &[Address]) {
         self.remove_controller_quorum(stale_clients);
         self.controllers.is_destroyed = true;
+        self.controllers.is_unlocked = false;
         self.controllers.uncommitted.clear();
+    }
+
+    /// Stops all controllers, so that [`Self::restore_controller_quorum`] starts them cold.
+    pub(crate) fn crash_all_controllers(&mut self) {
+        self.remove_controller_quorum(&[]);
+        self.controllers.is_unlocked = false;
+        self.controllers.is_resumed_by_operator = true;
+    }
+
+    pub fn has_controller_authority(&self) -> bool {
+        let now = self.get_local_time(Address::Controller);
+        self.controllers.leader.as_ref().is_some_and(|leader| leader.validate_authority(now).is_ok())
+    }
+
+    /// Commits `command`, and returns whether the API would have acknowledged it within three failure timeouts.
+    pub fn request_change(&mut self, command: Command) -> Result<bool, Violation> {
+        self.commit_commands(vec![command]);
+        let revision = self.get_cluster_state().get_revision();
+        for _ in 0..3000 {
+            if self.controllers.leader.as_mut().is_some_and(|leader| leader.poll_witnesses(revision) == Ok(true)) {
+                return Ok(true);
+            }
+            self.run_for(self.config.failure_timeout / 1000)?;
+        }
+        Ok(false)
+    }
+
+    /// Returns the command of `tervol recovery resume`, unless the leader refuses it or is not locked.
+    pub fn plan_resumption(&self, omitted_servers: &[String]) -> Option<Command> {
+        self.read_status()?.plan_resumption(omitted_servers).ok()?
     }
 
     /// Starts controllers with `log` in place of the destroyed ones. With an empty log, they found a new cluster.

@@ -30,10 +30,9 @@ fn check_recovery(
     })?;
     // In a set of two, the absent backup could have been elected alone, and have rebuilt a replica on another server.
     for UnclaimedVolume { volume_id, .. } in simulation.get_cluster_state().list_unclaimed_volumes() {
-        simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id });
+        simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id, replica_id: None });
     }
-    admit_gateway(&mut simulation);
-    let client = simulation.attach_volume(0, 0, false)?;
+    let client = simulation.attach_volume(0, 0, true)?;
     assert_eq!(simulation.read_block(client, 0)?, [expected]);
     discard_unclaimed_replicas(&mut simulation);
     simulation.finish().map(drop)
@@ -75,11 +74,12 @@ fn end_attachment_of_accepted_volume(seed: u64) -> Outcome {
     simulation.start_server(a);
     recover_from_servers(&mut simulation, 3)?;
     simulation.run_for(10 * SETTLE_DURATION)?;
-    simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id });
+    simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id, replica_id: None });
     assert_eq!(simulation.get_cluster_state().get_volumes()[&volume_id].config.attachment, None);
     simulation.run_for(10 * SETTLE_DURATION)?;
     admit_gateway(&mut simulation);
-    let client = simulation.attach_volume(0, 0, false)?;
+    assert!(!is_attachment_granted(&mut simulation, 0)?);
+    let client = simulation.attach_volume(0, 0, true)?;
     assert_eq!(simulation.read_block(client, 0)?, [expected]);
     simulation.finish().map(drop)
 }

@@ -13,6 +13,10 @@ fn accept_returning_disks_with_volume_from_after_the_recovery(seed: u64) -> Outc
     recover_from_servers(&mut simulation, 3)?;
     simulation.wait_until_healthy(TIMEOUT)?;
     simulation.change_snapshots(0, SnapshotCommandKind::Create, "image")?;
+    for gateway in (0..simulation.get_config().gateway_count).map(|index| format!("gateway-{index}")) {
+        simulation.commit_recovery_command(RecoveryCommand::AdmitGateway { gateway });
+    }
+    simulation.commit_recovery_command(RecoveryCommand::Finish);
     simulation.clone_volume(0, "image")?;
     simulation.run_for(SETTLE_DURATION)?;
     let disks = servers.map(|server| simulation.snapshot_disk(server));

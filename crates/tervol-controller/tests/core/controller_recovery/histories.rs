@@ -1,5 +1,7 @@
 //! A volume whose replicas 10 and 11 have a config of timeline 101, and whose replicas 40 and 41 have one of timeline 102.
 
+use std::collections::BTreeSet;
+
 use tervol_controller::ClusterState;
 
 use super::*;
@@ -46,15 +48,24 @@ fn list_states(state: &ClusterState) -> Vec<(UnclaimedState, usize)> {
     state.list_unclaimed_volumes().iter().map(|volume| (volume.state, volume.replica_ids.len())).collect()
 }
 
+/// Expects that the volume continues only with the pair that the operator names, and that the other is kept.
+fn check_choice(entries: Vec<InventoryEntry>) {
+    let mut state = recover_state(None, entries);
+    state.apply(&build_acceptance(VolumeId(1)));
+    assert_eq!(list_states(&state), [(UnclaimedState::Unconfirmed, 4)]);
+    for id in [10, 40] {
+        let (mut state, replica_id) = (state.clone(), Some(ReplicaId(id)));
+        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id: VolumeId(1), replica_id }));
+        let locations = state.find_volume("db").unwrap().config.iter_locations();
+        assert_eq!(BTreeSet::from_iter(locations.map(|location| location.replica_id.0)), [id, id + 1].into());
+        assert_eq!(list_states(&state), [(UnclaimedState::Diverged, 2)]);
+    }
+}
+
 #[test]
 fn keep_both_histories_of_volume_that_restored_controllers_have_run() {
     // Replicas return to the config, the epoch decreases, and an epoch has two primaries.
-    for original in [(90, 3), (30, 3), (30, 2)] {
-        let mut state = recover_state(None, build_pairs(original, (50, 2)));
-        assert_eq!(list_states(&state), [(UnclaimedState::Unconfirmed, 4)], "original={original:?}");
-        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id: VolumeId(1) }));
-        assert_eq!(list_states(&state), [(UnclaimedState::Diverged, 2)], "original={original:?}");
-    }
+    [(90, 3), (30, 3), (30, 2)].into_iter().for_each(|original| check_choice(build_pairs(original, (50, 2))));
 }
 
 #[test]
@@ -67,7 +78,9 @@ fn confirm_no_volume_with_earlier_timeline_that_the_survivor_lacks() {
             survivor.commit(Command::StartTimeline { timeline_id: TimelineId(id) });
             survivor.create_volume(&format!("other-{id}")).unwrap();
         }
-        let state = recover_state(Some(survivor.core.get_state()), build_pairs((30, 1), (50, 2)));
+        let volume_id = *survivor.core.get_state().get_volumes().keys().next().unwrap();
+        let entries = build_pairs((30, 1), (50, 2)).into_iter().map(|entry| InventoryEntry { volume_id, ..entry });
+        let state = recover_state(Some(survivor.core.get_state()), entries.collect());
         assert_eq!(list_states(&state)[0], expected);
     }
 }
@@ -81,12 +94,6 @@ fn confirm_volume_if_restored_controllers_have_reached_one_member() {
         (entries[0].applied, entries[0].last_position) = (position, position);
         assert_eq!(list_states(&recover_state(None, entries.to_vec())), [], "lsn={lsn}");
     }
-}
-
-#[test]
-fn replay_recovery_without_timeline_checks() {
-    let start = serde_json::from_str(r#"{"Start":{"cluster_id":7,"generation":2,"server_count":4}}"#).unwrap();
-    assert!(apply_recovery(vec![start], build_pairs((90, 3), (50, 2))).find_volume("db").is_some());
 }
 
 /// The survivor was restored, and has raised the revision although all servers refused it.
@@ -117,23 +124,20 @@ fn report_writes_under_restored_controllers_with_lower_epoch() {
     let mut entries = build_pairs((30, 2), (50, 3));
     entries.reverse();
     // With `server_count=2`, the original pair reports after the reconstruction.
-    for (server_count, entry_count) in [(4, 4), (2, 4), (3, 3)] {
+    for (server_count, entry_count, expected) in [
+        (2, 4, (UnclaimedState::Diverged, 2)),
+        (2, 3, (UnclaimedState::Diverged, 1)),
+        (3, 3, (UnclaimedState::Unconfirmed, 3)),
+    ] {
         let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count };
         let state = apply_recovery(vec![start], entries[..entry_count].to_vec());
-        assert_eq!(list_states(&state), [(UnclaimedState::Diverged, entry_count - 2)], "server_count={server_count}");
-        assert!(state.find_volume("db").is_some());
+        assert_eq!(list_states(&state), [expected], "server_count={server_count}");
     }
 }
 
-/// The volume lacks the writes of the original pair, although nobody has accepted that.
 #[test]
 fn require_acceptance_after_writes_under_restored_controllers_with_lower_epoch() {
-    let state = recover_state(None, build_pairs((30, 2), (50, 3)));
-    let check_state = || {
-        assert!(state.find_volume("db").is_none(), "the volume continues with one history");
-        Ok(())
-    };
-    tervol_harness::known_issue::expect_known_failure("the volume continues with one history", check_state).unwrap();
+    check_choice(build_pairs((30, 2), (50, 3)));
 }
 
 /// The restored controllers were stopped during an election, so the original pair has sealed the epoch of the other.
@@ -144,7 +148,7 @@ fn overwrite_no_writes_under_restored_controllers_with_pending_election() {
         entry.membership.as_mut().unwrap().primary_id = None;
         (entry.applied.epoch, entry.last_position.epoch) = (Epoch(2), Epoch(2));
     }
-    assert_eq!(list_states(&recover_state(None, entries)), [(UnclaimedState::Diverged, 2)]);
+    check_choice(entries);
 }
 
 /// Either the primary or every peer of the replaced replica has continued with the volume.
@@ -159,38 +163,17 @@ fn list_replaced_replica_as_obsolete_after_leader_change() {
 }
 
 /// Replica 10 was offline from the middle of an import, and restored controllers have sent it that config again.
-/// With generation 60, the last writer is instead unknown to the other replicas' config, and may be a later import.
 #[test]
-fn ignore_import_mark_of_stale_replica_in_another_timeline() {
-    for generation in [45, 60] {
-        let mut entries = [(10, 90), (40, 50), (41, 50)].map(|(id, revision)| InventoryEntry {
-            attachment_generation: AttachmentGeneration(generation),
-            ..build_replica(id, revision, 2, &[40, 41, 10])
-        });
+fn require_choice_between_import_marks_of_two_timelines() {
+    for id in [10, 40] {
+        let mut entries =
+            [(10, 90), (40, 50), (41, 50)].map(|(id, revision)| build_replica(id, revision, 2, &[40, 41, 10]));
         // It has caught up from the primary, which still runs with the lost config.
         let position = entries[1].last_position;
         (entries[0].has_unfinished_import, entries[0].applied, entries[0].last_position) = (true, position, position);
-        let state = recover_state(None, entries.into());
-        assert_eq!(state.find_volume("db").unwrap().config.has_unfinished_import, generation == 60);
+        let (mut state, replica_id) = (recover_state(None, entries.into()), Some(ReplicaId(id)));
+        assert!(state.list_unclaimed_volumes()[0].is_history_ambiguous);
+        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id: VolumeId(1), replica_id }));
+        assert_eq!(state.find_volume("db").unwrap().config.has_unfinished_import, id == 10);
     }
-}
-
-/// A follower of the previous release stores `ImportSettings` with only these fields, and replays it after its upgrade.
-#[test]
-fn reach_same_state_from_import_that_previous_release_has_stored() {
-    let field_names = ["access", "limits", "space_limits", "retention", "server_modes", "fenced_names", "timeline_ids"];
-    let mut survivor = Fixture::new(3);
-    survivor.commit(Command::StartTimeline { timeline_id: TimelineId(101) });
-    let mut commands = survivor.core.get_state().list_import_commands();
-    commands.push(RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count: 4 });
-    let remove_unknown_fields = |command: &RecoveryCommand| {
-        let mut value = serde_json::to_value(command).unwrap();
-        if let Some(settings) = value.get_mut("ImportSettings") {
-            settings.as_object_mut().unwrap().retain(|name, _| field_names.contains(&name.as_str()));
-        }
-        serde_json::from_value(value).unwrap()
-    };
-    let stored_commands = commands.iter().map(remove_unknown_fields).collect();
-    let entries = build_pairs((30, 1), (50, 2));
-    assert!(apply_recovery(stored_commands, entries.clone()) == apply_recovery(commands, entries));
 }

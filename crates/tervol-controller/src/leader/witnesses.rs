@@ -1,0 +1,182 @@
+//! Chooses the witnesses, and makes them store the newest revision. No failover waits for that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{ControlCommand, NodeId, Revision, ServerId, Timestamp};
+
+use super::context::LeaderContext;
+use super::view::ClusterView;
+use crate::api::ServerMode;
+use crate::state::compute_write_quorum;
+use crate::{ClusterState, Command};
+
+/// With 2% of the servers down at random, 6 of 15 witnesses are absent with a probability of 3 * 10^-7.
+const MAX_WITNESS_COUNT: usize = 15;
+/// The largest set with a write quorum of two. Lost witnesses stay in it, because a smaller one would have the same quorum.
+const MIN_WITNESS_COUNT: usize = 5;
+
+#[derive(Default)]
+pub(super) struct WitnessTracker {
+    progress: BTreeMap<ServerId, WitnessProgress>,
+    /// A client waits for this revision, so it is sent without delay.
+    awaited_revision: Revision,
+    next_choice_at: Timestamp,
+    /// A proposal is repeated at this time, unless it has been applied.
+    next_proposal_at: Timestamp,
+}
+
+#[derive(Default)]
+struct WitnessProgress {
+    stored_revision: Revision,
+    sent_revision: Revision,
+    sent_at: Option<Timestamp>,
+}
+
+/// Returns whether a write quorum of `witness_ids` satisfies `condition`. If the operator has removed so many that no
+/// quorum remains, all the others suffice: a removed server never returns to form a read quorum.
+fn has_write_quorum(
+    state: &ClusterState,
+    witness_ids: &BTreeSet<ServerId>,
+    condition: impl Fn(ServerId) -> bool,
+) -> bool {
+    let remaining_count = witness_ids.iter().filter(|id| state.get_servers()[id].mode != ServerMode::Removed).count();
+    let quorum = compute_write_quorum(witness_ids.len()).min(remaining_count);
+    witness_ids.iter().filter(|id| condition(**id)).count() >= quorum
+}
+
+/// Returns the witnesses that are not online, if the others are no write quorum. Otherwise the result is empty.
+pub(super) fn collect_blocking_witnesses(cluster: ClusterView) -> BTreeSet<ServerId> {
+    let is_online = |server_id| cluster.servers.get_observation(server_id).is_online();
+    let sets = [&cluster.state.collect_witness_ids(), &cluster.state.get_witnesses().previous_ids];
+    let blocked_sets = sets.into_iter().filter(|witness_ids| !has_write_quorum(cluster.state, witness_ids, is_online));
+    blocked_sets.flatten().copied().filter(|server_id| !is_online(*server_id)).collect()
+}
+
+/// Spreads the witnesses over hosts and racks. Ties go to the lowest ID, which is a hash, so the choice rarely changes.
+fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
+    let (mut host_counts, mut rack_counts) = (FxHashMap::default(), FxHashMap::default());
+    let mut candidates = Vec::new();
+    let mut lost_ids = Vec::new();
+    for ((server_id, record), server) in cluster.state.get_servers().iter().zip(cluster.servers.iter_observations()) {
+        let is_usable = server.is_online() && cluster.state.can_assign_replicas(*server_id);
+        if record.mode == ServerMode::Removed || !is_usable && !current_ids.contains(server_id) {
+            continue;
+        }
+        if server.lost_since.is_some_and(|since| cluster.now - since >= cluster.timeouts.min_absence) {
+            lost_ids.push(*server_id);
+            continue;
+        }
+        let host_index = *host_counts.entry(&record.registration.host).and_modify(|count| *count += 1).or_insert(0);
+        let rack_index = *rack_counts.entry(&record.registration.rack).and_modify(|count| *count += 1).or_insert(0);
+        candidates.push((host_index, rack_index, *server_id));
+    }
+    if candidates.len() > MAX_WITNESS_COUNT {
+        candidates.select_nth_unstable(MAX_WITNESS_COUNT);
+        candidates.truncate(MAX_WITNESS_COUNT);
+    }
+    lost_ids.truncate(MIN_WITNESS_COUNT.saturating_sub(candidates.len()));
+    candidates.into_iter().map(|(_, _, server_id)| server_id).chain(lost_ids).collect()
+}
+
+impl WitnessTracker {
+    pub fn record_stored_revision(&mut self, server_id: ServerId, revision: Revision) {
+        if let Some(progress) = self.progress.get_mut(&server_id) {
+            progress.stored_revision = progress.stored_revision.max(revision);
+        }
+    }
+
+    /// The server may have another disk now.
+    pub fn record_registration(&mut self, server_id: ServerId) {
+        if self.progress.len() < MAX_WITNESS_COUNT {
+            self.next_choice_at = Timestamp::default();
+        }
+        self.progress.remove(&server_id);
+    }
+
+    pub fn record_command(&mut self, command: &Command) {
+        if matches!(command, Command::SetWitnesses { .. } | Command::ReleasePreviousWitnesses { .. }) {
+            self.next_proposal_at = Timestamp::default();
+        }
+    }
+
+    /// Returns whether every read quorum of every earlier state contains a witness that has stored `revision`.
+    pub fn poll_revision(&mut self, state: &ClusterState, revision: Revision) -> bool {
+        self.awaited_revision = self.awaited_revision.max(revision);
+        let witnesses = state.get_witnesses();
+        mutation::is_enabled(Mutation::AcknowledgeBeforeWitnesses)
+            || self.is_stored_by_quorum(state, &state.collect_witness_ids(), revision)
+                && self.is_stored_by_quorum(state, &witnesses.previous_ids, revision.min(witnesses.revision))
+    }
+
+    fn is_stored_by_quorum(&self, state: &ClusterState, witness_ids: &BTreeSet<ServerId>, revision: Revision) -> bool {
+        let has_stored = |id| self.progress.get(&id).is_some_and(|progress| progress.stored_revision >= revision);
+        has_write_quorum(state, witness_ids, has_stored)
+    }
+
+    /// Returns when a request is next due.
+    pub fn run_due_work(&mut self, context: &mut LeaderContext) -> Option<Timestamp> {
+        if context.state.is_collecting_inventories() {
+            return None;
+        }
+        let current_ids = context.state.collect_witness_ids();
+        if let Some(command) = self.plan_change(context.observe_cluster(), &current_ids) {
+            self.next_proposal_at = context.now + context.timeouts.retry_interval;
+            context.outbox.propose(command);
+        }
+        let witness_ids = &current_ids | &context.state.get_witnesses().previous_ids;
+        self.progress.retain(|server_id, _| witness_ids.contains(server_id));
+        witness_ids.into_iter().filter_map(|server_id| self.send_due_request(context, server_id)).min()
+    }
+
+    fn plan_change(&mut self, cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> Option<Command> {
+        let witnesses = cluster.state.get_witnesses();
+        let revision = witnesses.revision;
+        if cluster.now < self.next_proposal_at {
+            return None;
+        }
+        if !witnesses.previous_ids.is_empty() {
+            let is_stored = self.is_stored_by_quorum(cluster.state, &witnesses.previous_ids, revision);
+            return is_stored.then_some(Command::ReleasePreviousWitnesses { revision });
+        }
+        if cluster.now < self.next_choice_at {
+            return None;
+        }
+        self.next_choice_at = cluster.now + cluster.timeouts.balancing_interval;
+        let server_ids = choose_witnesses(cluster, current_ids);
+        (!server_ids.is_empty() && witnesses.server_ids.as_ref() != Some(&server_ids))
+            .then_some(Command::SetWitnesses { previous_revision: revision, server_ids })
+    }
+
+    /// A witness has at most one request in flight. Returns when its next one is due.
+    fn send_due_request(&mut self, context: &mut LeaderContext, server_id: ServerId) -> Option<Timestamp> {
+        let LeaderContext { now, timeouts, state, .. } = *context;
+        let progress = self.progress.entry(server_id).or_default();
+        if progress.stored_revision >= state.get_revision()
+            || !context.servers.get_observation(server_id).is_online()
+            || !state.can_assign_replicas(server_id)
+        {
+            return None;
+        }
+        let is_awaited = progress.stored_revision < self.awaited_revision.max(state.get_witnesses().revision);
+        let due_time = match progress.sent_at {
+            Some(sent_at) if progress.stored_revision < progress.sent_revision => {
+                sent_at + timeouts.admin_retry_interval
+            }
+            Some(sent_at) if !is_awaited => sent_at + timeouts.witness_interval,
+            _ => now,
+        };
+        if now < due_time {
+            return Some(due_time);
+        }
+        (progress.sent_revision, progress.sent_at) = (state.get_revision(), Some(now));
+        let command = ControlCommand::StorePosition {
+            cluster_id: state.get_cluster_id(),
+            boot_id: state.get_servers()[&server_id].registration.boot_id,
+            position: state.get_position(),
+        };
+        context.outbox.send(NodeId::Server(server_id), command);
+        Some(now + timeouts.admin_retry_interval)
+    }
+}

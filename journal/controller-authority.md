@@ -1,0 +1,56 @@
+# No authority for restored controllers
+
+## Problem
+
+A restored controller directory had authority until most connected servers disproved it, and their only evidence was in replica headers. On real
+processes, a copy from before a grant's removal and a purge let the gateway write to a new volume: the purge had deleted the evidence. Once a second
+history had run, the recovery ordered both by revisions and epochs that both had used. Every patch to that ordering left a case open.
+
+## Which servers prove the state
+
+| Option | Verdict |
+|---|---|
+| Two servers store a change, and all must report | One dead server makes every cold start manual |
+| All servers are witnesses, and 2% may be absent | At 9,600 servers, each acknowledged change needs 193 flushes |
+| A quorum of each volume's members | Grants and purged volumes have no members, and with 2% down some volume always lacks two |
+| A majority of a few witnesses | With three of five servers down, no command would succeed |
+| Up to 15 witnesses: a third plus one store, and two thirds report | Chosen. With 2% down at random, a start needs the operator with a calculated probability of 3 × 10⁻⁷, and never below 300 servers |
+
+A copy knows only the witnesses of its time, so a replacement is a joint configuration: the old set must store its revision before anything later is
+acknowledged. An empty or rolled-back disk may have forgotten a position, so its report does not count.
+
+With three servers, a start without one forces a write quorum of two. So no protocol can acknowledge a change while two are down. `server remove` is the
+way out, because it already means that the server never returns.
+
+## What waits
+
+Failovers do not. An election needs all members but one, and every saved write is on two members that stored its epoch's config. That argument breaks
+only when a new member joins, so a promotion needs a write quorum of witnesses to be online. Withholding the promotion's config until they have stored
+it would be exact, but would also withhold every later failover of that volume. The remaining window is in the manual.
+
+The first plan dropped lost witnesses down to three. With four servers, one outage and then two more would have blocked the rebuild onto the
+returned one. A set of five has the same write quorum, so lost witnesses stay in it.
+
+Classifying commands as reversible or not would break with the next new command. Instead, every logged event advances the revision, and one HTTP
+middleware delays all changes but ten listed routes. A deletion's 404 waits too, because a retry takes it for success.
+
+## Cold or warm
+
+The unlocked flag is only in memory, so no copy has it. Letting any unlocked controller vouch for the others is wrong: it may have been cut off since
+before the copy. A leader therefore skips the proof only if most controllers are unlocked.
+
+## The recovery
+
+Two positions are ordered only within one timeline, or if the kept directory has both. A replica outside the volume's history is harmless only if its
+primary, or all its fellow members, are inside. Anything else needs `--from`. Requiring all members to report was rejected: one dead server would end
+the guests of all its volumes. The price is that a replica that was merely replaced, long ago and together with another, also needs the operator.
+
+The hidden snapshots after a second recovery came from the older directory, in which they were retained rollbacks. A directory of an earlier
+generation than the replicas now hides nothing.
+
+## What the tests showed
+
+- The mutation that removes the lock first survived, because in its scenario every server refused the copy, which also stops a leader. It is now tested
+  with servers that lack the change.
+- Reporting offline witnesses as a `state_problem` suppressed the advice to restart servers, so it has its own field.
+- A shard without replicas used to have an empty WAL, and opened as a new disk when both manifests were damaged. It now has positions, and refuses to open.
