@@ -48,9 +48,14 @@ the guests of all its volumes. The price is that a replica that was merely repla
 The hidden snapshots after a second recovery came from the older directory, in which they were retained rollbacks. A directory of an earlier
 generation than the replicas now hides nothing.
 
+The guest of a discarded volume reconnects by name. An admission used to lift that fence, and a token alone would still have let it in read-only.
+Such a name is now outside every admission, and its token excludes plain names.
+
 ## What the tests showed
 
 - The mutation that removes the lock first survived, because in its scenario every server refused the copy, which also stops a leader. It is now tested
   with servers that lack the change.
 - Reporting offline witnesses as a `state_problem` suppressed the advice to restart servers, so it has its own field.
 - A shard without replicas used to have an empty WAL, and opened as a new disk when both manifests were damaged. It now has positions, and refuses to open.
+- Eleven tests on real processes restart all controllers with two or more of three to five servers absent or emptied, and now need `recovery resume`.
+  Two more changed something with one server online. That is the rule's price in small clusters.

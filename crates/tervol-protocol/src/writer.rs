@@ -45,6 +45,9 @@ pub struct IssuedToken {
     /// The update token of the command that has issued `token`. Only the response to that command contains `token`.
     #[n(3)]
     pub update_token: u64,
+    /// The gateway refuses plain names instead of making them read-only. A controller recovery may have lost writes of their guests.
+    #[n(4)]
+    pub is_plain_name_fenced: bool,
 }
 
 /// A process on the gateway's machine.

@@ -8,7 +8,10 @@ impl Transaction<'_> {
     fn issue_token(&mut self, record: &VolumeRecord, gateway_id: GatewayId, is_required: bool) -> IssuedToken {
         let (cluster_id, volume_id) = (record.config.cluster_id, record.config.volume_id);
         let token = AttachmentToken { cluster_id, volume_id, revision: Revision(self.allocate_global_id()) };
-        IssuedToken { token, gateway_id, is_required, update_token: record.update_token }
+        let is_plain_name_fenced = is_required
+            && record.fences.may_have_lost_fence(gateway_id)
+            && !self.state.is_gateway_admitted(gateway_id, record);
+        IssuedToken { token, gateway_id, is_required, update_token: record.update_token, is_plain_name_fenced }
     }
 
     /// Executes `VolumeUpdate::Attach`. The caller must publish `record` with fences.

@@ -60,6 +60,13 @@ impl AttachedVolume {
         if token.is_some_and(|token| token.revision > config.revision) {
             return Ok(Decision::Wait);
         }
+        let issued = config.get_writer_record(!self.is_holder()).token;
+        if request.name.ids.is_none()
+            && !request.name.is_read_only()
+            && issued.is_some_and(|issued| issued.is_plain_name_fenced)
+        {
+            return Err(AttachError::Fenced { name }.into());
+        }
         // A standby cannot exclude the clients of its source.
         if is_locking && !self.is_holder() {
             return Err(AttachError::AttachedElsewhere { name }.into());

@@ -33,7 +33,8 @@ fn issue_token(scenario: &mut Scenario) -> String {
     let revision = Revision(config.revision.0 - 1);
     let token = AttachmentToken { cluster_id: config.cluster_id, volume_id: config.volume_id, revision };
     let gateway_id = GatewayId::from_name("gateway");
-    config.writer.token = Some(IssuedToken { token, gateway_id, is_required: false, update_token: 0 });
+    config.writer.token =
+        Some(IssuedToken { token, gateway_id, is_required: false, update_token: 0, is_plain_name_fenced: false });
     ExportName::from_token("db", token).to_string()
 }
 

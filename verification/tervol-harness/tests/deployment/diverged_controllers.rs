@@ -107,3 +107,25 @@ fn give_reused_name_to_no_volume_after_restore_and_recovery() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+/// The guest of the discarded volume keeps reconnecting to its plain name.
+#[test]
+fn refuse_admitted_guest_of_discarded_volume() -> Result<()> {
+    let (cluster, servers, spare_servers) = create_saved_cluster()?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.wipe_node(name))?;
+    start_nodes(&cluster, &[&servers[..1], &spare_servers].concat())?;
+    run_line(&cluster, "recovery start --server-count 4")?;
+    let status: serde_json::Value = serde_json::from_str(&run_line(&cluster, "recovery status --json")?)?;
+    let discard = format!("recovery discard {}", status["unclaimed_volumes"][0]["volume_id"]);
+    for line in [&discard, "grant add gateway-1 *", "recovery admit gateway-1", "recovery finish"] {
+        run_line(&cluster, line)?;
+    }
+    let volume = cluster.create_volume("db", MIB)?;
+    assert_error(volume.connect().map(drop), "was fenced");
+    let uri = run_line(&cluster, "volume attach db --token-only")?;
+    let mut new_guest = tervol_harness::CheckedVolume::new("db", uri.trim(), MIB).connect()?;
+    new_guest.write_at(0, &[1; 4096])?;
+    assert_error(volume.connect().map(drop), "was fenced");
+    cluster.close();
+    Ok(())
+}

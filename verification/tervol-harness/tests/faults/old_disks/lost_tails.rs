@@ -126,6 +126,7 @@ fn fail_removal_and_advise_recovery_while_volumes_stay_unavailable() -> Result<(
     for node in scenario.list_nodes()?.into_iter().filter(|node| !absent_servers.contains(&node.name)) {
         scenario.start_node(&node.name)?;
     }
+    resume_without_servers(&scenario, &[&absent_servers[0], &absent_servers[1]])?;
     let read_status =
         || Ok::<_, anyhow::Error>(String::from_utf8(scenario.create_tervol_command().arg("status").output()?.stdout)?);
     wait_for_condition("the status names a removal", || Ok(read_status()?.contains("`tervol server remove")))?;
