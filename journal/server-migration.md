@@ -32,3 +32,7 @@ Metadata is tagged CBOR, also inside WAL entries. Records, index items and table
 The fixtures' server directories are loaded into the memory disk. Before each write, flush, creation, punch and removal of the conversion, three copies are taken: a killed process, a
 power loss that drops everything unflushed, and one that tears sectors. Each must open with the same metadata and the same version of every block. The first run had 1,703 such
 operations in three archives, and found no defect. The largest archive took 138 s on a loaded machine, so its servers now run in parallel.
+Without the flush of the index log, both tests of version 5 fail; the others were not tried.
+
+A cluster that 5c46859 and then ca7fcc2 had written, killed both times, read back equal to its reference images after the conversion and another kill. It is now
+the fixture `upgraded-cluster-ca7fcc2`. Fuzzing the old frames found [one panic](bugs/unconfirmed.md#reproduced-without-a-test), in the allocator.
