@@ -19,6 +19,11 @@ Model testers and model fixers noted these. None has a test.
 - With 1,024 descriptors and 238 retained volumes, about every fifth cycle of a clone and its deletion took 3.5 to 6 s.
 - After an upgrade from node protocol 3 in a container with a time offset, a guest's write hung. That run was not repeated after [the fix for boot IDs](container-restart-counted-as-reboot.md).
 
+## Reproduced, without a test
+
+- A start panics if WAL replay needs a slot in a replica that has used all 16 TiB of its slots. A running store then takes a chunk, but replay has no chunks yet.
+  Only a fuzzed index log has reached that state: `TERVOL_FIRST_SEED=126 TERVOL_SEED_COUNT=1` with the store test `survive_old_frames_with_valid_checksums_and_arbitrary_content`.
+
 ## By reading
 
 These are the cases that fixes have left open, beyond the [known issues](../../README.md#known-issues) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).
