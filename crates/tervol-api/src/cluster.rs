@@ -43,6 +43,9 @@ pub struct ClusterStatus {
     pub space: super::SpaceSummary,
     /// The 200 offline servers with the most replicas.
     pub offline_servers: Vec<OfflineServer>,
+    /// The gateways that hold volumes and do not report to the leader, with the number of those volumes. At most 200.
+    #[serde(default)]
+    pub offline_gateways: BTreeMap<String, usize>,
     /// Events of each kind since the cluster was created.
     pub event_counts: BTreeMap<EventKind, u64>,
     /// At most 200 volumes that are not healthy or are rebuilding, worst first.

@@ -34,7 +34,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 pub enum ClientError {
     #[error(transparent)]
     Api(#[from] ApiError),
-    #[error("no controller leader answered within {timeout:?}: {}", causes.join("; "))]
+    #[error("no controller leader answered within {timeout:?}: {}. A majority of the controllers must run: start \
+         them, or see docs/controller-recovery.md if their data is lost", causes.join("; "))]
     NoLeader { timeout: Duration, causes: Vec<String> },
     #[error("the list of controller addresses is empty")]
     NoAddress,

@@ -59,8 +59,22 @@ impl ClusterStatus {
         format!("{verdict}: {}", findings.join(", "))
     }
 
+    /// Returns the problems that do not affect `health`.
+    pub fn list_warnings(&self) -> Vec<String> {
+        self.describe_offline_gateways().into_iter().chain(self.describe_expiring_credentials()).collect()
+    }
+
+    fn describe_offline_gateways(&self) -> Option<String> {
+        let mut names = Vec::from_iter(self.offline_gateways.keys().map(String::as_str).take(MAX_ADVISED_SERVER_COUNT));
+        names.extend((names.len() < self.offline_gateways.len()).then_some("..."));
+        let subject = format_volume_count(self.offline_gateways.values().sum(), "is", "are");
+        (!names.is_empty()).then(|| {
+            format!("{subject} attached to an offline gateway ({}), whose guests may have no I/O", names.join(", "))
+        })
+    }
+
     /// Returns one warning for each of the credentials that expire first.
-    pub fn describe_expiring_credentials(&self) -> Vec<String> {
+    fn describe_expiring_credentials(&self) -> Vec<String> {
         let describe_entry = |ExpiringCredentials { name, role, remaining_seconds }: &ExpiringCredentials| {
             let state = match remaining_seconds {
                 0 => "have EXPIRED".into(),

@@ -11,6 +11,7 @@ use crate::api::GatewayStatus;
 
 /// A running gateway reports at least once in this time.
 const SILENCE_TIMEOUT: Duration = GATEWAY_REPORT_INTERVAL.saturating_mul(3);
+const MAX_OFFLINE_GATEWAY_COUNT: usize = 200;
 
 struct GatewayObservation {
     name: String,
@@ -57,6 +58,20 @@ impl GatewayTable {
 }
 
 impl StatusReader<'_> {
+    /// Visits the volumes only if a gateway with a grant is offline.
+    pub(super) fn count_volumes_of_offline_gateways(&self) -> BTreeMap<String, usize> {
+        let mut gateways: BTreeMap<_, _> =
+            self.state.iter_gateway_names().map(|(gateway_id, name)| (gateway_id, (name, 0))).collect();
+        self.leader.gateways.iter_online_ids(self.now).for_each(|gateway_id| _ = gateways.remove(&gateway_id));
+        if !gateways.is_empty() && self.get_leadership_duration() >= SILENCE_TIMEOUT {
+            for attachment in self.state.get_volumes().values().filter_map(|record| record.config.attachment) {
+                gateways.entry(attachment.gateway_id).and_modify(|(_, volume_count)| *volume_count += 1);
+            }
+        }
+        let holders = gateways.into_values().filter(|(_, volume_count)| *volume_count > 0);
+        holders.take(MAX_OFFLINE_GATEWAY_COUNT).map(|(name, volume_count)| (name.to_owned(), volume_count)).collect()
+    }
+
     /// Returns the gateways that have a grant or are online, sorted by name.
     pub fn list_gateways(&self) -> Vec<GatewayStatus> {
         let build_status = |name: &str| GatewayStatus { name: name.to_owned(), ..GatewayStatus::default() };

@@ -56,6 +56,7 @@ impl<'a> StatusReader<'a> {
             repair: self.summarize_repair(&conditions),
             space: self.summarize_space(&conditions),
             offline_servers: self.list_offline_servers(),
+            offline_gateways: self.count_volumes_of_offline_gateways(),
             event_counts: self.state.get_event_counts().clone(),
             degraded_volumes: (conditions.groups.values().flat_map(|group| &group.volume_ids))
                 .take(MAX_DEGRADED_VOLUME_COUNT)

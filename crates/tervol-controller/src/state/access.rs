@@ -86,6 +86,11 @@ impl ClusterState {
         }
     }
 
+    /// Returns the gateways that have a grant.
+    pub(crate) fn iter_gateway_names(&self) -> impl Iterator<Item = (GatewayId, &str)> {
+        self.access.grants.iter().map(|(gateway_id, grants)| (*gateway_id, grants.gateway.as_str()))
+    }
+
     /// Returns each gateway's name and patterns.
     pub fn iter_grants(&self) -> impl Iterator<Item = (&str, Vec<String>)> {
         let grants = self.access.grants.values();

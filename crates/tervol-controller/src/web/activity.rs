@@ -57,9 +57,9 @@ impl Page {
                     @for volume in &top.volumes {
                         tr {
                             td { a href=(self.link_volume(&volume.name)) { (volume.name) } }
-                            @for cell in volume.io.format_cells() { td.unbroken { (cell) } }
-                            td { (volume.gateway.as_deref().unwrap_or_default()) }
-                            td { @if let Some(name) = &volume.primary { a href=(self.link_server(name)) { (name) } } }
+                            @for (column, cell) in VolumeIo::COLUMNS.iter().zip(volume.io.format_cells()) { td.unbroken data-label=(column) { (cell) } }
+                            td data-label="Gateway" { (volume.gateway.as_deref().unwrap_or_default()) }
+                            td data-label="Primary" { @if let Some(name) = &volume.primary { a href=(self.link_server(name)) { (name) } } }
                         }
                     }
                 }
@@ -77,7 +77,7 @@ impl Page {
                     @for server in &top.servers {
                         tr {
                             td { a href=(self.link_server(&server.name)) { (server.name) } }
-                            @for cell in server.format_cells() { td.unbroken { (cell) } }
+                            @for (column, cell) in ActiveServer::COLUMNS.iter().zip(server.format_cells()) { td.unbroken data-label=(column) { (cell) } }
                         }
                     }
                 }

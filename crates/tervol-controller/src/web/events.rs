@@ -28,7 +28,8 @@ impl Page {
                     @if let Some(newest) = self.events.last().filter(|_| !is_latest) {
                         a #newer href=(PageQuery { after_sequence: Some(newest.sequence), ..query.clone() }.format_link()) { "Newer events" }
                     }
-                    @if let Some(oldest) = self.events.first() {
+                    @if !is_latest { a #latest href=(query.format_link()) { "Latest events" } }
+                    @if let Some(oldest) = self.events.first().filter(|_| self.has_older_events) {
                         a #older href=(PageQuery { before_sequence: Some(oldest.sequence), ..query.clone() }.format_link()) { "Older events" }
                     }
                 }

@@ -18,9 +18,9 @@ impl Page {
                         tr {
                             td { (gateway.name) }
                             td { @if gateway.is_online { span.badge.healthy { "online" } } @else { span.badge.offline { "offline" } } }
-                            td { @if let Some(client_count) = gateway.client_count { (client_count) } }
-                            @for names in [&gateway.volumes, &gateway.fenced_volumes] {
-                                td { @for name in names { a href=(self.link_volume(name)) { (name) } " " } }
+                            td data-label="Clients" { @if let Some(client_count) = gateway.client_count { (client_count) } }
+                            @for (label, names) in [("Volumes", &gateway.volumes), ("Fenced from", &gateway.fenced_volumes)] {
+                                td data-label=(label) { @for name in names { a href=(self.link_volume(name)) { (name) } " " } }
                             }
                         }
                     }

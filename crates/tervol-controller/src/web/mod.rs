@@ -54,6 +54,7 @@ pub struct Page {
     /// The `after` parameter of the link to further volumes.
     next_after: Option<String>,
     events: Vec<Event>,
+    has_older_events: bool,
     /// Only in the view `top`.
     top: Option<TopStatus>,
     /// Only in the view `gateways`.
@@ -80,7 +81,7 @@ impl Page {
             })?,
         };
         let VolumePage { volumes, next_after } = page;
-        let events = reader.list_events(&EventQuery {
+        let event_query = EventQuery {
             server: query.server.clone(),
             volume: query.volume.clone(),
             actor: query.actor.clone(),
@@ -89,7 +90,12 @@ impl Page {
             before: query.before_sequence,
             limit: if query.view == Some(PageView::Events) { LIST_ROW_COUNT } else { EVENT_ROW_COUNT },
             ..EventQuery::default()
-        })?;
+        };
+        let events = reader.list_events(&event_query)?;
+        let before = events.first().map(|event| event.sequence);
+        let has_older_events = !reader
+            .list_events(&EventQuery { after: 0, is_forward: false, before, limit: 1, ..event_query })?
+            .is_empty();
         let top_query =
             TopQuery { sort: query.sort.unwrap_or_default(), server: query.server.clone(), ..TopQuery::default() };
         let top = (query.view == Some(PageView::Top)).then(|| reader.get_top(&top_query)).transpose()?;
@@ -103,6 +109,7 @@ impl Page {
             match_count,
             next_after,
             events,
+            has_older_events,
             top,
             gateways,
             latencies,

@@ -66,7 +66,7 @@ impl Page {
                     h2 { (status.describe_safety()) }
                     p { "Rebuilds: " (status.describe_repair().join("; ")) }
                     @if let Some(advice) = advice { p #advice { b { (advice) } } }
-                    @for warning in status.describe_expiring_credentials() { p.expiry { b { (warning) } } }
+                    @for warning in status.list_warnings() { p.warning { b { (warning) } } }
                     @for controller in &status.controllers {
                         @if !controller.is_reachable {
                             p.controller { b { (controller.name) " is unreachable." } " See TervolControllerUnreachable in docs/runbook.md." }

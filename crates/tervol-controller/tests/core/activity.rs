@@ -113,3 +113,20 @@ fn fence_every_client_that_could_return_after_a_release() {
         assert_eq!(fixture.attach(gateway, 2, false).unwrap().err(), expected_error);
     }
 }
+
+#[test]
+fn warn_of_offline_gateway_that_holds_a_volume() {
+    let (mut fixture, gateway, _) = start_fixture();
+    let list_warnings =
+        |fixture: &Fixture| fixture.core.read_status(fixture.now).unwrap().get_cluster_status().list_warnings();
+    fixture.run_for(4 * GATEWAY_REPORT_INTERVAL);
+    assert_eq!(
+        list_warnings(&fixture),
+        ["1 volume is attached to an offline gateway (h1), whose guests may have no I/O"]
+    );
+    fixture.deliver(
+        gateway,
+        ControlRequest::GatewayReport(GatewayReport { name: NAME.into(), ..GatewayReport::default() }),
+    );
+    assert!(list_warnings(&fixture).is_empty());
+}

@@ -50,7 +50,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
             },
         ),
     );
-    lines.extend(status.describe_expiring_credentials().iter().map(|warning| format!("Warning:\t{warning}")));
+    lines.extend(status.list_warnings().iter().map(|warning| format!("Warning:\t{warning}")));
     lines.extend(status.describe_advice(&status.degraded_volumes).map(|advice| format!("Advice:\t{advice}")));
     let volumes = &status.degraded_volumes[..status.degraded_volumes.len().min(MAX_ROW_COUNT)];
     if !volumes.is_empty() {

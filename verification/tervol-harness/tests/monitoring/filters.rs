@@ -51,12 +51,13 @@ fn filter_volumes_and_events_and_show_expiry_in_chromium() -> Result<()> {
     browser.wait_for_text("#events", "volume_created")?;
     browser.click_element("#older")?;
     browser.wait_for_text("#events .legend", "Showing 2Newer")?;
+    assert!(browser.read_properties("#older", "href")?.is_empty());
 
     let mut command = cluster.create_tervol_command();
     command.args("credentials rotate gateway-1.pem --authority authority.pem --valid-for 2d".split(' '));
     tervol_harness::process::run_command(command.current_dir(cluster.get_cluster_directory().join("credentials")))?;
     browser.open_url(&url)?;
-    browser.wait_for_text("#verdict .expiry", "gateway gateway-1 expire in 1day")?;
+    browser.wait_for_text("#verdict .warning", "gateway gateway-1 expire in 1day")?;
     drop(browser);
     cluster.close();
     Ok(())
