@@ -75,7 +75,7 @@ fn run_demo_from_package_as_restricted_user() -> Result<()> {
 }
 
 /// Runs `postinst` for an upgrade, with a mock service whose first `failed_reload_count` reloads keep the old program.
-fn run_postinst(failed_reload_count: usize) -> Result<String> {
+fn run_postinst(previous_version: &str, failed_reload_count: usize) -> Result<String> {
     let directory = tempfile::tempdir()?;
     let old_program = directory.path().join("sleep");
     // A file that this process writes can be open in another test's child, and then cannot be executed.
@@ -96,13 +96,20 @@ fn run_postinst(failed_reload_count: usize) -> Result<String> {
         }}\n"
     );
     let script = include_str!("../../../../packaging/debian/postinst").replace("/run/systemd/system", "/");
-    run_command(Command::new("sh").args(["-c", &(mocks + &script), "postinst", "configure", "0.1.0"]))
+    run_command(Command::new("sh").args(["-c", &(mocks + &script), "postinst", "configure", previous_version]))
 }
 
 #[test]
 fn fail_installation_unless_gateway_reloads() -> Result<()> {
-    run_postinst(0)?;
-    run_postinst(3)?;
-    crate::support::assert_error(run_postinst(1000), "still runs the old program.\nDo not restart");
+    run_postinst("0.3.0", 0)?;
+    run_postinst("0.3.0", 3)?;
+    crate::support::assert_error(run_postinst("0.3.0", 1000), "still runs the old program.\nDo not restart");
+    Ok(())
+}
+
+#[test]
+fn reload_no_gateway_of_node_protocol_4() -> Result<()> {
+    let output = run_postinst("0.1.0", 1000)?;
+    assert!(output.contains("Restart all nodes together") && !output.contains("Reloading"), "output={output}");
     Ok(())
 }
