@@ -136,6 +136,7 @@ impl AttachedVolume {
 
     pub fn release_client(&mut self, client_id: ClientId) {
         self.client_count -= 1;
+        self.waiting_clients.retain(|(client, _)| client.client_id != client_id);
         self.write_access.remove_client(client_id);
         self.queue.release_client(client_id);
     }

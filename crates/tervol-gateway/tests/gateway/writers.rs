@@ -165,3 +165,15 @@ fn readmit_token_while_controllers_are_down() {
     scenario.run_for(FAILURE_TIMEOUT * 20);
     assert!(open_export(&mut scenario, &name, build_tls_peer(1, 2)).unwrap().1);
 }
+
+#[test]
+fn admit_no_client_that_disconnects_during_its_admission() {
+    let mut scenario = Scenario::new();
+    open_export(&mut scenario, "db+read-only", build_peer(1, None)).unwrap();
+    let client_id = scenario.open_export("db", false);
+    scenario.gateway.release_client(client_id);
+    scenario.exchange_messages();
+    assert!(scenario.gateway.poll_event().is_none(), "the released client was answered");
+    let (_, may_write) = open_export(&mut scenario, "db", build_peer(9999, None)).unwrap();
+    assert!(may_write);
+}
