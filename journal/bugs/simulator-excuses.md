@@ -18,8 +18,16 @@ recovery must now keep every saved write and snapshot.
 
 ## Damage at a promotion
 
-The checker accepted damage to metadata of any age, and damage to data since the learner's first session. It now accepts only what was injected after the
-start of the learner's process, and for data also after its first session of the epoch. That was 60 promotions in the 3,000 seeds.
+The checker accepted any detected difference on a recently corrupted server, which could hide [store bugs](promotion-with-unreadable-blocks.md).
+It now lists the unreadable blocks, asks the store what each depends on, and requires a fault there:
+
+| Unreadable | Accepted fault |
+|---|---|
+| A block's data or table page | Damage to that page since the learner logged the first digest record of its region |
+| A block's index frame | A read error in that replica's index since then, or damage to it since the learner's start, because a proof reads no resident frame |
+| The whole replica | Damage to the shard's WAL, manifest, index or data files since the learner's start. Only the next start reads those logs |
+
+The first digest counts, not the last, because a resumed session reads only a region's new versions.
 
 **Failed attempt.** Every session read all data again, the learner read back its index and manifest before its promotion, and the checker excused no flipped
 bit. Still 13 of 1,500 seeds failed, each with a bit flipped during the promoting session. No proof can exclude damage that follows its read.

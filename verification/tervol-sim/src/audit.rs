@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tervol_protocol::{
     BLOCK_SIZE, BootId, DiskId, HEAD_LAYER, Lsn, Position, ReplicaId, SnapshotRef, StoredReplica, get_region_blocks,
 };
-use tervol_storage::{DiskQueue, FileName, MemoryDisk, Recovery, Store, StoreOptions};
+use tervol_storage::{BlockDependency, DiskQueue, FileName, MemoryDisk, Recovery, Store, StoreOptions};
 
 use crate::disk::CAPACITY_BYTES;
 use crate::ledger::{Image, Ledger, get_image_bytes};
@@ -63,6 +63,26 @@ impl Audit {
 
     pub fn locate_block(&mut self, replica_id: ReplicaId, block: u64) -> Option<(FileName, u64)> {
         self.disk.run_until(&self.queue, self.store.locate_block(replica_id, block))
+    }
+
+    /// Applies the replica's whole log, and returns each block that a proof cannot read, with what it depends on.
+    pub fn list_damaged_blocks(
+        &mut self,
+        replica_id: ReplicaId,
+    ) -> Result<Vec<(u64, Vec<BlockDependency>)>, Difference> {
+        self.store.apply_through(replica_id, self.find_last_position(replica_id)?.lsn);
+        let mut damaged_blocks = Vec::new();
+        let find_region = |first_region| self.store.find_allocated_region(replica_id, first_region);
+        for region in std::iter::successors(find_region(0), |region| find_region(region + 1)) {
+            for block in get_region_blocks(region..region + 1) {
+                let read = self.store.read_versions(replica_id, block..block + 1, Lsn(0)..=Lsn(u64::MAX));
+                if self.disk.run_until(&self.queue, read).is_err() {
+                    let dependencies = self.store.list_block_dependencies(replica_id, block);
+                    damaged_blocks.push((block, self.disk.run_until(&self.queue, dependencies)));
+                }
+            }
+        }
+        Ok(damaged_blocks)
     }
 
     /// Returns the data of every live version, by block and stamp.

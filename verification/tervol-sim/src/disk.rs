@@ -74,6 +74,9 @@ pub(crate) struct SimulatedDisk {
     /// Flipped bits in the files of replicas, until their pages are replaced. A recovery may not read those pages: in
     /// an index, it skips the frame of a group without data, and what a running checkpoint has appended.
     pub flipped_offsets: Vec<(FileName, u64)>,
+    pub damage_log: crate::damage_log::DamageLog,
+    /// The files of the failed reads that `damage_log` lacks.
+    pub failed_read_files: Vec<FileName>,
     /// The replicas whose deletion was flushed since the last check.
     pub deleted_replica_ids: Vec<ReplicaId>,
     wal_writes: VecDeque<WalWrite>,
@@ -98,6 +101,8 @@ impl SimulatedDisk {
             new_damage: Vec::new(),
             has_failed: false,
             flipped_offsets: Vec::new(),
+            damage_log: Default::default(),
+            failed_read_files: Vec::new(),
             deleted_replica_ids: Vec::new(),
             wal_writes: VecDeque::new(),
             wrapped_part: None,
@@ -197,7 +202,8 @@ impl SimulatedDisk {
                 self.content.interrupt(request);
                 return create_error();
             }
-            DiskOperation::Read { .. } if self.read_error_count > 0 => {
+            DiskOperation::Read { file, .. } if self.read_error_count > 0 => {
+                self.failed_read_files.push(*file);
                 self.read_error_count -= 1;
                 return create_error();
             }

@@ -36,7 +36,7 @@ use crate::wal::WalEntry;
 pub use self::export::{ExportRequest, ExportSummary, export_replica};
 pub use self::shards::StoreLoad;
 #[cfg(feature = "test-util")]
-pub use self::test_util::decode_wal_frame;
+pub use self::test_util::{BlockDependency, decode_wal_frame};
 pub use self::usage::StoreStatus;
 
 /// The replicas of one shard.

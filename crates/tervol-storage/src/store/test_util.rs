@@ -1,17 +1,66 @@
 //! What only tests and the simulator need.
 
+use std::ops::Range;
+
 use tervol_protocol::{ChecksumPhase, ReplicaId};
 
 use super::Store;
-use crate::disk::{DiskQueue, MemoryDisk};
+use crate::disk::{DiskQueue, MemoryDisk, PAGE_BYTES};
 use crate::file_name::FileName;
 use crate::frame::HEADER_SIZE;
+use crate::geometry::{get_index_in_region, get_region};
 use crate::io::IoClass;
+use crate::read::CachePolicy;
 use crate::replica::WriteTicket;
 use crate::table::{ALL_INDEXES, BlockEntry};
 use crate::wal::{WalBatch, WalEntry};
 
+/// Stored bytes whose damage makes a block unreadable.
+#[derive(Clone, Debug)]
+pub enum BlockDependency {
+    /// A table page, or the data of a live version.
+    Bytes(FileName, Range<u64>),
+    /// An earlier table page in this file, which was lost when it was replaced.
+    ReplacedTablePage(FileName),
+    /// The frame of a group in an index file of this replica, which is known to be lost.
+    LostIndexFrame(ReplicaId),
+}
+
 impl Store {
+    pub fn list_block_dependencies(
+        &self,
+        id: ReplicaId,
+        block: u64,
+    ) -> impl Future<Output = Vec<BlockDependency>> + use<> {
+        let view = self.capture_view(id, block..block + 1, false);
+        async move {
+            let Ok(view) = view else { return Vec::new() };
+            let (region, index) = (get_region(block), get_index_in_region(block));
+            let content = view.load_region(region, IoClass::Guest, CachePolicy::Refresh).await;
+            let mut dependencies = Vec::new();
+            let stored_regions = std::iter::once(&content.own).chain(content.sources.iter().map(|(stored, _)| stored));
+            for (depth, stored) in (0..).zip(stored_regions) {
+                let files = view.get_files(depth);
+                let (replica_id, pages) = (files.get_replica().id, files.get_pages(region));
+                let file = FileName::Table { replica_id };
+                let bytes = u64::from(pages.start) * PAGE_BYTES..u64::from(pages.end) * PAGE_BYTES;
+                if stored.is_page_lost() && pages.is_empty() {
+                    dependencies.push(BlockDependency::LostIndexFrame(replica_id));
+                } else if stored.is_page_lost() {
+                    dependencies.push(BlockDependency::Bytes(file, bytes));
+                } else if depth > 0 && stored.get_page().is_some_and(|page| page.lost_lsn.0 > 0) {
+                    dependencies.push(BlockDependency::ReplacedTablePage(file));
+                }
+            }
+            let versions = content.list_live_versions(&view.catalog, &(index..index + 1)).versions;
+            for (_, version) in versions.iter().filter(|(_, version)| version.has_data()) {
+                let (file, offset) = view.locate_data(version.depth, version.address);
+                dependencies.push(BlockDependency::Bytes(file, offset..offset + PAGE_BYTES));
+            }
+            dependencies
+        }
+    }
+
     /// Returns the ticket through which all writes are durable. A caller uses either this or `poll_durable_ticket`.
     pub fn get_durable_ticket(&self) -> WriteTicket {
         std::iter::from_fn(|| self.poll_durable_ticket()).for_each(drop);

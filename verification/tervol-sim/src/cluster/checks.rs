@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::Rng;
 use tervol_controller::{Command, VolumeChange};
 use tervol_protocol::{
     BLOCK_BYTES, ConfigVersion, ControlRequest, GuestReplyBody, Lsn, Message, OperationOutput, Position,
-    PrimaryMessage, Proof, Record, ReplicaId, ReplicaLocation, VerifyOutcome, VolumeConfig, VolumeId,
+    PrimaryMessage, Record, ReplicaId, ReplicaLocation, VerifyOutcome, VolumeConfig, VolumeId,
 };
 
 use super::Simulation;
@@ -24,10 +23,7 @@ pub(super) struct Checker {
     /// Every replica that has been a member.
     pub member_ids: BTreeSet<ReplicaId>,
     pub protected_replicas: super::last_copies::ProtectedReplicas,
-    /// When each learner's latest session was admitted.
-    session_times: BTreeMap<ReplicaId, Duration>,
-    /// When each learner's first session of this epoch, and since it was last a member, was admitted.
-    first_session_times: BTreeMap<ReplicaId, Duration>,
+    pub proof_histories: BTreeMap<ReplicaId, super::promotions::ProofHistory>,
     /// How far each replica was proven at its last promotion. Those records need not have passed through its WAL.
     proven_lsns: BTreeMap<ReplicaId, Lsn>,
     /// The last config version at which a primary proposed to be the only member.
@@ -58,6 +54,7 @@ impl Simulation {
     pub(super) fn observe_record(&mut self, replica_id: ReplicaId, record: &Arc<Record>) {
         let volume_id = self.checker.volume_ids[&replica_id];
         self.checker.max_write_bytes = self.checker.max_write_bytes.max(record.get_size_bytes());
+        self.observe_digest_record(replica_id, record);
         let is_consistent = self.get_ledger(volume_id).insert_record(record);
         if !is_consistent {
             self.report_violation(Violation::PositionReused { volume_id, position: record.position });
@@ -231,7 +228,7 @@ impl Simulation {
             Command::Elect { winner, reports } => {
                 self.statistics.add_count("elections_among_four_members", u64::from(config.members.len() == 4));
                 self.statistics.add_count("elections_by_one_report", u64::from(reports.len() == 1));
-                self.checker.first_session_times.retain(|replica_id, _| config.find_learner(*replica_id).is_none());
+                self.checker.proof_histories.retain(|replica_id, _| config.find_learner(*replica_id).is_none());
                 let ledger = self.get_ledger(volume_id);
                 ledger.record_election(winner.epoch, winner.position);
                 let saved = ledger.last_saved;
@@ -240,9 +237,8 @@ impl Simulation {
                     self.report_violation(Violation::SavedWriteLost { volume_id, saved, last });
                 }
             }
-            Command::StartSession { replica_id, .. } => {
-                self.checker.session_times.insert(*replica_id, self.now);
-                self.checker.first_session_times.entry(*replica_id).or_insert(self.now);
+            Command::StartSession { replica_id, .. } if let Some(learner) = config.find_learner(*replica_id) => {
+                self.observe_session_start(&learner.location);
             }
             Command::ProposeMembers { proposal, .. } => {
                 for member in
@@ -265,39 +261,6 @@ impl Simulation {
             }
             _ => {}
         }
-    }
-
-    /// The learner's flushed bytes must equal the reference model, at or after the target position of its proof.
-    fn check_promotion(
-        &mut self,
-        volume_id: VolumeId,
-        location: &ReplicaLocation,
-        proof: Proof,
-    ) -> Result<(), Difference> {
-        let server = &self.servers[self.find_server(location)];
-        let ledger = &self.checker.ledgers[&volume_id];
-        let target = Position { epoch: proof.session.epoch, lsn: proof.target_lsn };
-        let audit = Audit::open_flushed(&server.get_disk(volume_id).content, &self.config.store);
-        let result = audit.and_then(|mut audit| audit.compare_replica(location.replica_id, ledger)).and_then(|last| {
-            let difference = Difference::Detected(format!("the log ends at {last:?} and lacks {target:?}"));
-            if ledger.is_in_log(target, last) { Ok(()) } else { Err(difference) }
-        });
-        let session_time = self.checker.session_times.get(&location.replica_id).copied();
-        let first_session_time = self.checker.first_session_times.remove(&location.replica_id);
-        // A start reads the WAL, the index log and the manifest, and the next proof reads all data.
-        let is_damage_recent = server.is_corrupted_since_start || Some(server.start_time) >= session_time;
-        let may_miss_damage = server.is_corrupted
-            && is_damage_recent
-            && server.data_corruption_time.is_none_or(|time| Some(time) >= first_session_time);
-        match result {
-            Ok(()) => self.count_state("compared_promotions"),
-            // A fault can follow the proof, or be in the WAL or the index log of a running process.
-            Err(Difference::Detected(_)) if may_miss_damage || server.replacement_time >= session_time => {
-                self.count_state("promotions_of_damaged_disks");
-            }
-            Err(difference) => return Err(difference),
-        }
-        Ok(())
     }
 
     /// Beyond its budget, a replica may hold only records that it cannot apply yet: one window, and one record more.

@@ -18,6 +18,7 @@ mod guests;
 mod healing;
 mod last_copies;
 mod messages;
+mod promotions;
 mod queues;
 mod recovery;
 mod servers;

@@ -19,11 +19,12 @@ impl Simulation {
     pub fn corrupt_indexes(&mut self, server: usize) {
         trace!(self, "FAULT corrupt the indexes of server-{server}");
         let state = &mut self.servers[server];
-        state.record_corruption(None);
+        state.is_corrupted = true;
         for disk in &mut state.disks {
             for file in disk.content.list_files().into_iter().filter(|file| matches!(file, FileName::Index { .. })) {
                 if let Some(&offset) = disk.content.list_pages(file).choose(&mut self.random) {
                     disk.content.flip_bit(file, offset, 0);
+                    disk.damage_log.record_damage(self.now, file, offset..offset + 1);
                     disk.flipped_offsets.push((file, offset));
                 }
             }
@@ -34,10 +35,11 @@ impl Simulation {
     pub fn corrupt_wals(&mut self, server: usize) {
         trace!(self, "FAULT corrupt the WALs of server-{server}");
         let state = &mut self.servers[server];
-        state.record_corruption(None);
+        state.is_corrupted = true;
         for disk in &mut state.disks {
             for offset in disk.content.list_pages(FileName::Wal) {
                 disk.content.flip_bit(FileName::Wal, offset, 0);
+                disk.damage_log.record_damage(self.now, FileName::Wal, offset..offset + 1);
             }
         }
     }

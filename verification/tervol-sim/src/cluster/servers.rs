@@ -42,12 +42,9 @@ pub(super) struct Server {
     pub replacement_time: Option<Duration>,
     /// The disk may have flipped bits or unreadable sectors, which the checks then tolerate if the server detects them.
     pub is_corrupted: bool,
-    pub is_corrupted_since_start: bool,
     pub start_time: Duration,
     /// Injected damage has destroyed both manifest copies of an unused shard 0, so the server registers another disk ID.
     pub has_lost_disk_id: bool,
-    /// When a bit was last flipped, if all damage is in data and table files, which a later proof reads.
-    pub data_corruption_time: Option<Duration>,
     /// The server never returns.
     pub is_destroyed: bool,
 }
@@ -65,20 +62,10 @@ impl Server {
             latency_factor: 1,
             replacement_time: None,
             is_corrupted: false,
-            is_corrupted_since_start: false,
             start_time: Duration::ZERO,
             has_lost_disk_id: false,
-            data_corruption_time: None,
             is_destroyed: false,
         }
-    }
-
-    /// `data_corruption_time` is `None` for read errors, and for damage that only a start or the scrub finds.
-    pub fn record_corruption(&mut self, data_corruption_time: Option<Duration>) {
-        let has_other_damage = self.is_corrupted && self.data_corruption_time.is_none();
-        self.data_corruption_time = data_corruption_time.filter(|_| !has_other_damage);
-        self.is_corrupted = true;
-        self.is_corrupted_since_start = true;
     }
 
     /// A simulated server never changes its shard count.
@@ -137,7 +124,6 @@ impl Simulation {
         let state = &mut self.servers[server];
         state.boot_id = options.boot_id;
         state.start_time = self.now;
-        state.is_corrupted_since_start = state.disks.iter().any(|disk| disk.read_error_count > 0);
         state.core = Some(ServerProcess::new(options, self.config.batch_delay));
         self.start_process(Address::Server(server));
     }
@@ -214,7 +200,7 @@ impl Simulation {
         state.replacement_time = Some(self.now);
         state.capacity_bytes = None;
         if snapshot.is_corrupted {
-            state.record_corruption(None);
+            state.is_corrupted = true;
         }
     }
 
@@ -288,7 +274,7 @@ impl Simulation {
     pub fn fail_next_reads(&mut self, server: usize, read_count: u32) {
         trace!(self, "FAULT the next read_count={read_count} reads of server-{server} fail");
         self.servers[server].disks.iter_mut().for_each(|disk| disk.read_error_count = read_count);
-        self.servers[server].record_corruption(None);
+        self.servers[server].is_corrupted = true;
     }
 
     /// In each shard, the next `write_count` writes to files of `file_kind` succeed without reaching their location.
@@ -307,8 +293,8 @@ impl Simulation {
         while let Some(DamagedRange { file, byte_range }) = self.servers[server].disks[shard].new_damage.pop() {
             trace!(self, "FAULT a write damages server-{server} shard={shard} file={file} byte_range={byte_range:?}");
             self.count_state(&format!("write_damage.{:?}", FileKind::from(file)));
-            let is_data = matches!(file, FileName::Data { .. } | FileName::Table { .. });
-            self.servers[server].record_corruption(is_data.then_some(self.now));
+            self.servers[server].disks[shard].damage_log.record_damage(self.now, file, byte_range);
+            self.servers[server].is_corrupted = true;
         }
     }
 
@@ -340,6 +326,9 @@ impl Simulation {
                 .ok()
                 .and_then(|mut audit| audit.locate_block(replica_id, block)),
         };
+        let disk = &mut state.disks[shard];
+        location.inspect(|&(file, offset)| disk.damage_log.record_damage(self.now, file, offset..offset + 1));
+        let content = &mut disk.content;
         let mut bits = (0..64).filter(|bit| mask >> bit & 1 == 1);
         location.is_some_and(|(file, offset)| bits.all(|bit| content.flip_bit(file, offset + 100 + bit / 8, bit as u8)))
     }
@@ -351,9 +340,12 @@ impl Simulation {
         let shard = self.servers[server].get_shard(self.get_volume_config(volume).volume_id);
         let state = &mut self.servers[server];
         let file = FileName::Table { replica_id };
-        state.record_corruption(Some(self.now));
+        state.is_corrupted = true;
         let offsets = state.disks[shard].content.list_pages(file);
         offsets.iter().for_each(|offset| _ = state.disks[shard].content.flip_bit(file, offset + 20, 3));
+        offsets
+            .iter()
+            .for_each(|&offset| state.disks[shard].damage_log.record_damage(self.now, file, offset..offset + 1));
         !offsets.is_empty()
     }
 
@@ -361,13 +353,14 @@ impl Simulation {
     pub fn corrupt_manifests(&mut self, server: usize, shard: usize) {
         trace!(self, "FAULT corrupt the manifests of server-{server} shard={shard}");
         let state = &mut self.servers[server];
-        state.record_corruption(None);
+        state.is_corrupted = true;
+        state.disks[shard].damage_log.record_damage(self.now, FileName::Manifest { copy: 0 }, 0..1);
         assert!((0..2).all(|copy| state.disks[shard].content.flip_bit(FileName::Manifest { copy }, 20, 3)));
     }
 
     /// Makes the checks tolerate damage on the server's disk.
     pub fn tolerate_corruption(&mut self, server: usize) {
-        self.servers[server].record_corruption(None);
+        self.servers[server].is_corrupted = true;
     }
 
     /// Flips a bit in a random file.
@@ -382,9 +375,9 @@ impl Simulation {
         let length = if self.random.random() { 64 } else { PAGE_SIZE as u64 };
         let offset = page_offset + self.random.random_range(0..length);
         disk.content.flip_bit(file, offset, self.random.random());
+        disk.damage_log.record_damage(self.now, file, offset..offset + 1);
         disk.flipped_offsets.extend(file.get_replica_id().map(|_| (file, offset)));
-        let is_data = matches!(file, FileName::Data { .. } | FileName::Table { .. });
-        self.servers[server].record_corruption(is_data.then_some(self.now));
+        self.servers[server].is_corrupted = true;
         trace!(self, "FAULT flip a bit of server-{server} file={file} offset={offset}");
     }
 
@@ -406,6 +399,8 @@ impl Simulation {
                 "disk server-{server} shard={shard} completes request={request_id} error={:?}",
                 completion.result.as_ref().err()
             );
+            let disk = &mut state.disks[shard];
+            disk.failed_read_files.drain(..).for_each(|file| disk.damage_log.record_read_error(self.now, file));
             state.core.as_mut().expect("a crash ends the boot").complete_disk_request(shard, completion);
             self.record_write_damage(server, shard);
             self.schedule_batch(Address::Server(server));

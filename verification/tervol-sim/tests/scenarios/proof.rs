@@ -68,6 +68,8 @@ pub fn refuse_learner_with_flipped_bit(seed: u64) -> Outcome {
     simulation.wait_for_held_message(acknowledgment_rule)?;
     simulation.run_for(SETTLE_DURATION)?;
     assert!(simulation.corrupt_block(d, 0, 0));
+    // The damage precedes the proof, so even this does not excuse it at a promotion.
+    simulation.tolerate_corruption(d);
     simulation.release_messages(acknowledgment_rule);
     wait_for_mismatch(&mut simulation, d)?;
     simulation.wait_for_promotion(d)?;

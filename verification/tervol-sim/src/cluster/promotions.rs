@@ -1,0 +1,123 @@
+//! Compares a learner with the reference model at its promotion.
+//!
+//! No proof can exclude damage that follows its read. So detected damage is accepted, but only in a block whose own data or
+//! metadata was hit after the proof had reached it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tervol_protocol::{
+    BLOCKS_PER_REGION, DigestScope, Position, Proof, Record, RecordBody, ReplicaId, ReplicaLocation, VolumeId,
+};
+use tervol_storage::{BlockDependency, FileName};
+
+use super::Simulation;
+use crate::audit::{Audit, Difference};
+use crate::damage_log::DamageLog;
+
+/// The sessions of a learner in this epoch, and since it was last a member.
+pub(super) struct ProofHistory {
+    first_session_time: Duration,
+    last_session_time: Duration,
+    /// The start of the learner's process as of its first and of its last session.
+    first_start_time: Duration,
+    last_start_time: Duration,
+    /// When the learner logged each digest record. It reads these regions afterwards.
+    digests: Vec<(Range<u64>, Duration)>,
+}
+
+impl ProofHistory {
+    /// A later digest of a region may read only its new versions, so the first one counts.
+    fn get_proof_time(&self, block: u64) -> Duration {
+        let digest = self.digests.iter().find(|(regions, _)| regions.contains(&(block / BLOCKS_PER_REGION)));
+        digest.map_or(self.first_session_time, |(_, time)| *time)
+    }
+
+    fn is_hit_after_proof(&self, damage_log: &DamageLog, block: u64, dependency: &BlockDependency) -> bool {
+        let proof_time = self.get_proof_time(block);
+        match *dependency {
+            BlockDependency::Bytes(file, ref bytes) => damage_log.has_byte_damage(proof_time, file, bytes.clone()),
+            BlockDependency::ReplacedTablePage(file) => damage_log.has_file_damage(proof_time, |other| other == file),
+            // A proof reads the frame only if its group is not resident.
+            BlockDependency::LostIndexFrame(owner_id) => {
+                let is_index = |file| matches!(file, FileName::Index { replica_id, .. } if replica_id == owner_id);
+                damage_log.has_file_damage(self.first_start_time, is_index)
+                    || damage_log.has_read_error(proof_time, is_index)
+            }
+        }
+    }
+}
+
+impl Simulation {
+    pub(super) fn observe_session_start(&mut self, location: &ReplicaLocation) {
+        let start_time = self.servers[self.find_server(location)].start_time;
+        let history = self.checker.proof_histories.entry(location.replica_id).or_insert(ProofHistory {
+            first_session_time: self.now,
+            last_session_time: self.now,
+            first_start_time: start_time,
+            last_start_time: start_time,
+            digests: Vec::new(),
+        });
+        (history.last_session_time, history.last_start_time) = (self.now, start_time);
+    }
+
+    pub(super) fn observe_digest_record(&mut self, replica_id: ReplicaId, record: &Record) {
+        if let RecordBody::Digest { scope: DigestScope::Content { regions, .. }, .. } = &record.body
+            && let Some(history) = self.checker.proof_histories.get_mut(&replica_id)
+        {
+            history.digests.push((regions.clone(), self.now));
+        }
+    }
+
+    /// The learner's flushed bytes must equal the reference model, at or after the target position of its proof.
+    pub(super) fn check_promotion(
+        &mut self,
+        volume_id: VolumeId,
+        location: &ReplicaLocation,
+        proof: Proof,
+    ) -> Result<(), Difference> {
+        let replica_id = location.replica_id;
+        let history = self.checker.proof_histories.remove(&replica_id);
+        let server = &self.servers[self.find_server(location)];
+        let (disk, ledger) = (server.get_disk(volume_id), &self.checker.ledgers[&volume_id]);
+        let target = Position { epoch: proof.session.epoch, lsn: proof.target_lsn };
+        let open_audit = || Audit::open_flushed(&disk.content, &self.config.store);
+        let (difference, is_log_short) =
+            match open_audit().and_then(|mut audit| audit.compare_replica(replica_id, ledger)) {
+                Ok(last) if ledger.is_in_log(target, last) => {
+                    self.count_state("compared_promotions");
+                    return Ok(());
+                }
+                Ok(last) => (format!("the log ends at {last:?} and lacks {target:?}"), true),
+                Err(Difference::Detected(difference)) => (difference, false),
+                Err(difference) => return Err(difference),
+            };
+        let Some(history) = history else { return Err(Difference::Detected(difference)) };
+        let is_accepted = match open_audit().and_then(|mut audit| audit.list_damaged_blocks(replica_id)) {
+            _ if server.replacement_time >= Some(history.last_session_time) => true,
+            _ if !server.is_corrupted => false,
+            Ok(blocks) if !is_log_short => {
+                for (block, dependencies) in &blocks {
+                    let is_hit = |dependency| history.is_hit_after_proof(&disk.damage_log, *block, dependency);
+                    if !dependencies.iter().any(is_hit) {
+                        return Err(Difference::Detected(format!(
+                            "block={block} is unreadable, but no fault has hit dependencies={dependencies:?} since its proof"
+                        )));
+                    }
+                }
+                !blocks.is_empty()
+            }
+            // The whole replica is affected, by what only a start reads: also the data of a redirected write.
+            _ => {
+                disk.damage_log.has_file_damage(history.last_start_time, |file| !matches!(file, FileName::Table { .. }))
+                    || server.start_time >= history.last_session_time
+                        && disk.damage_log.has_read_error(history.last_session_time, |_| true)
+            }
+        };
+        if !is_accepted {
+            return Err(Difference::Detected(difference));
+        }
+        self.count_state("promotions_of_damaged_disks");
+        Ok(())
+    }
+}
