@@ -80,6 +80,12 @@ impl ReplicaRegistry {
             state.clones.stamps.insert(replica.cache_key, stamps);
             state.clones.update_last_stamp();
         });
+        self.inherit_regions(replica);
+    }
+
+    /// Adds the regions of its sources to `replica`. A lost page makes its blocks unreadable for a clone, even if the source
+    /// has first written that region after the snapshot.
+    pub fn inherit_regions(&self, replica: &DiskReplica) {
         // Recovery links in any order, and has yet to reject a cycle.
         for source in self.iter_sources(replica).take(self.count_all()).filter(|source| source.id != replica.id) {
             source.read_state(|source| replica.modify_state(|state| state.map.inherit_regions(&source.map)));

@@ -212,6 +212,8 @@ impl Store {
     pub fn reset_replica(&self, id: ReplicaId, base: Position, volume_state: VolumeState, coverage: Coverage) {
         let Some(replica) = self.find_replica(id) else { return };
         let replica = self.engine.lifecycle.discard_quarantined_content(replica);
+        // The proof reads only allocated regions.
+        self.engine.context.replicas.inherit_regions(&replica);
         self.engine.log.flush_queued_writes(&replica);
         // Replay ignores the markers that follow the reset.
         self.engine.log.queue_commit_marker(replica.id);

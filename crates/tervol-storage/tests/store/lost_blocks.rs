@@ -71,3 +71,19 @@ fn verify_views(driver: &mut Driver, content: &Content, block: u64) {
         }
     }
 }
+
+#[test]
+fn prove_no_clone_that_reads_a_lost_page_which_its_source_has_added_later() {
+    const CLONE: ReplicaId = ReplicaId(8);
+    let id = SnapshotId(1);
+    let mut driver = start_with_records(&[create_record(1, RecordBody::CreateSnapshot { id })]);
+    driver.store.clone_replica(CLONE, create_header(0), REPLICA, id.into(), Coverage::new_complete()).unwrap();
+    commit_record(&mut driver, &create_write(2, 256..296));
+    driver.run_for(8 * SECOND);
+    damage_table(&mut driver);
+    let result = driver.resolve_future(driver.store.read_blocks(CLONE, 256..257));
+    assert_eq!(result.err(), Some(ReadError::Damaged { blocks: 256..257 }));
+    driver.store.reset_replica(CLONE, Position { epoch: Epoch(1), lsn: Lsn(2) }, create_state(), Coverage::default());
+    let result = driver.resolve_future(driver.store.compute_digest(CLONE, DigestScope::Barrier));
+    assert!(matches!(result, Err(ReadError::Damaged { .. })), "result={result:?}");
+}
