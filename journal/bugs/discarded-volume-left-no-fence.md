@@ -10,3 +10,5 @@
 majority of upgraded controllers, and an older follower stops at it until its upgrade.
 
 **Test.** `fence_later_volume_with_name_of_discarded_volume`.
+
+**Later.** [The lock and the new recovery rules](../controller-authority.md) replace this fix, and close its open cases.

@@ -20,3 +20,5 @@ members need `recovery accept`, which ends their attachments even if nothing was
 **Limit.** A replica of an older format names no members until it has applied a config.
 
 **Tests.** `confirm_no_stale_volume_without_known_config` in the controller's `core` tests, and the simulator's `controller_recovery::absent_members`.
+
+**Later.** [The lock and the new recovery rules](../controller-authority.md) replace this fix, and close its open cases.

@@ -14,3 +14,5 @@ servers returned, the real volume became `recovered-ID`, and its guest connected
 **Limit.** A volume that neither the kept directory nor a reporting server knows cannot reserve its name.
 
 **Test.** `reserve_name_of_unconfirmed_volume_until_its_discard`.
+
+**Later.** [The lock and the new recovery rules](../controller-authority.md) replace this fix, and close its open cases.

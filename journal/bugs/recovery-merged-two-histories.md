@@ -25,3 +25,5 @@ cases apart needs each timeline's ancestors in the headers, and so new formats; 
 
 **Tests.** `controller_recovery::divergence`, where `require_acceptance_after_writes_under_restored_controllers_with_lower_epoch` is an expected failure.
 The second fix was tested only there, not on real processes.
+
+**Later.** [The lock and the new recovery rules](../controller-authority.md) replace this fix, and close its open cases.

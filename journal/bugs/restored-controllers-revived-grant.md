@@ -16,3 +16,5 @@ A lost purge, added grant or server mode stays undetected, as the manual says: n
 all changes that two restored controllers lose (X6), and detection was promised only for those that a replica stores (X40).
 
 **Test.** `refuse_controllers_that_lack_the_removal_of_an_unused_grant`.
+
+**Later.** [The lock and the new recovery rules](../controller-authority.md) replace this fix, and close its open cases.

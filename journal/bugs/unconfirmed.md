@@ -28,9 +28,6 @@ Model testers and model fixers noted these. None has a test.
 
 These are the cases that fixes have left open, beyond the [known issues](../../README.md#known-issues) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).
 
-### Lost data
-
-
 ### Stalls
 
 - Snapshot reads [wait for the controllers](reader-missed-new-members.md) if those fail just after a new member has joined, and it becomes the primary.

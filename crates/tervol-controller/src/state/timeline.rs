@@ -23,11 +23,6 @@ pub(super) struct Timelines {
 }
 
 impl ClusterState {
-    /// False while log entries of format 3 or older are replayed, which must keep their effect.
-    pub(super) fn has_timeline(&self) -> bool {
-        !self.timelines.ids_by_first_revision.is_empty()
-    }
-
     pub(super) fn iter_timeline_ids(&self) -> impl Iterator<Item = TimelineId> {
         self.timelines.ids_by_first_revision.values().copied()
     }

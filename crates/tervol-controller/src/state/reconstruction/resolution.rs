@@ -151,8 +151,7 @@ impl<'a> Evidence<'a> {
         let is_absent = |member: &&Member| {
             let mut entries = self.replicas.iter().map(|replica| &replica.entry);
             let is_reported = entries.any(|entry| entry.replica_id == member.location.replica_id && entry.can_vote);
-            state.is_inventory_required(member.location.server_id)
-                || state.has_timeline() && !is_reported && !has_full_set
+            state.is_inventory_required(member.location.server_id) || !is_reported && !has_full_set
         };
         config.members.iter().filter(is_absent).count()
     }
