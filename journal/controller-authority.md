@@ -59,3 +59,4 @@ Such a name is now outside every admission, and its token excludes plain names.
 - A shard without replicas used to have an empty WAL, and opened as a new disk when both manifests were damaged. It now has positions, and refuses to open.
 - Eleven tests on real processes restart all controllers with two or more of three to five servers absent or emptied, and now need `recovery resume`.
   Two more changed something with one server online. That is the rule's price in small clusters.
+- A model tester drained six of nine servers and stopped them together. They were still witnesses, so every change timed out. A drain or maintenance now ends that role.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{ControlCommand, NodeId, Revision, ServerId, Timestamp};
+use tervol_protocol::{ControlCommand, NodeId, REPLICA_COUNT, Revision, ServerId, Timestamp};
 
 use super::context::LeaderContext;
 use super::view::ClusterView;
@@ -58,13 +58,20 @@ pub(super) fn collect_blocking_witnesses(cluster: ClusterView) -> BTreeSet<Serve
 fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
     let (mut host_counts, mut rack_counts) = (FxHashMap::default(), FxHashMap::default());
     let mut candidates = Vec::new();
-    let mut lost_ids = Vec::new();
+    let (mut lost_ids, mut draining_ids) = (Vec::new(), Vec::new());
     for ((server_id, record), server) in cluster.state.get_servers().iter().zip(cluster.servers.iter_observations()) {
         let is_usable = server.is_online() && cluster.state.can_assign_replicas(*server_id);
         if record.mode == ServerMode::Removed || !is_usable && !current_ids.contains(server_id) {
             continue;
         }
-        if server.lost_since.is_some_and(|since| cluster.now - since >= cluster.timeouts.min_absence) {
+        // The operator may stop any number of these servers together.
+        if record.mode == ServerMode::Draining {
+            draining_ids.push(*server_id);
+            continue;
+        }
+        if record.mode == ServerMode::Maintenance
+            || server.lost_since.is_some_and(|since| cluster.now - since >= cluster.timeouts.min_absence)
+        {
             lost_ids.push(*server_id);
             continue;
         }
@@ -77,7 +84,8 @@ fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> B
         candidates.truncate(MAX_WITNESS_COUNT);
     }
     lost_ids.truncate(MIN_WITNESS_COUNT.saturating_sub(candidates.len()));
-    candidates.into_iter().map(|(_, _, server_id)| server_id).chain(lost_ids).collect()
+    draining_ids.truncate(REPLICA_COUNT.saturating_sub(candidates.len() + lost_ids.len()));
+    candidates.into_iter().map(|(_, _, server_id)| server_id).chain(lost_ids).chain(draining_ids).collect()
 }
 
 impl WitnessTracker {
@@ -98,6 +106,8 @@ impl WitnessTracker {
     pub fn record_command(&mut self, command: &Command) {
         if matches!(command, Command::SetWitnesses { .. } | Command::ReleasePreviousWitnesses { .. }) {
             self.next_proposal_at = Timestamp::default();
+        } else if matches!(command, Command::SetServerMode { server_id, .. } if self.progress.contains_key(server_id)) {
+            self.next_choice_at = Timestamp::default();
         }
     }
 

@@ -242,8 +242,8 @@ pub(super) async fn wait_for_log(context: &Context, log_store: &LogStore) {
 mod tests {
     use super::*;
 
-    #[test]
-    fn count_no_member_as_caught_up_whose_log_has_stopped() {
+    #[tokio::test]
+    async fn count_no_member_as_caught_up_whose_log_has_stopped() {
         let directory = tempfile::TempDir::new().unwrap();
         let mut recovery = Recovery::load(&Database::open(directory.path()).unwrap(), "own", 2, Duration::MAX).unwrap();
         let build_position = |index| Some(openraft::testing::log_id::<TypeConfig>(1, 1, index));

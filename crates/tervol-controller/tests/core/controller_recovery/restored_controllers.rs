@@ -1,6 +1,6 @@
 //! Controllers that continue from an old copy of their state.
 
-use tervol_controller::api::{ApiError, Health};
+use tervol_controller::api::{ApiError, Health, ServerMode};
 use tervol_controller::{
     AuthorityReport, ClusterState, ControllerCore, ControllerOptions, SnapshotCommand, SnapshotCommandKind,
 };
@@ -123,4 +123,19 @@ fn answer_no_gateway_and_name_the_next_command_while_locked() {
     let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
     let advice = status.describe_advice(&status.degraded_volumes).unwrap();
     assert!(advice.contains(&fixture.servers[&b].registration.name) && advice.contains("recovery resume"), "{advice}");
+}
+
+#[test]
+fn acknowledge_changes_after_planned_stop_of_most_servers() {
+    for mode in [ServerMode::Draining, ServerMode::Maintenance] {
+        let mut fixture = Fixture::new(9);
+        let server_ids = Vec::from_iter(fixture.servers.keys().copied().take(6));
+        for &server_id in &server_ids {
+            crate::operations::set_mode(&mut fixture, server_id, mode).unwrap();
+        }
+        server_ids.into_iter().for_each(|server_id| fixture.kill_server(server_id));
+        fixture.commit(Command::RemoveGrant { gateway_id: GatewayId(2), pattern: "*".into() });
+        fixture.run_for(TIMEOUT);
+        assert_eq!(fixture.core.poll_witnesses(fixture.core.get_state().get_revision()), Ok(true), "mode={mode}");
+    }
 }
