@@ -37,6 +37,12 @@ fn add_default_members(entry: &InventoryEntry, member_ids: impl Iterator<Item = 
     InventoryEntry { membership: entry.membership.clone().or(Some(membership.into())), ..entry.clone() }
 }
 
+/// Gives the members the IDs that `recover_fixture` reports.
+fn renumber_members(mut config: VolumeConfig) -> VolumeConfig {
+    config.members.iter_mut().zip(10..).for_each(|(member, id)| member.location.replica_id = ReplicaId(id));
+    config
+}
+
 fn build_acceptance(volume_id: VolumeId) -> Command {
     Command::Recover(RecoveryCommand::AcceptVolume { volume_id, replica_id: None })
 }
@@ -116,7 +122,7 @@ fn send_no_config_before_the_first_heartbeat() {
 #[test]
 fn keep_holder_if_unpublished_change_keeps_it() {
     let (lost, _) = Fixture::with_volume(3);
-    let config = lost.get_config();
+    let config = renumber_members(lost.get_config());
     assert!(config.attachment.is_some());
     let entry =
         InventoryEntry { volume_id: config.volume_id, config: Some(config.clone().into()), ..build_entry(1, 5) };
@@ -136,7 +142,8 @@ fn restore_no_grant_of_recovered_deletion() {
     lost.commit(Command::AddGrant { gateway_id, gateway: "tenant".into(), pattern: "db".into() });
     lost.commit(Command::Detach { volume_id, generation: lost.get_config().attachment.unwrap().generation });
     lost.execute(AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() }).unwrap();
-    let record = lost.core.get_state().get_volumes()[&volume_id].clone();
+    let mut record = lost.core.get_state().get_volumes()[&volume_id].clone();
+    record.config = renumber_members(record.config);
     let entry = InventoryEntry { volume_id, volume_name: record.config.name.clone(), ..build_entry(1, 5) };
     let mut fixture = recover_with_imports(&vec![entry; 3], vec![RecoveryCommand::ImportVolumes(vec![record])]);
     let items = fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default());
