@@ -21,6 +21,7 @@ Model testers and model fixers noted these. None has a test.
 
 ## Reproduced, without a test
 
+- A restored controller and one that was down elect a locked leader. If the third then starts, it loses its later entries, so a recovery from its directory lacks their revocations and snapshot names.
 - A start panics if WAL replay needs a slot in a replica that has used all 16 TiB of its slots. A running store then takes a chunk, but replay has no chunks yet.
   Only a fuzzed index log has reached that state: `TERVOL_FIRST_SEED=126 TERVOL_SEED_COUNT=1` with the store test `survive_old_frames_with_valid_checksums_and_arbitrary_content`.
 

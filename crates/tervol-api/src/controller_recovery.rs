@@ -58,8 +58,8 @@ impl std::fmt::Display for ControllerLock {
         if !self.contradicting_servers.is_empty() {
             return write!(
                 formatter,
-                "the controllers are locked, and a newer state of this cluster is known to {}: start them on their current \
-                 directories, or on empty ones and run `tervol recovery start`",
+                "the controllers are locked, and a newer state of this cluster is known to {}: stop all controllers and \
+                 copy their directories, then start them on current ones, or on empty ones and run `tervol recovery start`",
                 format_server_names(&self.contradicting_servers)
             );
         }
