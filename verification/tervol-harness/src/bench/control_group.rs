@@ -18,13 +18,18 @@ impl ControlGroup {
     /// Moves `server` into a group of its own in the hierarchy of `controller`.
     pub fn create(cluster: &LocalCluster, server: &str, controller: &str) -> Result<Self> {
         let pid = cluster.find_running_pid(server)?.with_context(|| format!("server={server} is not running"))?;
-        let directory = PathBuf::from(format!("/sys/fs/cgroup/{controller}/tervol-{}", pid.as_raw_nonzero()));
+        let pid = pid.as_raw_nonzero().get().cast_unsigned();
+        Self::create_for_process(&format!("tervol-{pid}"), pid, controller)
+    }
+
+    pub fn create_for_process(group_name: &str, pid: u32, controller: &str) -> Result<Self> {
+        let directory = PathBuf::from(format!("/sys/fs/cgroup/{controller}/{group_name}"));
         // Two controllers may share a hierarchy.
         if !directory.exists() {
             fs::create_dir(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         }
         let group = Self { directory };
-        group.write_setting("cgroup.procs", pid.as_raw_nonzero())?;
+        group.write_setting("cgroup.procs", pid)?;
         Ok(group)
     }
 

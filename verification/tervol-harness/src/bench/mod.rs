@@ -1,7 +1,7 @@
 //! The main-job benchmark: guest latency and rebuild time after a server fails under load.
 
 mod analysis;
-mod control_group;
+pub mod control_group;
 pub mod cpu_cost;
 mod disk_limit;
 pub mod external;

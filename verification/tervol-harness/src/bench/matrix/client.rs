@@ -32,6 +32,14 @@ pub struct Placement {
     pub primary: Option<String>,
     health: String,
     replicas: Vec<ReplicaPlacement>,
+    pub rebuilds: Vec<RebuildSummary>,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct RebuildSummary {
+    pub peak_retained_log_bytes: u64,
+    pub bottleneck: String,
 }
 
 #[derive(Debug, Deserialize)]

@@ -1,8 +1,8 @@
 //! The main job under combinations of bottleneck, queue discipline, volume layout and load, with default settings.
 
-mod client;
+pub mod client;
 mod cores;
-mod dataset;
+pub mod dataset;
 mod limiter;
 mod links;
 mod local;

@@ -1,0 +1,134 @@
+//! Sets of cores, their assignment to nodes, and the time that a hypervisor withholds from them.
+
+use std::process::Command;
+use std::time::SystemTime;
+use std::{fs, thread};
+
+use anyhow::{Context, Result};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tervol_harness::bench::control_group::ControlGroup;
+use tervol_harness::process::ChildGuard;
+
+const CONTROL_CORE_COUNT: usize = 2;
+const LOAD_CORE_COUNT: usize = 4;
+const GATEWAY_CORE_COUNT: usize = 6;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cores(pub Vec<usize>);
+
+impl Cores {
+    pub fn from_affinity() -> Result<Self> {
+        let affinity = sched_getaffinity(None)?;
+        Ok(Self((0..CpuSet::MAX_CPU).filter(|core| affinity.is_set(*core)).collect()))
+    }
+
+    /// Threads and processes that the calling thread starts inherit its cores.
+    pub fn pin_current_thread(&self) -> Result<()> {
+        let mut affinity = CpuSet::new();
+        self.0.iter().for_each(|core| affinity.set(*core));
+        Ok(sched_setaffinity(None, &affinity)?)
+    }
+
+    pub fn run_pinned<T: Send>(&self, function: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        let run_function = || self.pin_current_thread().and_then(|()| function());
+        thread::scope(|scope| scope.spawn(run_function).join()).expect("the pinned thread panicked")
+    }
+
+    /// Starts one busy loop per core. `policy` is an option of chrt(1), such as `--idle`.
+    pub fn start_busy_loops(&self, policy: &str) -> Result<Vec<ChildGuard>> {
+        let start_loop =
+            || ChildGuard::spawn(Command::new("chrt").args([policy, "0", "sh", "-c", "while :; do :; done"]));
+        self.0.iter().map(|core| Self(vec![*core]).run_pinned(start_loop)).collect()
+    }
+
+    /// Keeps the cores from halting, after which a virtual core waits for the host's scheduler. Any other thread preempts
+    /// the loops at once. With `SCHED_IDLE` alone, that holds only within their autogroup, and not for kernel workers.
+    pub fn prevent_halting(&self) -> Result<(ControlGroup, Vec<ChildGuard>)> {
+        let loops = self.start_busy_loops("--idle")?;
+        let group_name = format!("tervol-rig-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos());
+        let group = ControlGroup::create_for_process(&group_name, loops[0].id(), "cpu")
+            .context("without version 1 control groups, pass --allow-halt")?;
+        group.write_setting("cpu.idle", 1)?;
+        loops.iter().try_for_each(|process| group.write_setting("cgroup.procs", process.id()))?;
+        Ok((group, loops))
+    }
+
+    /// Returns the kernel's bitmap format: hexadecimal words of 32 bits, the most significant first.
+    pub fn format_mask(&self) -> String {
+        let mut words = vec![0u32; self.0.iter().max().map_or(1, |core| core / 32 + 1)];
+        for core in &self.0 {
+            words[core / 32] |= 1 << (core % 32);
+        }
+        words.iter().rev().map(|word| format!("{word:x}")).collect::<Vec<_>>().join(",")
+    }
+
+    /// Returns the mean steal time of the cores since boot.
+    pub fn read_steal_seconds(&self) -> Result<f64> {
+        Ok(self.parse_steal_ticks(&fs::read_to_string("/proc/stat")?)? / rustix::param::clock_ticks_per_second() as f64)
+    }
+
+    fn parse_steal_ticks(&self, statistics: &str) -> Result<f64> {
+        let mut tick_count = 0.0;
+        for line in statistics.lines() {
+            let fields: Vec<_> = line.split_whitespace().take(9).collect();
+            if let [name, _user, _nice, _system, _idle, _iowait, _irq, _softirq, steal] = fields[..]
+                && self.0.iter().any(|core| name == format!("cpu{core}"))
+            {
+                tick_count += steal.parse::<f64>()?;
+            }
+        }
+        Ok(tick_count / self.0.len() as f64)
+    }
+}
+
+pub struct CoreAssignment {
+    pub all: Cores,
+    /// For the controllers, the command line and the rig's polling.
+    pub control: Cores,
+    pub load: Cores,
+    pub gateway: Cores,
+    pub servers: Vec<Cores>,
+    /// If this exceeds the size of `all`, the sets overlap.
+    pub required_count: usize,
+}
+
+impl CoreAssignment {
+    pub fn new(all: Cores, server_count: usize, server_core_count: usize) -> Self {
+        let mut required_count = 0;
+        let mut take_cores = |count: usize| {
+            required_count += count;
+            Cores(all.0.iter().copied().cycle().skip(required_count - count).take(count.min(all.0.len())).collect())
+        };
+        let control = take_cores(CONTROL_CORE_COUNT);
+        let load = take_cores(LOAD_CORE_COUNT);
+        let gateway = take_cores(GATEWAY_CORE_COUNT);
+        let servers = (0..server_count).map(|_| take_cores(server_core_count)).collect();
+        Self { all, control, load, gateway, servers, required_count }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn format_masks_of_several_words() {
+        assert_eq!(Cores((24..32).collect()).format_mask(), "ff000000");
+        assert_eq!(Cores(vec![64, 1]).format_mask(), "1,0,2");
+    }
+
+    #[test]
+    fn average_the_steal_of_the_own_cores() {
+        let statistics = "cpu  0 0 0 700 0 0 0 175 0 0\ncpu0 0 0 0 100 0 0 0 25 0 0\n\
+                          cpu1 0 0 0 200 0 0 0 50 0 0\ncpu2 0 0 0 400 0 0 0 100 0 0\n";
+        assert_eq!(Cores(vec![1, 2]).parse_steal_ticks(statistics).unwrap(), 75.0);
+    }
+
+    #[test]
+    fn assign_disjoint_cores_if_there_are_enough() {
+        let cores = CoreAssignment::new(Cores((0..32).collect()), 6, 3);
+        let sets = [cores.control, cores.load, cores.gateway].into_iter().chain(cores.servers);
+        assert_eq!(Vec::from_iter(sets.flat_map(|set| set.0)), Vec::from_iter(0..cores.required_count));
+        assert_eq!(CoreAssignment::new(Cores(vec![4, 5]), 6, 3).servers[1], Cores(vec![5, 4]));
+    }
+}

@@ -1,0 +1,87 @@
+//! Measures what a rebuild costs guests and how long it takes. The method is in `docs/development/rig.md`.
+
+mod bulk_traffic;
+mod case;
+mod cores;
+mod disk;
+mod latency;
+mod network;
+mod phase;
+mod report;
+mod run;
+mod testbed;
+mod time_limit;
+mod trace;
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::Parser;
+use clap::builder::PossibleValuesParser;
+
+use crate::case::{Case, list_cases};
+use crate::run::RunOptions;
+
+/// Runs one rebuild benchmark on a temporary cluster, as root. A missed target is a result. An error reply, a wrong
+/// block or a differing replica fails the command
+#[derive(Parser)]
+struct Arguments {
+    #[arg(value_parser = PossibleValuesParser::new(list_cases().iter().map(|case| case.name)))]
+    case: String,
+    /// Replaces the case's volume size
+    #[arg(long)]
+    volume_size: Option<ByteSize>,
+    /// Replaces the case's duration of each phase before the rebuild
+    #[arg(long, value_parser = humantime::parse_duration)]
+    window: Option<Duration>,
+    /// Append the result, as a line of JSON, to this file instead of printing it before the summary
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    #[command(flatten)]
+    options: RunOptions,
+    #[arg(long, hide = true)]
+    is_in_namespaces: bool,
+}
+
+impl Arguments {
+    fn build_case(&self) -> Result<Case> {
+        let mut case = list_cases().into_iter().find(|case| case.name == self.case).expect("clap checks the name");
+        case.volume_bytes = self.volume_size.map_or(case.volume_bytes, |size| size.0);
+        case.window = self.window.unwrap_or(case.window);
+        let is_size_valid = case.volume_bytes > 0 && case.volume_bytes.is_multiple_of(1 << 20);
+        ensure!(is_size_valid, "--volume-size={} is not a positive multiple of 1 MiB", case.volume_bytes);
+        ensure!(case.window >= Duration::from_secs(1), "--window={:?} is below 1 s", case.window);
+        Ok(case)
+    }
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let case = arguments.build_case()?;
+    if !arguments.is_in_namespaces {
+        ensure!(rustix::process::geteuid().is_root(), "the rig needs root for namespaces and loop devices");
+        // However the rig ends, the kernel then removes its processes, devices and mounts.
+        let mut command = Command::new("unshare");
+        command.args(["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]).arg(std::env::current_exe()?);
+        command.arg("--is-in-namespaces").args(std::env::args_os().skip(1));
+        command.env("PATH", format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default()));
+        return Err(command.exec()).context("cannot run unshare: install util-linux");
+    }
+    let report = run::run_case(&case, &arguments.options)
+        .inspect_err(|_| eprintln!("{}", testbed::read_log_warnings().unwrap_or_default()))?;
+    let json = serde_json::to_string(&report)?;
+    match &arguments.json {
+        Some(path) => (File::options().create(true).append(true).open(path))
+            .and_then(|mut file| writeln!(file, "{json}"))
+            .with_context(|| format!("cannot append to {}", path.display()))?,
+        None => println!("{json}"),
+    }
+    print!("{report}");
+    Ok(())
+}

@@ -1,0 +1,131 @@
+//! A bridge in the rig's namespace, and a namespace with a veth pair and traffic shapers for each node.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use tervol_harness::process::run_command;
+use tervol_matrix::QueueDiscipline;
+
+use crate::cores::Cores;
+
+pub const MTU: u32 = 9000;
+/// DSCP CS1, which marks the base lane.
+pub const BULK_TYPE_OF_SERVICE: u32 = 0x20;
+/// The address of the bridge, on which the controllers listen. The network has no route to any other.
+pub const BRIDGE_IP: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 254);
+const QUEUE_SECONDS: f64 = 0.05;
+/// Covers the lateness of the kernel's timer, which would otherwise lower the rate.
+const BURST_SECONDS: f64 = 0.0002;
+/// What the bulk queue is guaranteed, as on a switch that is configured against starvation.
+const MIN_BULK_SHARE: f64 = 0.02;
+
+pub fn run_script(script: &str) -> Result<String> {
+    run_command(Command::new("sh").args(["-ec", script]))
+}
+
+pub fn create_bridge() -> Result<()> {
+    // Only a new mount of sysfs shows the devices of this namespace.
+    // Without a fixed hardware address, the bridge takes that of a port, and changes it when ports are added.
+    let script = format!(
+        "mkdir /run/sys
+         mount -t sysfs sysfs /run/sys
+         ip link set lo up
+         ip link add switch address 02:00:00:00:00:fe mtu {MTU} up type bridge
+         ip address add {BRIDGE_IP}/24 dev switch"
+    );
+    run_script(&script).map(drop)
+}
+
+/// The device `NAME-out` in the namespace `NAME` sends to the bridge, whose port `NAME-in` sends to the node.
+pub struct Link {
+    name: String,
+    pub ip: Ipv4Addr,
+}
+
+impl Link {
+    pub fn create(name: &str, host_number: u8, cores: &Cores) -> Result<Self> {
+        let ip = Ipv4Addr::from_bits(BRIDGE_IP.to_bits() & !0xff | u32::from(host_number));
+        let core_mask = cores.format_mask();
+        // A veth delivers a packet on the core that sent it. Receive packet steering moves that work to the node's own
+        // cores, and keeps each connection's packets in order.
+        run_script(&format!(
+            "ip netns add {name}
+             ip link add {name}-in mtu {MTU} numtxqueues 1 numrxqueues 1 type veth \
+                 peer name {name}-out mtu {MTU} numtxqueues 1 numrxqueues 1 netns {name}
+             ip link set {name}-in gso_max_segs 1 master switch up
+             echo {core_mask} > /run/sys/class/net/{name}-in/queues/rx-0/rps_cpus
+             ip netns exec {name} sh -ec '
+                 ip link set lo up
+                 ip link set {name}-out gso_max_segs 1 up
+                 ip address add {ip}/24 dev {name}-out
+                 echo {core_mask} > /sys/class/net/{name}-out/queues/rx-0/rps_cpus'"
+        ))?;
+        Ok(Self { name: name.to_owned(), ip })
+    }
+
+    /// Moves the calling thread into the node's namespace.
+    pub fn enter_namespace(&self) -> Result<()> {
+        let namespace = File::open(format!("/run/netns/{}", self.name))?;
+        Ok(rustix::thread::move_into_link_name_space(namespace.as_fd(), None)?)
+    }
+
+    /// Limits each direction.
+    pub fn limit_rate(&self, bytes_per_second: f64, queue: QueueDiscipline) -> Result<()> {
+        let name = &self.name;
+        add_shaper("tc", &format!("{name}-in"), bytes_per_second, queue)?;
+        add_shaper(&format!("tc -netns {name}"), &format!("{name}-out"), bytes_per_second, queue)
+    }
+
+    /// Returns the bytes that the node has sent and received, headers included.
+    pub fn read_byte_counts(&self) -> Result<[f64; 2]> {
+        let read_counter = |counter| -> Result<f64> {
+            let path = format!("/run/sys/class/net/{}-in/statistics/{counter}", self.name);
+            Ok(fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?.trim().parse()?)
+        };
+        Ok([read_counter("rx_bytes")?, read_counter("tx_bytes")?])
+    }
+}
+
+/// Passes everything that `links` receive through one shaper.
+pub fn add_shared_uplink<'a>(
+    mut links: impl Iterator<Item = &'a Link>,
+    bytes_per_second: f64,
+    queue: QueueDiscipline,
+) -> Result<()> {
+    run_script(&format!("ip link add uplink mtu {MTU} up type ifb"))?;
+    add_shaper("tc", "uplink", bytes_per_second, queue)?;
+    links.try_for_each(|Link { name, .. }| {
+        let script = format!(
+            "tc qdisc add dev {name}-in clsact
+             tc filter add dev {name}-in egress protocol ip u32 match u32 0 0 action mirred egress redirect dev uplink"
+        );
+        run_script(&script).map(drop)
+    })
+}
+
+fn add_shaper(tc_command: &str, device: &str, bytes_per_second: f64, queue: QueueDiscipline) -> Result<()> {
+    let burst_bytes = (bytes_per_second * BURST_SECONDS).max(f64::from(2 * MTU));
+    let ceiling = format!("ceil {bytes_per_second:.0}bps burst {burst_bytes:.0} cburst {burst_bytes:.0} quantum 65536");
+    let mut script = format!(
+        "{tc_command} qdisc add dev {device} root handle 1: htb default 11
+         {tc_command} class add dev {device} parent 1: classid 1:1 htb rate {bytes_per_second:.0}bps {ceiling}\n"
+    );
+    // Both classes borrow nearly all of their rate from the parent, which lends it in the order of priority.
+    for priority in [1, 2] {
+        script += &format!(
+            "{tc_command} class add dev {device} parent 1:1 classid 1:1{priority} htb prio {priority} rate {:.0}bps {ceiling}
+             {tc_command} qdisc add dev {device} parent 1:1{priority} bfifo limit {:.0}\n",
+            bytes_per_second * MIN_BULK_SHARE,
+            bytes_per_second * QUEUE_SECONDS,
+        );
+    }
+    if queue == QueueDiscipline::Priority {
+        script += &format!(
+            "{tc_command} filter add dev {device} parent 1: protocol ip u32 match ip dsfield {BULK_TYPE_OF_SERVICE:#x} 0xfc flowid 1:12"
+        );
+    }
+    run_script(&script).map(drop)
+}

@@ -1,0 +1,116 @@
+//! Polls the cluster's status, and meters the nodes' resources over an interval.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::Serialize;
+use tervol_harness::bench::matrix::client::{Client, ClusterSummary};
+
+use crate::testbed::{Node, Testbed};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Means over a phase. Rates are in bytes per second.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Usage {
+    pub sent_rate: f64,
+    pub received_rate: f64,
+    pub read_rate: f64,
+    pub written_rate: f64,
+    pub busy_core_count: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Phase {
+    #[serde(skip)]
+    pub interval: Range<Instant>,
+    pub seconds: f64,
+    /// Over all cores.
+    pub steal_fraction: f64,
+    /// By node name.
+    pub usage: BTreeMap<String, Usage>,
+    /// Of any one rebuild.
+    pub peak_retained_log_bytes: u64,
+    /// How often `tervol status` named each bottleneck.
+    pub bottleneck_counts: BTreeMap<String, usize>,
+}
+
+fn read_counters(node: &Node) -> Result<[f64; 5]> {
+    let [sent, received] = node.link.read_byte_counts()?;
+    let [read, written] = node.disk.as_ref().map_or(Ok([0.0; 2]), |disk| disk.read_byte_counts())?;
+    Ok([sent, received, read, written, node.read_cpu_seconds()?])
+}
+
+/// Ends after `timeout`, or when `is_finished` holds. All phases poll alike, so polling cannot bias a ratio.
+pub fn record_phase(
+    testbed: &Testbed,
+    client: &Client,
+    timeout: Duration,
+    is_finished: impl Fn(&ClusterSummary) -> bool,
+) -> Result<Phase> {
+    let start_time = Instant::now();
+    let start_counters = testbed.iter_nodes().map(read_counters).collect::<Result<Vec<_>>>()?;
+    let start_steal_seconds = testbed.cores.all.read_steal_seconds()?;
+    let mut peak_retained_log_bytes = 0;
+    let mut bottleneck_counts = BTreeMap::new();
+    while let Some(remaining_time) = timeout.checked_sub(start_time.elapsed()) {
+        thread::sleep(POLL_INTERVAL.min(remaining_time));
+        let summary = client.get_summary()?;
+        for rebuild in summary.iter_degraded_volumes().flat_map(|volume| &volume.rebuilds) {
+            peak_retained_log_bytes = rebuild.peak_retained_log_bytes.max(peak_retained_log_bytes);
+            *bottleneck_counts.entry(rebuild.bottleneck.clone()).or_default() += 1;
+        }
+        if is_finished(&summary) {
+            break;
+        }
+    }
+    let end_time = Instant::now();
+    let seconds = (end_time - start_time).as_secs_f64();
+    let steal_fraction = (testbed.cores.all.read_steal_seconds()? - start_steal_seconds) / seconds;
+    let mut usage = BTreeMap::new();
+    for (node, start) in testbed.iter_nodes().zip(start_counters) {
+        let end = read_counters(node)?;
+        let [sent_rate, received_rate, read_rate, written_rate, busy_core_count] =
+            std::array::from_fn(|index| (end[index] - start[index]) / seconds);
+        usage.insert(node.name.clone(), Usage { sent_rate, received_rate, read_rate, written_rate, busy_core_count });
+    }
+    Ok(Phase {
+        interval: start_time..end_time,
+        seconds,
+        steal_fraction,
+        usage,
+        peak_retained_log_bytes,
+        bottleneck_counts,
+    })
+}
+
+/// One value for each measured phase.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Phases<T> {
+    /// Two consecutive phases, which give the A/A ratio.
+    pub no_fault: [T; 2],
+    /// Degraded, without a rebuild.
+    pub floor: T,
+    pub rebuild: T,
+}
+
+impl<T> Phases<T> {
+    pub fn map_phases<U>(&self, function: impl Fn(&T) -> U) -> Phases<U> {
+        Phases {
+            no_fault: self.no_fault.each_ref().map(&function),
+            floor: function(&self.floor),
+            rebuild: function(&self.rebuild),
+        }
+    }
+
+    pub fn iter_phases(&self) -> impl Iterator<Item = &T> {
+        self.no_fault.iter().chain([&self.floor, &self.rebuild])
+    }
+
+    pub fn iter_phases_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.no_fault.iter_mut().chain([&mut self.floor, &mut self.rebuild])
+    }
+}

@@ -1,0 +1,186 @@
+//! A cluster whose servers each have their own namespace, cores and disk, configured as on separate machines.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tervol_harness::bench::control_group::ControlGroup;
+use tervol_harness::cluster::STEP_TIMEOUT;
+use tervol_harness::process::{ChildGuard, map_in_parallel, run_command};
+use tervol_harness::wait_until;
+use tervol_matrix::VolumeLayout;
+
+use crate::case::Case;
+use crate::cores::{CoreAssignment, Cores};
+use crate::disk::Disk;
+use crate::network::{BRIDGE_IP, Link, create_bridge, run_script};
+
+/// Holds configurations, credentials, logs and the gateway's socket.
+const DIRECTORY: &str = "/run/rig";
+const CONTROLLER_NUMBERS: [u16; 3] = [1, 2, 3];
+/// For the WAL, metadata and the store's reserve.
+const DISK_OVERHEAD_BYTES: u64 = 1 << 30;
+
+pub struct Node {
+    pub name: String,
+    pub cores: Cores,
+    pub link: Link,
+    /// `None` for the gateway.
+    pub disk: Option<Disk>,
+    process: ChildGuard,
+}
+
+impl Node {
+    /// The process is not reaped, so its counters stay readable.
+    pub fn kill_process(&self) -> Result<()> {
+        Ok(rustix::process::kill_process(
+            rustix::process::Pid::from_child(&self.process),
+            rustix::process::Signal::KILL,
+        )?)
+    }
+
+    /// Returns the user and system time of all threads.
+    pub fn read_cpu_seconds(&self) -> Result<f64> {
+        let text = fs::read_to_string(format!("/proc/{}/stat", self.process.id()))?;
+        let fields = text.rsplit_once(')').context("/proc/PID/stat has no command name")?.1.split_whitespace();
+        let tick_count: f64 = fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<_, _>>()?;
+        Ok(tick_count / rustix::param::clock_ticks_per_second() as f64)
+    }
+
+    /// Limits reads, and separately writes, until the result is dropped.
+    pub fn limit_disk(&self, bytes_per_second: f64) -> Result<ControlGroup> {
+        let disk = self.disk.as_ref().with_context(|| format!("node={} has no disk", self.name))?;
+        let group_name = format!("tervol-rig-{}", disk.device.1);
+        let group = ControlGroup::create_for_process(&group_name, self.process.id(), "blkio")?;
+        for limit_name in ["read_bps", "write_bps"] {
+            group.limit_disk(&disk.mount_point, limit_name, bytes_per_second as u64)?;
+        }
+        Ok(group)
+    }
+}
+
+pub struct Testbed {
+    binary: PathBuf,
+    pub cores: CoreAssignment,
+    pub servers: Vec<Node>,
+    pub gateway: Node,
+    _controllers: Vec<ChildGuard>,
+}
+
+impl Testbed {
+    /// The process must have its own network, mount and PID namespaces.
+    pub fn start(binary: &Path, case: &Case, replacement_delay: Duration) -> Result<Self> {
+        let cores = CoreAssignment::new(Cores::from_affinity()?, case.server_count, case.server_core_count);
+        let disk_bytes = compute_disk_bytes(case);
+        check_available_memory((disk_bytes + (1 << 30)) * case.server_count as u64)?;
+        run_script(&format!("mount -t tmpfs -o size=100%,huge=always,mode=755 tmpfs /run; mkdir {DIRECTORY}"))?;
+        create_bridge()?;
+        run_tervol(binary, &["credentials", "create-authority", "--output", "authority.pem"])?;
+        let start_node = |role: &str, name: &str, cores: &Cores, link: Option<&Link>, settings: String| {
+            write_config(binary, role, name, &settings)?;
+            let log = File::create(format!("{DIRECTORY}/{name}.log"))?;
+            cores.run_pinned(|| {
+                link.map(Link::enter_namespace).transpose()?;
+                let mut command = Command::new(binary);
+                command.args([role, "--config", &format!("{DIRECTORY}/{name}.toml")]);
+                ChildGuard::spawn(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log))
+            })
+        };
+
+        let format_address = |base_port: u16, number: u16| format!("{BRIDGE_IP}:{}", base_port + number);
+        let node_addresses = CONTROLLER_NUMBERS.map(|number| format_address(7100, number));
+        let api_addresses = CONTROLLER_NUMBERS.map(|number| format_address(7200, number));
+        let members =
+            CONTROLLER_NUMBERS.map(|number| format!("controller-{number} = {:?}", format_address(7200, number)));
+        let controller_disk = Disk::create("controllers", 512 << 20)?;
+        let controllers = map_in_parallel(&CONTROLLER_NUMBERS, |number| {
+            let name = format!("controller-{number}");
+            let settings = format!(
+                "data_directory = {:?}\nlisten_address = {:?}\napi_listen_address = {:?}\n\
+                 replacement_delay = \"{}ms\"\nmembers = {{ {} }}",
+                controller_disk.mount_point.join(&name),
+                format_address(7100, *number),
+                format_address(7200, *number),
+                replacement_delay.as_millis(),
+                members.join(", "),
+            );
+            start_node("controller", &name, &cores.control, None, settings)
+        })?;
+        let servers = map_in_parallel(&Vec::from_iter((1..).zip(&cores.servers)), |&(number, cores)| {
+            let name = format!("server-{number}");
+            let link = Link::create(&name, number, cores)?;
+            let disk = cores.run_pinned(|| Disk::create(&name, disk_bytes))?;
+            let settings = format!(
+                "data_directory = {:?}\nlisten_address = \"{}:7100\"\nhost = {name:?}\ncontrollers = {node_addresses:?}",
+                disk.mount_point.join("data"),
+                link.ip,
+            );
+            let process = start_node("server", &name, cores, Some(&link), settings)?;
+            Ok(Node { name, cores: cores.clone(), link, disk: Some(disk), process })
+        })?;
+        let socket_path = format!("{DIRECTORY}/nbd.sock");
+        let link = Link::create("gateway", 200, &cores.gateway)?;
+        let settings = format!("socket_path = {socket_path:?}\ncontrollers = {node_addresses:?}");
+        let process = start_node("gateway", "gateway", &cores.gateway, Some(&link), settings)?;
+        let gateway = Node { name: "gateway".into(), cores: cores.gateway.clone(), link, disk: None, process };
+        let settings = format!("controllers = {api_addresses:?}\ngateways = {{ gateway = {socket_path:?} }}");
+        write_config(binary, "admin", "client", &settings)?;
+
+        let testbed = Self { binary: binary.to_owned(), cores, servers, gateway, _controllers: controllers };
+        wait_until(STEP_TIMEOUT, || {
+            let status: serde_json::Value = serde_json::from_str(&testbed.run_client(&["status", "--json"])?)?;
+            ensure!(status["online_server_count"] == case.server_count, "not every server is online: {status}");
+            ensure!(Path::new(&socket_path).exists(), "socket_path={socket_path} does not exist");
+            Ok(())
+        })?;
+        testbed.run_client(&["grant", "add", "gateway", "*"])?;
+        Ok(testbed)
+    }
+
+    pub fn run_client(&self, arguments: &[&str]) -> Result<String> {
+        run_command(Command::new(&self.binary).args(["--config", &format!("{DIRECTORY}/client.toml")]).args(arguments))
+    }
+
+    /// The servers, then the gateway.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.servers.iter().chain([&self.gateway])
+    }
+}
+
+/// Returns the nodes' last warnings and errors.
+pub fn read_log_warnings() -> Result<String> {
+    run_script(&format!("grep -v ' INFO ' {DIRECTORY}/*.log | tail -n 20"))
+}
+
+fn run_tervol(binary: &Path, arguments: &[&str]) -> Result<String> {
+    run_command(Command::new(binary).current_dir(DIRECTORY).args(arguments))
+}
+
+fn write_config(binary: &Path, role: &str, name: &str, settings: &str) -> Result<()> {
+    let file = format!("{name}.pem");
+    run_tervol(
+        binary,
+        &["credentials", "issue", name, "--role", role, "--authority", "authority.pem", "--output", &file],
+    )?;
+    Ok(fs::write(format!("{DIRECTORY}/{name}.toml"), format!("credentials = {file:?}\n{settings}\n"))?)
+}
+
+/// Leaves the survivors below the fill level at which replicas move away.
+fn compute_disk_bytes(case: &Case) -> u64 {
+    let replica_bytes = 3 * case.volume_bytes * case.full_volume_count as u64 / (case.server_count as u64 - 1);
+    let percent = if case.layout == VolumeLayout::Full && !case.has_write_burst { 150 } else { 220 };
+    replica_bytes * percent / 100 + DISK_OVERHEAD_BYTES
+}
+
+fn check_available_memory(required_bytes: u64) -> Result<()> {
+    let text = fs::read_to_string("/proc/meminfo")?;
+    let kibibytes = text.split_whitespace().skip_while(|word| *word != "MemAvailable:").nth(1);
+    let available_bytes = kibibytes.context("/proc/meminfo has no MemAvailable")?.parse::<u64>()? << 10;
+    ensure!(
+        available_bytes >= required_bytes,
+        "the case needs required_bytes={required_bytes} of memory, but available_bytes={available_bytes}: lower --volume-size"
+    );
+    Ok(())
+}
