@@ -1,7 +1,7 @@
 //! A cluster whose servers each have their own namespace, cores and disk, configured as on separate machines.
 
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ use crate::network::{BRIDGE_IP, Link, create_bridge, run_script};
 
 /// Holds configurations, credentials, logs and the gateway's socket.
 const DIRECTORY: &str = "/run/rig";
+/// A private copy, whose name the trace relies on.
+const BINARY: &str = "/run/rig/tervol";
 const CONTROLLER_NUMBERS: [u16; 3] = [1, 2, 3];
 /// For the WAL, metadata and the store's reserve.
 const DISK_OVERHEAD_BYTES: u64 = 1 << 30;
@@ -62,7 +64,6 @@ impl Node {
 }
 
 pub struct Testbed {
-    binary: PathBuf,
     pub cores: CoreAssignment,
     pub servers: Vec<Node>,
     pub gateway: Node,
@@ -76,14 +77,15 @@ impl Testbed {
         let disk_bytes = compute_disk_bytes(case);
         check_available_memory((disk_bytes + (1 << 30)) * case.server_count as u64)?;
         run_script(&format!("mount -t tmpfs -o size=100%,huge=always,mode=755 tmpfs /run; mkdir {DIRECTORY}"))?;
+        fs::copy(binary, BINARY).with_context(|| format!("cannot copy binary={}", binary.display()))?;
         create_bridge()?;
-        run_tervol(binary, &["credentials", "create-authority", "--output", "authority.pem"])?;
+        run_tervol(&["credentials", "create-authority", "--output", "authority.pem"])?;
         let start_node = |role: &str, name: &str, cores: &Cores, link: Option<&Link>, settings: String| {
-            write_config(binary, role, name, &settings)?;
+            write_config(role, name, &settings)?;
             let log = File::create(format!("{DIRECTORY}/{name}.log"))?;
             cores.run_pinned(|| {
                 link.map(Link::enter_namespace).transpose()?;
-                let mut command = Command::new(binary);
+                let mut command = Command::new(BINARY);
                 command.args([role, "--config", &format!("{DIRECTORY}/{name}.toml")]);
                 ChildGuard::spawn(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log))
             })
@@ -126,9 +128,9 @@ impl Testbed {
         let process = start_node("gateway", "gateway", &cores.gateway, Some(&link), settings)?;
         let gateway = Node { name: "gateway".into(), cores: cores.gateway.clone(), link, disk: None, process };
         let settings = format!("controllers = {api_addresses:?}\ngateways = {{ gateway = {socket_path:?} }}");
-        write_config(binary, "admin", "client", &settings)?;
+        write_config("admin", "client", &settings)?;
 
-        let testbed = Self { binary: binary.to_owned(), cores, servers, gateway, _controllers: controllers };
+        let testbed = Self { cores, servers, gateway, _controllers: controllers };
         wait_until(STEP_TIMEOUT, || {
             let status: serde_json::Value = serde_json::from_str(&testbed.run_client(&["status", "--json"])?)?;
             ensure!(status["online_server_count"] == case.server_count, "not every server is online: {status}");
@@ -140,7 +142,7 @@ impl Testbed {
     }
 
     pub fn run_client(&self, arguments: &[&str]) -> Result<String> {
-        run_command(Command::new(&self.binary).args(["--config", &format!("{DIRECTORY}/client.toml")]).args(arguments))
+        run_command(Command::new(BINARY).args(["--config", &format!("{DIRECTORY}/client.toml")]).args(arguments))
     }
 
     /// The servers, then the gateway.
@@ -154,16 +156,13 @@ pub fn read_log_warnings() -> Result<String> {
     run_script(&format!("grep -v ' INFO ' {DIRECTORY}/*.log | tail -n 20"))
 }
 
-fn run_tervol(binary: &Path, arguments: &[&str]) -> Result<String> {
-    run_command(Command::new(binary).current_dir(DIRECTORY).args(arguments))
+fn run_tervol(arguments: &[&str]) -> Result<String> {
+    run_command(Command::new(BINARY).current_dir(DIRECTORY).args(arguments))
 }
 
-fn write_config(binary: &Path, role: &str, name: &str, settings: &str) -> Result<()> {
+fn write_config(role: &str, name: &str, settings: &str) -> Result<()> {
     let file = format!("{name}.pem");
-    run_tervol(
-        binary,
-        &["credentials", "issue", name, "--role", role, "--authority", "authority.pem", "--output", &file],
-    )?;
+    run_tervol(&["credentials", "issue", name, "--role", role, "--authority", "authority.pem", "--output", &file])?;
     Ok(fs::write(format!("{DIRECTORY}/{name}.toml"), format!("credentials = {file:?}\n{settings}\n"))?)
 }
 

@@ -126,8 +126,9 @@ impl Parser {
         let (event, fields) = rest.split_once(": ")?;
         let time: f64 = header.rsplit(' ').next()?.parse().ok()?;
         let core: usize = header.rsplit_once('[')?.1.split_once(']')?.0.parse().ok()?;
+        // A single shard runs on the main thread.
         let find_shard_thread = |name_prefix, id_prefix| -> Option<u32> {
-            get_field(fields, name_prefix).filter(|name| name.contains("shard-"))?;
+            get_field(fields, name_prefix).filter(|name| *name == "tervol" || name.contains("shard-"))?;
             get_field(fields, id_prefix)?.parse().ok()
         };
         let (kind, device, address) = match event {
