@@ -1,12 +1,11 @@
 //! Sets of cores, their assignment to nodes, and the time that a hypervisor withholds from them.
 
+use std::io::Write;
 use std::process::Command;
-use std::time::SystemTime;
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use tervol_harness::bench::control_group::ControlGroup;
 use tervol_harness::process::ChildGuard;
 
 const CONTROL_CORE_COUNT: usize = 2;
@@ -34,23 +33,10 @@ impl Cores {
         thread::scope(|scope| scope.spawn(run_function).join()).expect("the pinned thread panicked")
     }
 
-    /// Starts one busy loop per core. `policy` is an option of chrt(1), such as `--idle`.
-    pub fn start_busy_loops(&self, policy: &str) -> Result<Vec<ChildGuard>> {
-        let start_loop =
-            || ChildGuard::spawn(Command::new("chrt").args([policy, "0", "sh", "-c", "while :; do :; done"]));
+    /// Starts one busy loop per core.
+    pub fn start_busy_loops(&self) -> Result<Vec<ChildGuard>> {
+        let start_loop = || ChildGuard::spawn(Command::new("sh").args(["-c", "while :; do :; done"]));
         self.0.iter().map(|core| Self(vec![*core]).run_pinned(start_loop)).collect()
-    }
-
-    /// Keeps the cores from halting, after which a virtual core waits for the host's scheduler. Any other thread preempts
-    /// the loops at once. With `SCHED_IDLE` alone, that holds only within their autogroup, and not for kernel workers.
-    pub fn prevent_halting(&self) -> Result<(ControlGroup, Vec<ChildGuard>)> {
-        let loops = self.start_busy_loops("--idle")?;
-        let group_name = format!("tervol-rig-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos());
-        let group = ControlGroup::create_for_process(&group_name, loops[0].id(), "cpu")
-            .context("without version 1 control groups, pass --allow-halt")?;
-        group.write_setting("cpu.idle", 1)?;
-        loops.iter().try_for_each(|process| group.write_setting("cgroup.procs", process.id()))?;
-        Ok((group, loops))
     }
 
     /// Returns the kernel's bitmap format: hexadecimal words of 32 bits, the most significant first.
@@ -79,6 +65,16 @@ impl Cores {
         }
         Ok(tick_count / self.0.len() as f64)
     }
+}
+
+/// Makes idle cores poll until the result is closed. A halted virtual core needs an interrupt and the host's scheduler
+/// to wake up.
+pub fn prevent_halting() -> Result<fs::File> {
+    let file = fs::File::options().write(true).open("/dev/cpu_dma_latency");
+    let mut file = file.context("cannot open /dev/cpu_dma_latency: pass --allow-halt")?;
+    let max_wakeup_microseconds = 0i32;
+    file.write_all(&max_wakeup_microseconds.to_ne_bytes())?;
+    Ok(file)
 }
 
 pub struct CoreAssignment {

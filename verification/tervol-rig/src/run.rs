@@ -10,12 +10,13 @@ use anyhow::{Context, Result, ensure};
 use tervol_harness::bench::matrix::client::{Client, ClusterSummary, Placements};
 use tervol_harness::bench::matrix::dataset::Dataset;
 use tervol_harness::cluster::STEP_TIMEOUT;
-use tervol_harness::process::locate_binary;
+use tervol_harness::process::{locate_binary, map_in_parallel};
 use tervol_harness::{Load, LoadReport};
 use tervol_matrix::QueueDiscipline;
 
 use crate::bulk_traffic::send_bulk_traffic;
 use crate::case::{Case, Disturbance, LinkLimit};
+use crate::cores::prevent_halting;
 use crate::network::add_shared_uplink;
 use crate::phase::{Phase, Phases, record_phase};
 use crate::report::Report;
@@ -24,6 +25,8 @@ use crate::trace::Trace;
 
 mod evaluation;
 
+/// The number of volumes that are verified at once.
+const VERIFIED_VOLUME_COUNT: usize = 25;
 const WARMUP: Duration = Duration::from_secs(5);
 /// Between the fault and the floor phase.
 const FAILOVER_DURATION: Duration = Duration::from_secs(3);
@@ -96,13 +99,13 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     client.wait_until_healthy()?;
 
     log_step("measuring");
-    let idle_loops = (!options.allow_halt).then(|| testbed.cores.all.prevent_halting()).transpose()?;
+    let latency_request = (!options.allow_halt).then(prevent_halting).transpose()?;
     let mut busy_loops = Vec::new();
     let mut disk_limits = Vec::new();
     for server in &testbed.servers {
         disk_limits.extend(case.disk_bytes_per_second.map(|rate| server.limit_disk(rate)).transpose()?);
         if case.has_cpu_contention {
-            busy_loops.extend(server.cores.start_busy_loops("--other")?);
+            busy_loops.extend(server.cores.start_busy_loops()?);
         }
     }
     let load = case.load.clone().map(|load_options| Load::start(&dataset.list_volumes(), load_options)).transpose()?;
@@ -119,7 +122,7 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     if case.load.is_some() {
         samples.check_no_errors()?;
     }
-    drop((idle_loops, busy_loops, disk_limits));
+    drop((latency_request, busy_loops, disk_limits));
 
     log_step("verifying");
     testbed.cores.all.pin_current_thread()?;
@@ -130,7 +133,12 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
         client.run_tervol(&["rebuild", "limits", "--max-rate=unlimited"])?;
         client.wait_until_healthy()?;
     }
-    dataset.verify_volumes(client)?;
+    for volumes in dataset.list_volumes().chunks(VERIFIED_VOLUME_COUNT) {
+        map_in_parallel(volumes, |volume| {
+            run_concurrently(|| volume.read_back(), || client.compare_replicas(&volume.name))
+        })?;
+    }
+    log_step("verified");
     Ok(report)
 }
 

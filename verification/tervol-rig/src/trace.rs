@@ -17,6 +17,8 @@ use serde::Serialize;
 use crate::network::run_script;
 use crate::testbed::Testbed;
 
+/// Stands for the load generator, whose threads are traced like shard threads.
+pub const LOAD_NODE_INDEX: usize = usize::MAX;
 const EVENTS: &str = "sched:sched_switch sched:sched_waking block:block_rq_issue block:block_rq_complete \
                       net:net_dev_queue net:net_dev_xmit";
 const BUFFER_KIB_PER_CORE: usize = 32 << 10;
@@ -84,6 +86,7 @@ impl Trace {
             let devices = devices.chain(["in", "out"].map(|suffix| format!("{}-{suffix}", node.name)));
             parser.nodes_by_device.extend(devices.map(|device| (device, index)));
         }
+        parser.nodes_by_core.extend(testbed.cores.load.0.iter().map(|core| (*core, LOAD_NODE_INDEX)));
         for line in BufReader::new(File::open(self.directory.join("trace"))?).split(b'\n') {
             let line = line?;
             let line = String::from_utf8_lossy(&line);
@@ -128,7 +131,8 @@ impl Parser {
         let core: usize = header.rsplit_once('[')?.1.split_once(']')?.0.parse().ok()?;
         // A single shard runs on the main thread.
         let find_shard_thread = |name_prefix, id_prefix| -> Option<u32> {
-            get_field(fields, name_prefix).filter(|name| *name == "tervol" || name.contains("shard-"))?;
+            get_field(fields, name_prefix)
+                .filter(|name| ["tervol", "tervol-rig"].contains(name) || name.contains("shard-"))?;
             get_field(fields, id_prefix)?.parse().ok()
         };
         let (kind, device, address) = match event {

@@ -15,7 +15,7 @@ use super::{Incident, Run};
 use crate::latency::{LatencyGroup, VolumeWrites, group_volumes};
 use crate::report::{RebuildResult, Report, Verdict};
 use crate::time_limit::{compute_rebuild_cpu_seconds, compute_time_limits};
-use crate::trace::{Trace, TraceSummary, TracedWrite, to_monotonic_seconds};
+use crate::trace::{LOAD_NODE_INDEX, Trace, TraceSummary, TracedWrite, to_monotonic_seconds};
 
 pub(super) struct Evaluation<'a> {
     pub run: &'a Run<'a>,
@@ -132,7 +132,7 @@ impl Evaluation<'_> {
                 name if *name == primary => Some((index, "primary")),
                 name => placements.has_replica(&volume.name, name).then_some((index, "backup")),
             });
-            Ok(roles.collect())
+            Ok(roles.chain([(LOAD_NODE_INDEX, "load")]).collect())
         };
         let volume_roles = self.samples.volumes.iter().map(list_roles).collect::<Result<Vec<_>>>()?;
         let origin = to_monotonic_seconds(self.load_start_time);
