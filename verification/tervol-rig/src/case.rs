@@ -72,9 +72,9 @@ fn create_targets(p99_ratio: impl Into<Option<f64>>, time_ratio: impl Into<Optio
 
 pub fn list_cases() -> Vec<Case> {
     let storm_load = LoadOptions {
-        requests_per_second: Some(10_000.0),
+        requests_per_second: Some(6000.0),
         read_fraction: workload::READ_FRACTION,
-        volume_skew: workload::VOLUME_SKEW,
+        volume_skew: 0.99,
         block_skew: workload::BLOCK_SKEW,
         request_sizes: workload::REQUEST_SIZES.to_vec(),
         ..LoadOptions::default()
@@ -109,7 +109,7 @@ pub fn list_cases() -> Vec<Case> {
         volume_bytes: 4 << 30,
         load: Some(LoadOptions { block_skew: 0.99, ..uniform_writes.clone() }),
         disturbance: Disturbance::KillBackup,
-        window: Duration::from_secs(10),
+        window: Duration::from_secs(25),
         targets: Targets { min_mb_per_second: Some(500.0), ..create_targets(1.5, None) },
         ..unlimited.clone()
     };
@@ -126,7 +126,7 @@ pub fn list_cases() -> Vec<Case> {
     vec![
         Case { name: "storm-priority", queue: Priority, targets: create_targets(1.25, 1.2), ..storm.clone() },
         storm.clone(),
-        Case { name: "storm-uplink", link_limit: LinkLimit::SharedUplink(400e6), ..storm.clone() },
+        Case { name: "storm-uplink", link_limit: LinkLimit::SharedUplink(350e6), ..storm.clone() },
         Case {
             name: "storm-default",
             is_network_configured: false,

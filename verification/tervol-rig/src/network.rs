@@ -48,7 +48,7 @@ pub struct Link {
 impl Link {
     pub fn create(name: &str, host_number: u8, cores: &Cores) -> Result<Self> {
         let ip = Ipv4Addr::from_bits(BRIDGE_IP.to_bits() & !0xff | u32::from(host_number));
-        let core_mask = if std::env::var_os("NO_RPS").is_some() { "0".into() } else { cores.format_mask() };
+        let core_mask = cores.format_mask();
         // A veth delivers a packet on the core that sent it. Receive packet steering moves that work to the node's own
         // cores, and keeps each connection's packets in order.
         run_script(&format!(

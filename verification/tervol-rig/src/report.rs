@@ -30,6 +30,8 @@ pub struct Report {
     pub all_writes: LatencyGroup,
     /// The 4 KiB writes of all volumes. The transmission time of larger ones raises the other groups' reference.
     pub small_writes: LatencyGroup,
+    /// Of all writes, from the start of the warmup.
+    pub p99_ms_by_second: Vec<f64>,
     /// Of any request after the floor phase.
     pub max_latency_ms: f64,
     /// The longest time in which a volume completed none of its due reads or writes, until the floor phase.

@@ -22,7 +22,7 @@ pub const LOAD_NODE_INDEX: usize = usize::MAX;
 const EVENTS: &str = "sched:sched_switch sched:sched_waking block:block_rq_issue block:block_rq_complete \
                       net:net_dev_queue net:net_dev_xmit";
 const BUFFER_KIB_PER_CORE: usize = 32 << 10;
-const TRACE_DURATION: Duration = Duration::from_secs(3);
+const TRACE_DURATION: Duration = Duration::from_secs(2);
 /// One 4 KiB block with its headers. The tracepoints lack the DSCP, so the length selects the guests' packets.
 const GUEST_PACKET_BYTES: Range<u32> = 4096..4608;
 

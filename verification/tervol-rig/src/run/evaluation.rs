@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tervol_harness::LoadReport;
 use tervol_harness::bench::matrix::client::Placements;
-use tervol_harness::report::{Sample, VolumeReport};
+use tervol_harness::process::map_in_parallel;
+use tervol_harness::report::{Latencies, Sample, VolumeReport};
 use tervol_harness::volume::{BLOCK_SIZE, Operation};
 use tervol_matrix::RebuiltReplica;
 
@@ -28,11 +29,10 @@ pub(super) struct Evaluation<'a> {
 impl Evaluation<'_> {
     pub fn build_report(&self, incident: Incident) -> Result<Report> {
         let Run { case, testbed, dataset, .. } = self.run;
-        let mut traces = BTreeMap::new();
-        for (&phase_name, (trace, interval)) in &self.run.traces {
+        let traces = map_in_parallel(&Vec::from_iter(&self.run.traces), |&(&phase_name, (trace, interval))| {
             let placements = if phase_name == "rebuild" { &incident.degraded } else { &incident.initial };
-            traces.insert(phase_name, self.summarize_trace(trace, interval, placements)?);
-        }
+            Ok((phase_name, self.summarize_trace(trace, interval, placements)?))
+        })?;
         let floor = self.to_load_times(&incident.phases.floor.interval);
         let late_samples = self.samples.iter_samples().filter(|sample| sample.intended_time >= floor.end);
         let writes = self.collect_writes(&incident, u64::MAX);
@@ -54,7 +54,8 @@ impl Evaluation<'_> {
                 .as_ref()
                 .map(|server| self.evaluate_rebuild(&incident, server))
                 .transpose()?,
-            traces,
+            traces: traces.into_iter().collect(),
+            p99_ms_by_second: self.compute_p99_by_second(),
             verified_bytes: dataset.list_volumes().iter().map(|volume| volume.size_bytes).sum(),
             phases: incident.phases,
             verdict: Verdict::default(),
@@ -78,6 +79,16 @@ impl Evaluation<'_> {
             }),
         };
         self.samples.volumes.iter().map(collect_volume).collect()
+    }
+
+    fn compute_p99_by_second(&self) -> Vec<f64> {
+        let mut seconds = vec![Vec::new(); self.samples.duration.as_secs() as usize];
+        for sample in self.samples.volumes.iter().flat_map(|volume| volume.iter_samples(Operation::Write)) {
+            if let Some(latencies) = seconds.get_mut(sample.intended_time.as_secs() as usize) {
+                latencies.push(sample.get_latency());
+            }
+        }
+        seconds.into_iter().map(|latencies| Latencies::from_iter(latencies).get_quantile_ms(0.99)).collect()
     }
 
     fn find_longest_stall_ms(&self, interval: Range<Duration>) -> f64 {
