@@ -6,9 +6,7 @@ use tervol_harness::acceptance::{self, AcceptanceArguments};
 use tervol_harness::bench::cpu_cost::{self, CpuCostArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::failover::{self, FailoverArguments};
-use tervol_harness::bench::main_job::{self, MainJobArguments};
 use tervol_harness::bench::matrix::storm::{self, StormArguments};
-use tervol_harness::bench::matrix::{self, MatrixArguments};
 use tervol_harness::bench::neighbor::{self, NeighborArguments};
 use tervol_harness::bench::overload::{self, OverloadArguments};
 use tervol_harness::bench::retention::{self, RetentionArguments};
@@ -27,11 +25,7 @@ use tervol_harness::space_churn::{self, SpaceChurnArguments};
 /// Benchmarks and acceptance checks for Tervol. Results are printed last, as `name: number` lines.
 #[derive(Parser)]
 enum Arguments {
-    /// Start a local cluster, fail a server under open-loop load, and measure latency until full redundancy
-    MainJob(MainJobArguments),
-    /// Compare the main job with its targets under combinations of bottleneck, queues, volumes and load
-    Matrix(MatrixArguments),
-    /// Measure like `matrix` on the empty cluster of TERVOL_CONFIG. It asks you to fail a server
+    /// Measure a rebuild under load on the empty cluster of TERVOL_CONFIG. It asks you to fail a server
     Storm(StormArguments),
     /// Measure the stall when a primary is killed, paused or cut off, and the cost of false alarms
     Failover(FailoverArguments),
@@ -75,8 +69,6 @@ enum Arguments {
 
 fn main() -> Result<()> {
     match Arguments::parse() {
-        Arguments::MainJob(arguments) => main_job::run_benchmark(&arguments),
-        Arguments::Matrix(arguments) => matrix::run_matrix(&arguments),
         Arguments::Storm(arguments) => storm::run_storm(&arguments),
         Arguments::Failover(arguments) => failover::run_benchmark(&arguments),
         Arguments::SlowServer(arguments) => slow_server::run_benchmark(&arguments),

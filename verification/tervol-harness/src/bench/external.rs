@@ -27,7 +27,7 @@ pub struct ExternalArguments {
     #[arg(long, num_args = 1.., group = "targets")]
     uri: Vec<String>,
     /// Volume names, the busiest first. The cluster of TERVOL_CONFIG is polled, and if a volume degrades during the
-    /// run, the figures of `main-job` are printed
+    /// run, the latency ratio and the rebuild time are printed
     #[arg(long, num_args = 1.., group = "targets")]
     volume: Vec<String>,
     /// Duration of the load, including the warmup

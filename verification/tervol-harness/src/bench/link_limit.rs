@@ -81,11 +81,6 @@ pub fn compute_link_limit(volumes: &[VolumeTraffic], throttled_servers: &[String
     limit
 }
 
-/// The optimum for uniform random writes below `link_rate`, if the base lane omits each overwritten block.
-pub fn compute_uniform_optimum_seconds(size_bytes: f64, write_rate: f64, link_rate: f64) -> f64 {
-    size_bytes / write_rate * (link_rate / (link_rate - write_rate)).ln()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

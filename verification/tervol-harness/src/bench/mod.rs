@@ -1,4 +1,4 @@
-//! The main-job benchmark: guest latency and rebuild time after a server fails under load.
+//! Benchmarks of failures, overload and the data path. `tervol-rig` measures rebuilds on one machine.
 
 mod analysis;
 pub mod control_group;
@@ -7,7 +7,6 @@ mod disk_limit;
 pub mod external;
 pub mod failover;
 mod link_limit;
-pub mod main_job;
 pub mod matrix;
 pub mod neighbor;
 pub mod overload;

@@ -1,11 +1,8 @@
-//! The main job under combinations of bottleneck, queue discipline, volume layout and load, with default settings.
+//! The rebuild benchmark on separate machines. `tervol-rig` shares its client and its datasets.
 
 pub mod client;
 mod cores;
 pub mod dataset;
-mod limiter;
-mod links;
-mod local;
 mod phases;
 pub mod storm;
 
@@ -15,29 +12,12 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use tervol_matrix::{CaseSelection, LoadPattern, NAMED_CASES, Phases, RunResult, workload};
+use tervol_matrix::{LoadPattern, Phases, RunResult, workload};
 
 use self::phases::Incident;
 use crate::LoadOptions;
-
-#[derive(Debug, clap::Args)]
-pub struct MatrixArguments {
-    /// Print the named cases and exit
-    #[arg(long)]
-    list: bool,
-    #[command(flatten)]
-    selection: CaseSelection,
-    /// Runs of each case
-    #[arg(long, default_value = "1")]
-    repeats: NonZeroUsize,
-    /// Capacity of each limited resource, in bytes, operations or processor seconds per second [default: by bottleneck]
-    #[arg(long)]
-    capacity: Option<f64>,
-    #[command(flatten)]
-    run: RunArguments,
-}
 
 #[derive(Debug, clap::Args)]
 struct RunArguments {
@@ -95,25 +75,3 @@ impl RunArguments {
     }
 }
 
-/// A missed target is a result. An error reply, a wrong block or a differing replica fails the command.
-pub fn run_matrix(arguments: &MatrixArguments) -> Result<()> {
-    if arguments.list {
-        (1..).zip(NAMED_CASES).for_each(|(number, case)| println!("{number:2} {case}"));
-        return Ok(());
-    }
-    ensure!(arguments.capacity.is_none_or(|capacity| capacity > 0.0), "--capacity must be positive");
-    let cases = arguments.selection.list_cases()?;
-    println!("{}", RunResult::TABLE_HEADER);
-    let mut invalid_run_count = 0;
-    for case in cases.repeat(arguments.repeats.get()) {
-        match local::run_case(case, arguments.capacity, &arguments.run) {
-            Ok(result) => arguments.run.report_result(&result)?,
-            Err(error) => {
-                println!("{case:35}| INVALID: {error:#}");
-                invalid_run_count += 1;
-            }
-        }
-    }
-    ensure!(invalid_run_count == 0, "invalid_run_count={invalid_run_count}");
-    Ok(())
-}
