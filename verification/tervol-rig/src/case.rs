@@ -178,10 +178,10 @@ pub fn list_cases() -> Vec<Case> {
             name: "smoke",
             server_count: 4,
             queue: Priority,
-            link_limit: LinkLimit::PerServer(20e6),
+            link_limit: LinkLimit::PerServer(5e6),
             full_volume_count: 2,
             volume_bytes: 16 << 20,
-            load: Some(LoadOptions { requests_per_second: Some(200.0), ..storm_load }),
+            load: Some(LoadOptions { requests_per_second: Some(100.0), ..storm_load }),
             window: Duration::from_secs(1),
             targets: Targets::default(),
             ..storm

@@ -3,7 +3,6 @@
 mod analysis;
 pub mod control_group;
 pub mod cpu_cost;
-mod disk_limit;
 pub mod external;
 pub mod failover;
 mod link_limit;

@@ -1,4 +1,4 @@
-//! The cores in this process's affinity mask, which the cluster inherits. Other cases may run on the other cores.
+//! The cores in this process's affinity mask.
 
 use anyhow::Result;
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -23,15 +23,6 @@ impl Cores {
         self.0.len()
     }
 
-    /// Returns the kernel's bitmap format: hexadecimal words of 32 bits, the most significant first.
-    pub fn format_mask(&self) -> String {
-        let mut words = vec![0u32; self.0.last().map_or(1, |core| core / 32 + 1)];
-        for core in &self.0 {
-            words[core / 32] |= 1 << (core % 32);
-        }
-        words.iter().rev().map(|word| format!("{word:x}")).collect::<Vec<_>>().join(",")
-    }
-
     pub fn read_times(&self) -> Result<CoreTimes> {
         self.parse_times(&std::fs::read_to_string("/proc/stat")?, rustix::param::clock_ticks_per_second() as f64)
     }
@@ -54,12 +45,6 @@ impl Cores {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn format_only_the_own_cores() {
-        assert_eq!(Cores((24..32).collect()).format_mask(), "ff000000");
-        assert_eq!(Cores(vec![1, 64]).format_mask(), "1,0,2");
-    }
 
     #[test]
     fn sum_only_the_own_cores() {

@@ -74,4 +74,3 @@ impl RunArguments {
             .with_context(|| format!("cannot append to {}", path.display()))
     }
 }
-

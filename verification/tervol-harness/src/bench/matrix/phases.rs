@@ -30,8 +30,6 @@ pub struct Phase {
     pub report: LoadReport,
     /// The measured part, in the times of `report`.
     pub window: Range<Duration>,
-    /// The increase per second of each counter during `window`.
-    pub usage_rates: Vec<f64>,
     /// By volume, when `window` started.
     pub stored_bytes: BTreeMap<String, u64>,
     stolen_fraction: f64,
@@ -65,10 +63,10 @@ impl PhaseRunner<'_> {
     pub fn run_no_fault_phase(&self, duration: Duration) -> Result<Phase> {
         let load_options =
             LoadOptions { pattern: self.load_options.pattern.without_burst(), ..self.load_options.clone() };
-        PhaseRunner { load_options, ..*self }.run_phase(PhaseEnd::After(duration), || Ok(Vec::new()))
+        PhaseRunner { load_options, ..*self }.run_phase(PhaseEnd::After(duration))
     }
 
-    pub fn run_phase(&self, end: PhaseEnd, read_counters: impl Fn() -> Result<Vec<f64>>) -> Result<Phase> {
+    pub fn run_phase(&self, end: PhaseEnd) -> Result<Phase> {
         let load = Load::start(&self.dataset.list_volumes(), self.load_options.clone())?;
         let start_time = load.get_start_time();
         // A rebuild that starts early must be timed from its start.
@@ -84,18 +82,15 @@ impl PhaseRunner<'_> {
         let window_start = start_time.elapsed();
         let cores = Cores::from_affinity()?;
         let initial_stolen_seconds = cores.read_times()?.stolen_seconds;
-        let initial_counters = read_counters()?;
         // A burst that drains slowly shortens the window, so that the next phase starts on time.
         observations.extend(observe_cluster(self.client, start_time + LoadPattern::WARMUP, end));
         let window = window_start..start_time.elapsed();
         let seconds = (window.end - window.start).as_secs_f64();
-        let usage_rates =
-            read_counters()?.iter().zip(initial_counters).map(|(end, start)| (end - start) / seconds).collect();
         let stolen_fraction =
             (cores.read_times()?.stolen_seconds - initial_stolen_seconds) / seconds / cores.get_count() as f64;
         let report = load.stop();
         report.check_no_errors()?;
-        Ok(Phase { report, window, usage_rates, stored_bytes, stolen_fraction, observations })
+        Ok(Phase { report, window, stored_bytes, stolen_fraction, observations })
     }
 }
 

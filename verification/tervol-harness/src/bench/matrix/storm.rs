@@ -50,7 +50,6 @@ pub fn run_storm(arguments: &StormArguments) -> Result<()> {
     let dataset = Dataset::create(&client, arguments.layout, run.volumes.get(), run.volume_size.0)?;
     client.wait_until_healthy()?;
     let runner = PhaseRunner { client: &client, dataset: &dataset, load_options: run.to_load_options(arguments.load) };
-    let run_phase = |end| runner.run_phase(end, || Ok(Vec::new()));
     let no_fault = runner.run_no_fault_phase(run.window)?;
     client.wait_until_healthy()?;
     let initial = client.list_placements()?;
@@ -62,9 +61,9 @@ pub fn run_storm(arguments: &StormArguments) -> Result<()> {
         client.get_summary()?.offline_servers.pop().context("no server is offline")
     })?;
     let replacement_time = Instant::now() + arguments.replacement_delay - Duration::from_secs(failed.offline_seconds);
-    let floor = run_phase(PhaseEnd::After(run.window))?;
+    let floor = runner.run_phase(PhaseEnd::After(run.window))?;
     sleep_until(replacement_time - LoadPattern::WARMUP);
-    let rebuild = run_phase(PhaseEnd::Redundancy { timeout: run.rebuild_timeout })?;
+    let rebuild = runner.run_phase(PhaseEnd::Redundancy { timeout: run.rebuild_timeout })?;
 
     let events = client.list_evictions_and_elections()?;
     let incident =
