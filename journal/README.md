@@ -32,6 +32,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Scale of the first release](first-release-scale.md)
 - [The control plane at fleet size](fleet-scale.md)
 - [An instrument for flow control](flow-control-matrix.md)
+- [A rebuild benchmark that reports its own noise](rebuild-rig.md)
 - [Results of the flow-control redesign](flow-control-results.md)
 - [Forced recovery](forced-recovery.md)
 - [What fuzzing and mutations found](fuzzing-and-mutations.md)
