@@ -4,7 +4,7 @@
 
 Two fault-free phases of the old benchmark differed by 0.4 to 2.9 times, so it could not tell a p99 ratio of 1.25 from 1.5. Its servers shared one
 loopback device, one virtual disk and all cores, and a volume could be judged on 1,600 writes. The [method page](../docs/development/rig.md)
-describes the replacement. All figures here are from otherwise idle virtual machines with 32 AMD EPYC cores, one run per row.
+describes the replacement. Unless noted, figures are from otherwise idle virtual machines with 32 AMD EPYC cores, one run per row.
 
 ## Options tried
 
@@ -45,6 +45,7 @@ One volume's p99 jumps from 1.4 to 4 or 5 ms in about one second of ten, so its 
 ## Where the slowest writes wait
 
 The longest wait of each kind that overlapped a 4 KiB write, in µs: the mean of all writes / of the slowest 1%. This is correlation, and tracing adds latency.
+The columns are the two traced runs above.
 
 | | Storm, no fault | Storm, rebuild | One volume, no fault | One volume, rebuild |
 |---|---|---|---|---|
@@ -65,7 +66,7 @@ The tail of the first column is high on every node and in the load generator, so
 1. **Guests wait for the servers' shard threads, not for links.** In the storm, the average write overlaps 3.1 ms in which a shard thread never sleeps, while
    each server rebuilds only 40 MB/s. The trace cannot tell one long turn from saturation. Profile that thread during a rebuild first.
 2. **Explain `control-priority` before judging `storm-priority`.** Unrelated traffic that fills the links costs 4.7 times the p99. One such shaper alone is not the cause:
-   beside a saturating CS1 stream, unmarked 4 KiB datagrams had a p99 of 0.25 ms. A candidate is packet processing on the shard thread's core: even
+   beside a saturating CS1 stream, unmarked 4 KiB datagrams had a p99 of 0.25 ms (on a busy machine). A candidate is packet processing on the shard thread's core: even
    without a fault, `handle_softirqs` is the first entry of that thread's profile. Try a separate core for each server's packets.
 3. **Degradation alone misses the single volume's target.** Its floor was 1.5 to 1.6 in three runs. A guess: with two replicas, the quorum no longer hides one backup's pauses.
 4. Disk writes of 2 ms on memory-backed devices come second. A loop device serves its requests in order, so a WAL write may wait behind bulk requests.
