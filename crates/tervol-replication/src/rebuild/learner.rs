@@ -266,6 +266,7 @@ fn would_overwrite_divergent_copy(local: &LocalState, watermarks: &[Watermark]) 
     let is_copied_again = |region| watermarks::find_watermark(watermarks, region).lsn == Lsn(0);
     let mut own_ranges = local.config.held_regions.iter_ranges().filter(|range| range.has_replica(local.replica_id));
     local.config.resolution.is_none()
+        && !mutation::is_enabled(Mutation::RecopyDivergentReplica)
         && own_ranges.any(|range| {
             let step_starts =
                 watermarks.iter().map(|step| step.end_region).filter(|region| range.regions.contains(region));

@@ -192,6 +192,7 @@ define_mutation_tests! {
     }
     remove_protection_of_former_members: RecopyDivergentReplica {
         (kept_copies::copy_nothing_over_former_member_that_differs, ReplicaDiffers { .. });
+        (kept_copies::copy_nothing_over_divergent_replica_with_damaged_index, ReplicaDiffers { .. });
     }
     remove_retention_of_divergent_replicas: RemoveDivergentReplica {
         (kept_copies::keep_replaced_member_despite_drain, Timeout { .. });

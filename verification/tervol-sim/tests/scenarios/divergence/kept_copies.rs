@@ -47,7 +47,7 @@ pub fn copy_nothing_over_former_member_that_differs(seed: u64) -> Outcome {
 }
 
 /// A session would replace the quarantined replica with a copy of A.
-fn copy_nothing_over_divergent_replica_with_damaged_index(seed: u64) -> Outcome {
+pub fn copy_nothing_over_divergent_replica_with_damaged_index(seed: u64) -> Outcome {
     let (mut simulation, client, members @ [_, b, _]) = start_without_audits(seed, 3)?;
     inject_wrong_majority(&mut simulation, members)?;
     verify_volume(&mut simulation)?;
