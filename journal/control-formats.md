@@ -27,6 +27,21 @@ Tags alone let controllers diverge, because an older one skips a field that chan
 decodes an unknown variant in an `Option` as `None`. A controller therefore encodes what it has decoded and compares the bytes. So a new field must encode to
 nothing while it is unused, which a rolling upgrade needs anyway. prost was not tried: it needs a second set of types, without Rust's enums and newtypes.
 
+Three alternating runs in the `dev` profile, on a loaded machine, with the state of the controller's `scale` test at 40,000 volumes:
+
+| | postcard | Tagged |
+|---|---|---|
+| State | 10.8 MB | 12.9 MB |
+| Encoding it | 444, 431, 388 ms | 339, 330, 291 ms |
+| Decoding it, for the tagged state with the comparison | 837, 687, 647 ms | 929, 817, 718 ms |
+| Idle heartbeat | 48 bytes | 59 bytes |
+| Decoding it | 2.6, 2.6, 2.5 µs | 1.6, 1.6, 1.5 µs |
+
+## Deleted volumes
+
+A `~` in the name marked a deleted volume. A separate `lifecycle` field beside a plain name would have compiled without changes, and silently made grants, fences
+and snapshot readers treat a deleted volume as its successor of the same name. `VolumeName` holds both and encodes them separately, but still compares as `db~ID`.
+
 ## The cluster ID
 
 A new cluster used to count its IDs from a random value, because data messages name no cluster. The hello now does, at no cost per message. Three cases needed a rule:

@@ -104,7 +104,7 @@ impl AttachedVolume {
     }
 
     pub fn get_summary(&self) -> VolumeSummary {
-        VolumeSummary { name: self.config.name.clone(), size_bytes: self.config.size_bytes }
+        VolumeSummary { name: self.config.name.to_string(), size_bytes: self.config.size_bytes }
     }
 
     pub fn get_deadline(&self) -> Timestamp {

@@ -225,12 +225,17 @@ impl GatewayCore {
             client.request.is_forced = false;
             self.join_attachment(now, self.common.allocate_id(), client);
         }
-        let name = volume.config.name.clone();
+        let name = volume.config.name.to_string();
         for query in volume.drain_size_queries() {
-            self.control_requests.start_query(query.start_time, query.query_id, Some(name.clone()), &mut self.outputs);
+            self.control_requests.start_query(
+                query.start_time,
+                query.query_id,
+                Some(name.to_string()),
+                &mut self.outputs,
+            );
             self.deadline = Timestamp::default();
         }
-        tracing::warn!(volume = volume.config.name, client_count = volume.client_count, %error, "attachment ended");
+        tracing::warn!(volume = volume.config.name.as_str(), client_count = volume.client_count, %error, "attachment ended");
         self.outputs.counters.fenced_attachments += u64::from(error == IoError::Fenced);
         volume.fail_requests(error, &mut self.outputs);
         for state in self.clients.values_mut().filter(|state| **state == Ok(volume_id)) {
@@ -257,7 +262,7 @@ impl GatewayCore {
             self.clients.extend(ended.superseded_ids.into_iter().map(|client_id| (client_id, Err(IoError::Fenced))));
             if volume.is_unused() {
                 let generation = volume.get_generation();
-                let (name, revision) = (volume.config.name.clone(), volume.config.revision);
+                let (name, revision) = (volume.config.name.to_string(), volume.config.revision);
                 self.control_requests.start_detach(now, Detach { volume_id, name, generation, revision });
                 return false;
             }

@@ -83,7 +83,7 @@ impl ReaderSet {
         listing: SnapshotListing,
         snapshot: SnapshotSummary,
     ) {
-        let volume_name = listing.config.name.clone();
+        let volume_name = listing.config.name.to_string();
         let mut reader = SnapshotReader::new(client_id, self.timeouts, listing, snapshot);
         // A change that was pushed during the restart is lost.
         reader.is_listing_stale = true;

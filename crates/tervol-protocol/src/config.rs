@@ -13,8 +13,6 @@ use crate::{
 };
 
 pub const REPLICA_COUNT: usize = 3;
-/// Precedes the retention ID in the config name of a deleted volume. No valid name contains it.
-pub const DELETED_NAME_SEPARATOR: char = '~';
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct VolumeConfig {
@@ -26,7 +24,7 @@ pub struct VolumeConfig {
     #[n(40)]
     pub lineage_id: crate::LineageId,
     #[n(2)]
-    pub name: String,
+    pub name: crate::VolumeName,
     /// The size that gateways use. Every primary of this or a later epoch knows it.
     #[n(3)]
     pub size_bytes: u64,
@@ -220,7 +218,7 @@ impl VolumeConfig {
             cluster_id,
             volume_id,
             lineage_id: crate::LineageId(volume_id.0),
-            name,
+            name: name.into(),
             size_bytes,
             pending_size_bytes: None,
             limits: IoLimits::default(),
@@ -335,10 +333,6 @@ impl VolumeConfig {
         let hash = blake3::hash([self.volume_id.0.to_le_bytes(), self.revision.0.to_le_bytes()].as_flattened());
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes"))
     }
-}
-
-pub fn parse_retention_id(config_name: &str) -> Option<u64> {
-    config_name.split_once(DELETED_NAME_SEPARATOR)?.1.parse().ok()
 }
 
 /// A pattern of a grant is a volume name, or a prefix followed by `*`.

@@ -86,7 +86,7 @@ pub struct InventoryEntry {
     #[n(40)]
     pub lineage_id: crate::LineageId,
     #[n(2)]
-    pub volume_name: String,
+    pub volume_name: crate::VolumeName,
     #[n(3)]
     pub sealed_epoch: Epoch,
     /// The replica is complete and not suspect.

@@ -138,7 +138,7 @@ pub struct ReplicaHeader {
     #[n(1)]
     pub volume_id: VolumeId,
     #[n(2)]
-    pub volume_name: String,
+    pub volume_name: crate::VolumeName,
     /// Messages of lower epochs are refused.
     #[n(3)]
     pub sealed_epoch: Epoch,

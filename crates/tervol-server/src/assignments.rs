@@ -255,7 +255,7 @@ impl Assignments {
         if self.unclaimed_ids.contains(&replica.get_id()) {
             self.displaced.insert(replica.get_id(), describe_displaced_replica(&replica));
         } else {
-            tracing::info!(volume = replica.get_config().name, replica_id = %replica.get_id(), "replica deleted");
+            tracing::info!(volume = replica.get_config().name.as_str(), replica_id = %replica.get_id(), "replica deleted");
             set.effects.store.delete_replica(replica.get_id());
         }
         replica.close(&mut set.server);
@@ -287,7 +287,7 @@ impl Assignments {
             set.effects.outputs.push_back(NetworkOutput::SetAddress { node_id, address });
         }
         tracing::info!(
-            volume = config.name, epoch = %config.epoch, version = %config.config_version, %replica_id,
+            volume = config.name.as_str(), epoch = %config.epoch, version = %config.config_version, %replica_id,
             primary = ?config.primary.map(|primary| primary.replica_id.0),
             members = ?config.members.iter().map(|member| (member.location.replica_id.0, member.has_vote)).collect::<Vec<_>>(),
             learners = ?config.learners.iter().map(|learner| (learner.location.replica_id.0, learner.session_id)).collect::<Vec<_>>(),
@@ -348,7 +348,7 @@ fn find_max_revision(stored: &StoredReplica) -> Revision {
     let max_id = stored.replica_id.0.max(stored.coverage.session.id.0).max(state.attachment_generation.0);
     let max_id =
         state.catalog.iter_named_snapshots().map(|snapshot| snapshot.id.get_content_id().0).fold(max_id, u64::max);
-    let max_id = max_id.max(tervol_protocol::parse_retention_id(&stored.header.volume_name).unwrap_or(0));
+    let max_id = max_id.max(stored.header.volume_name.find_retention_id().unwrap_or(0));
     let max_id = max_id.max(stored.header.config_position.revision.0);
     Revision(max_id).max(Revision::from_generation(stored.header.sealed_epoch.get_generation()))
 }

@@ -89,10 +89,10 @@ impl StatusReader<'_> {
         for record in self.state.iter_volumes_after("") {
             let name = &record.config.name;
             for attachment in record.config.iter_attachments() {
-                gateways.entry(attachment.gateway_id).and_modify(|gateway| gateway.volumes.push(name.clone()));
+                gateways.entry(attachment.gateway_id).and_modify(|gateway| gateway.volumes.push(name.to_string()));
             }
             for gateway_id in record.fences.iter_gateways() {
-                gateways.entry(gateway_id).and_modify(|gateway| gateway.fenced_volumes.push(name.clone()));
+                gateways.entry(gateway_id).and_modify(|gateway| gateway.fenced_volumes.push(name.to_string()));
             }
         }
         let mut gateways: Vec<_> = gateways.into_values().collect();

@@ -112,7 +112,7 @@ impl RecoveryPlanner {
         server: Option<String>,
     ) -> Result<RecoveryStatus, ApiError> {
         let volume_id = record.config.volume_id;
-        let name = record.config.name.clone();
+        let name = record.config.name.to_string();
         let view = cluster.build_view(record);
         if record.config.retained_replicas.len() >= MAX_RETAINED_REPLICA_COUNT {
             let reason = format!(
@@ -410,7 +410,7 @@ fn find_departure_time(view: &VolumeView, server: &str) -> Option<u64> {
     let events = view.state.get_events().iter().rev();
     let mut own_events = events
         .clone()
-        .filter(|event| event.volume.as_ref() == Some(&view.config.name) && event.server.as_deref() == Some(server))
+        .filter(|event| event.volume.as_deref() == Some(&view.config.name) && event.server.as_deref() == Some(server))
         .filter(|event| matches!(event.kind, EventKind::Eviction | EventKind::VoteLost | EventKind::Promotion));
     let eviction = own_events.next().filter(|event| event.kind == EventKind::Eviction)?;
     let is_disk_current = events

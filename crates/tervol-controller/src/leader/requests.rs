@@ -345,7 +345,7 @@ impl Leader {
             }
             ControlRequest::ListVolumes { request_id, name } => {
                 let summarize = |record: &VolumeRecord| VolumeSummary {
-                    name: record.config.name.clone(),
+                    name: record.config.name.to_string(),
                     size_bytes: record.config.size_bytes,
                 };
                 let is_granted = |record: &&VolumeRecord| state.is_granted(gateway_id, &record.config.name);

@@ -13,7 +13,7 @@ use super::placement::{PlacementRequest, check_server};
 use super::servers::ServerTable;
 use super::view::VolumeView;
 use crate::api::{MAX_RETAINED_PAGE_SIZE, RetainedQuery, RetainedStatus, SpaceLevel};
-use crate::state::{RetainedItem, parse_deleted_name};
+use crate::state::RetainedItem;
 use crate::{ClusterState, Command, PurgeCause, Timeouts, VolumeRecord};
 
 /// Each tick of the retention clock is a log entry, and an item outlives its period by up to two ticks.
@@ -242,5 +242,5 @@ impl StatusReader<'_> {
 }
 
 fn get_volume_name<'a>(item: &RetainedItem<'a>) -> &'a str {
-    parse_deleted_name(&item.record.config.name).unwrap_or(&item.record.config.name)
+    item.record.config.name.get_base_name()
 }

@@ -117,7 +117,7 @@ pub(super) fn describe_parent(state: &ClusterState, record: &VolumeRecord) -> Op
     let source = state.find_live_volume(origin.volume_id);
     let mut snapshots = source.iter().flat_map(|source| &source.registry.snapshots);
     Some(ParentStatus {
-        volume: source.map(|source| source.config.name.clone()),
+        volume: source.map(|source| source.config.name.to_string()),
         snapshot: snapshots.find(|snapshot| snapshot.id == origin.snapshot_id).map(|snapshot| snapshot.name.clone()),
         is_flattening: record.config.is_flattening(),
     })
@@ -172,7 +172,7 @@ pub(super) fn validate_flattening(cluster: ClusterView, record: &VolumeRecord) -
             let server = cluster.state.get_server_name(location.server_id);
             let reason =
                 format!("flattening needs copy_bytes={copy_bytes} on server={server}, which has too little free space");
-            return Err(ApiError::PlacementImpossible { name: config.name.clone(), reason });
+            return Err(ApiError::PlacementImpossible { name: config.name.to_string(), reason });
         }
     }
     Ok(())

@@ -136,7 +136,7 @@ impl<'a> StatusReader<'a> {
         };
         let placement_error = volume_ids.iter().find_map(|volume_id| {
             let reason = self.leader.volumes.find_tracker(*volume_id)?.repair.placement_error.clone()?;
-            let name = self.state.get_volumes()[volume_id].config.name.clone();
+            let name = self.state.get_volumes()[volume_id].config.name.to_string();
             Some(ApiError::PlacementImpossible { name, reason }.to_string())
         });
         let unclaimed_blocker =
@@ -146,11 +146,11 @@ impl<'a> StatusReader<'a> {
             let mut views = volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id]));
             views.find_map(|view| find_move_blocker(&view, record.mode))
         });
-        let volumes = volume_ids.iter().map(|id| self.state.get_volumes()[id].config.name.clone()).collect();
+        let volumes = volume_ids.iter().map(|id| self.state.get_volumes()[id].config.name.to_string()).collect();
         let waiting_volumes = (volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id])))
             .filter(|view| !view.record.is_deleted())
             .filter(|view| view.find_awaited_voter().is_some_and(|voter| voter.server_id == server_id))
-            .map(|view| view.config.name.clone())
+            .map(|view| view.config.name.to_string())
             .collect();
         let status = self.describe_server(server_id, record);
         Ok(ServerDetails { status, stop_blocker, placement_error, volumes, waiting_volumes })
@@ -166,7 +166,7 @@ impl<'a> StatusReader<'a> {
                 && members.any(|member| member.location.server_id == server_id && view.is_in_sync(member))
         };
         let views = volume_ids.map(|volume_id| self.build_view(&self.state.get_volumes()[volume_id]));
-        views.filter(is_dependent).map(|view| view.config.name.clone()).collect()
+        views.filter(is_dependent).map(|view| view.config.name.to_string()).collect()
     }
 
     pub(super) fn describe_server(&self, server_id: ServerId, record: &ServerRecord) -> ServerStatus {
@@ -275,7 +275,7 @@ impl<'a> StatusReader<'a> {
         });
         let tracker = self.leader.volumes.find_tracker(config.volume_id);
         VolumeStatus {
-            name: config.name.clone(),
+            name: config.name.to_string(),
             volume_id: config.volume_id,
             size_bytes: config.size_bytes,
             pending_size_bytes: config.pending_size_bytes,
@@ -299,7 +299,7 @@ impl<'a> StatusReader<'a> {
                 .collect(),
             parent: super::snapshots::describe_parent(self.state, record),
             children: (self.state.iter_clones(config.volume_id).filter(|clone| !clone.is_deleted()))
-                .map(|clone| clone.config.name.clone())
+                .map(|clone| clone.config.name.to_string())
                 .collect(),
             held_ranges: config
                 .held_regions

@@ -59,7 +59,7 @@ impl StatusReader<'_> {
     fn describe_active_volume(&self, record: &VolumeRecord, io: VolumeIo) -> ActiveVolume {
         let gateway = record.config.attachment.and_then(|holder| self.state.find_gateway_name(holder.gateway_id));
         let primary = record.find_primary_server().map(|server_id| self.state.get_server_name(server_id).to_owned());
-        ActiveVolume { name: record.config.name.clone(), gateway: gateway.map(str::to_owned), primary, io }
+        ActiveVolume { name: record.config.name.to_string(), gateway: gateway.map(str::to_owned), primary, io }
     }
 
     fn list_active_servers(&self, volumes: &[(&VolumeRecord, VolumeIo)]) -> Vec<ActiveServer> {

@@ -47,7 +47,7 @@ impl VerificationTable {
         let volume_id = record.config.volume_id;
         let epoch = record.config.epoch;
         if !cluster.build_view(record).is_primary_online() {
-            return Err(ApiError::VolumeUnavailable { name: record.config.name.clone() });
+            return Err(ApiError::VolumeUnavailable { name: record.config.name.to_string() });
         }
         let mut running = self.verifications.values().filter(|verification| verification.status.outcome.is_none());
         if let Some(verification) = running.find(|verification| verification.volume_id == volume_id) {

@@ -29,7 +29,7 @@ impl StatusReader<'_> {
             records.retain(|record| *healths.get(&record.config.volume_id).unwrap_or(&Health::Healthy) == expected);
         }
         let match_count = records.len();
-        records.retain(|record| record.config.name > query.after);
+        records.retain(|record| *record.config.name > *query.after);
         records.sort_by_key(|record| &record.config.name);
         Ok((self.build_volume_page(records.into_iter(), query.limit), match_count))
     }

@@ -101,7 +101,7 @@ impl ClusterState {
     pub(crate) fn list_held_volumes(&self, gateway_id: GatewayId) -> Vec<String> {
         let configs = self.iter_volumes_after("").map(|record| &record.config);
         let held = configs.filter(|config| config.iter_attachments().any(|holder| holder.gateway_id == gateway_id));
-        held.map(|config| config.name.clone()).collect()
+        held.map(|config| config.name.to_string()).collect()
     }
 
     /// Returns the names of the volumes that the gateway holds through no grant but `pattern`.

@@ -38,7 +38,7 @@ impl NameFences {
     }
 
     pub fn transfer_fences(&mut self, record: &mut VolumeRecord) {
-        let index = self.0.iter().position(|(name, _)| *name == record.config.name);
+        let index = self.0.iter().position(|(name, _)| record.config.name == *name);
         if let Some((_, gateway_ids)) = index.and_then(|index| self.0.remove(index)) {
             record.fences.fenced_gateways.extend(gateway_ids);
         }
@@ -87,7 +87,7 @@ impl Fences {
             .find_holder(config, gateway_id)
             .is_some_and(|holder| holder.installation_id != instance.installation_id);
         if is_other_installation || self.displaced_instances.contains(&instance) {
-            return Err(AttachError::OtherInstance { name: config.name.clone() });
+            return Err(AttachError::OtherInstance { name: config.name.to_string() });
         }
         Ok(())
     }

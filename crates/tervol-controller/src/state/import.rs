@@ -65,7 +65,7 @@ impl ImportCommand {
         let tokens = StepTokens::new(self.import_token);
         let build_rollback = |snapshot_id, token| {
             let base = record.registry.snapshots.iter().find(|snapshot| snapshot.id.0 == snapshot_id);
-            let volume = record.config.name.clone();
+            let volume = record.config.name.to_string();
             let base = base.ok_or(ApiError::UnknownSnapshot { volume, name: format!("snapshot_id={snapshot_id}") })?;
             let kind = match state.is_retention_enabled(record) {
                 true => SnapshotCommandKind::ReversibleRollback,
@@ -114,7 +114,7 @@ impl VolumeRecord {
 
     /// `is_retained` tells whether a rollback would leave a hidden snapshot.
     fn validate_import_start(&self, request: &StartImportRequest, is_retained: bool) -> Result<(), ApiError> {
-        let name = self.config.name.clone();
+        let name = self.config.name.to_string();
         let StartImportRequest { size_bytes, ref snapshot_name, .. } = *request;
         let current_bytes = self.config.get_target_size_bytes();
         let snapshot_count = self.registry.iter_visible_snapshots().count();
@@ -161,7 +161,7 @@ impl ClusterState {
         command: &ImportCommand,
     ) -> Result<ImportProgress, ApiError> {
         let config = &record.config;
-        let name = config.name.clone();
+        let name = config.name.to_string();
         let tokens = StepTokens::new(command.import_token);
         let is_holder = record.import_token == Some(command.import_token);
         let is_busy = config.snapshot_operation.is_some();

@@ -230,7 +230,8 @@ impl ClusterState {
     /// Returns whether an admission covers the volume. During an import, only the client with its lock token can attach.
     pub(crate) fn is_gateway_admitted(&self, gateway_id: GatewayId, record: &VolumeRecord) -> bool {
         self.reconstruction.admitted_gateways.contains(&gateway_id)
-            && (record.import_token.is_some() || !self.reconstruction.attach_only_names.contains(&record.config.name))
+            && (record.import_token.is_some()
+                || !self.reconstruction.attach_only_names.contains(record.config.name.as_str()))
     }
 
     /// Returns the servers that a surviving controller knew, and that have not reported.
@@ -272,7 +273,7 @@ impl ClusterState {
         let replicas = evidence.replicas.iter();
         Ok(UnclaimedVolume {
             volume_id,
-            name: name.to_owned(),
+            name: name.to_string(),
             state,
             is_history_ambiguous: state == UnclaimedState::Unconfirmed && evidence.history.is_none(),
             servers: replicas.clone().map(|replica| self.get_server_name(replica.server_id).to_owned()).collect(),

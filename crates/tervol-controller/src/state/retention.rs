@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{DELETED_NAME_SEPARATOR, GatewayId, Revision, VolumeId, parse_retention_id};
+use tervol_protocol::{GatewayId, Revision, VolumeId, VolumeLifecycle, VolumeName};
 
 use super::{ClusterState, SnapshotCommand, SnapshotCommandKind, SnapshotRecord, Transaction, VolumeRecord};
 use crate::api::{ApiError, EventKind, RetentionSettings};
@@ -82,18 +82,13 @@ impl RetentionState {
     }
 }
 
-/// Returns the name before the deletion, if `config_name` is that of a deleted volume.
-pub(crate) fn parse_deleted_name(config_name: &str) -> Option<&str> {
-    config_name.split_once(DELETED_NAME_SEPARATOR).map(|(name, _)| name)
-}
-
 impl VolumeRecord {
     pub fn is_deleted(&self) -> bool {
         self.deletion.is_some()
     }
 
     pub(super) fn mark_deleted(&mut self, name: &str, retention: Retention, gateways: Vec<String>) {
-        self.config.name = format!("{name}{DELETED_NAME_SEPARATOR}{}", retention.id);
+        self.config.name = VolumeName::new(name, VolumeLifecycle::Deleted { retention_id: retention.id });
         self.config.readers.clear();
         self.deletion = Some(Deletion { retention, gateways });
     }
@@ -109,7 +104,7 @@ impl VolumeRecord {
 
     pub(super) fn validate_unprotected(&self) -> Result<(), ApiError> {
         if self.is_protected {
-            return Err(ApiError::VolumeProtected { name: self.config.name.clone() });
+            return Err(ApiError::VolumeProtected { name: self.config.name.to_string() });
         }
         Ok(())
     }
@@ -165,7 +160,7 @@ impl ClusterState {
             |record: &&VolumeRecord| {
                 record.deletion.as_ref().is_some_and(|deletion| {
                     deletion.gateways.iter().any(|other| GatewayId::from_name(other) == gateway_id)
-                }) && parse_deleted_name(&record.config.name) == Some(name)
+                }) && record.config.name.find_former_name() == Some(name)
             };
         self.volumes.values().filter(has_grant).map(|record| record.config.volume_id).collect()
     }
@@ -193,9 +188,9 @@ impl Transaction<'_> {
 
     /// Continues the retention of a deleted volume after a controller recovery. It has no end, because the lost
     /// controllers may have acknowledged a restoration that reached no server. Its former ID orders it among the others.
-    pub(super) fn recover_retention(&mut self, config_name: &str) -> Retention {
+    pub(super) fn recover_retention(&mut self, config_name: &VolumeName) -> Retention {
         let retention = self.start_retention();
-        let former_id = parse_retention_id(config_name);
+        let former_id = config_name.find_retention_id();
         let is_free = |id: &u64| *id < retention.id && !self.state.retention.volume_ids.contains_key(id);
         Retention { id: former_id.filter(is_free).unwrap_or(retention.id), start_seconds: None, ..retention }
     }
@@ -239,7 +234,7 @@ impl Transaction<'_> {
         let mut record = self.state.validate_restoration(retention_id, name).ok()?.clone();
         let deletion = record.deletion.take()?;
         let volume_id = record.config.volume_id;
-        name.clone_into(&mut record.config.name);
+        record.config.name = name.into();
         self.state.retention.name_fences.transfer_fences(&mut record);
         self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);
         let detail = format!("volume_id={volume_id} retention_id={retention_id}");
@@ -266,7 +261,7 @@ impl Transaction<'_> {
     pub(super) fn purge_item(&mut self, retention_id: u64, cause: PurgeCause) -> Option<()> {
         let RetainedItem { record, snapshot, .. } = self.state.find_retained_item(retention_id)?;
         let volume_id = record.config.volume_id;
-        let name = parse_deleted_name(&record.config.name).unwrap_or(&record.config.name).to_owned();
+        let name = record.config.name.get_base_name().to_owned();
         match snapshot {
             Some(snapshot) => {
                 let command = SnapshotCommand {

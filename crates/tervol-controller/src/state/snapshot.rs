@@ -121,13 +121,13 @@ impl SnapshotRegistry {
 impl VolumeRecord {
     pub(crate) fn get_snapshot(&self, name: &str) -> Result<&SnapshotRecord, ApiError> {
         let volume = &self.config.name;
-        let create_error = || ApiError::UnknownSnapshot { volume: volume.clone(), name: name.to_owned() };
+        let create_error = || ApiError::UnknownSnapshot { volume: volume.to_string(), name: name.to_owned() };
         self.registry.find_snapshot(name).ok_or_else(create_error)
     }
 
     /// Checks that the request with `token` can add a snapshot.
     fn validate_catalog_room(&self, token: u64) -> Result<(), ApiError> {
-        let volume = self.config.name.clone();
+        let volume = self.config.name.to_string();
         if self.registry.snapshots.len() >= MAX_SNAPSHOT_COUNT {
             return Err(ApiError::TooManySnapshots { volume, snapshot_limit: MAX_SNAPSHOT_COUNT });
         }
@@ -186,10 +186,10 @@ impl ClusterState {
         }
         match command.kind {
             SnapshotCommandKind::Create if record.is_blocked_by_import(command) => {
-                Err(ApiError::VolumeIncomplete { name: volume.clone() })
+                Err(ApiError::VolumeIncomplete { name: volume.to_string() })
             }
             SnapshotCommandKind::Create if record.registry.find_snapshot(name).is_some() => {
-                Err(ApiError::SnapshotExists { volume: volume.clone(), name: name.clone() })
+                Err(ApiError::SnapshotExists { volume: volume.to_string(), name: name.clone() })
             }
             SnapshotCommandKind::Create => record.validate_catalog_room(command.token).map(|()| true),
             SnapshotCommandKind::Delete => {
@@ -202,7 +202,7 @@ impl ClusterState {
                     record.validate_unprotected()?;
                 }
                 if record.config.iter_attachments().next().is_some() || record.config.writer.is_token_required() {
-                    return Err(ApiError::VolumeAttached { name: volume.clone() });
+                    return Err(ApiError::VolumeAttached { name: volume.to_string() });
                 }
                 if command.kind == SnapshotCommandKind::ReversibleRollback {
                     let result = record.validate_catalog_room(command.token);

@@ -113,14 +113,14 @@ impl VolumeRecord {
     /// Adds the checks that a replay must not apply, because released builds have logged updates without them.
     pub(crate) fn validate_new_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
         if *update == VolumeUpdate::CancelHandoff && !self.can_source_resume() {
-            return Err(ApiError::NoHandoff { name: self.config.name.clone() });
+            return Err(ApiError::NoHandoff { name: self.config.name.to_string() });
         }
         self.validate_update(update)
     }
 
     fn validate_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
         let config = &self.config;
-        let name = self.config.name.clone();
+        let name = self.config.name.to_string();
         let identify_gateway = |gateway: &String| match validate_name(gateway) {
             Ok(()) => Ok(GatewayId::from_name(gateway)),
             Err(_) => Err(ApiError::MalformedRequest { reason: format!("gateway={gateway:?} is not a node name") }),

@@ -47,7 +47,7 @@ impl VolumeRecord {
     }
 
     pub(crate) fn validate_deletion(&self, with_snapshots: bool) -> Result<(), ApiError> {
-        let name = self.config.name.clone();
+        let name = self.config.name.to_string();
         let snapshot_count = self.registry.iter_visible_snapshots().count();
         self.validate_unprotected()?;
         if self.is_attached() {

@@ -154,7 +154,10 @@ fn restore_no_grant_of_recovered_deletion() {
 /// Its restoration may have been lost with the controllers.
 #[test]
 fn keep_recovered_deletion_after_the_retention_period() {
-    let entry = InventoryEntry { volume_name: "db~9".into(), ..build_entry(1, 5) };
+    let entry = InventoryEntry {
+        volume_name: VolumeName::new("db", VolumeLifecycle::Deleted { retention_id: 9 }),
+        ..build_entry(1, 5)
+    };
     let mut fixture = recover_from_entries(&[entry.clone(), entry.clone(), entry]);
     fixture.execute(AdminRequest::SetRetention(RetentionSettings { period_seconds: 0 })).unwrap();
     fixture.run_for(TIMEOUT * 30);
@@ -169,7 +172,7 @@ fn keep_recovered_deletion_after_the_retention_period() {
 fn keep_the_order_of_deletions() {
     let build_deleted_entry = |id: u64| InventoryEntry {
         volume_id: VolumeId(id),
-        volume_name: format!("db~{}", id + 1),
+        volume_name: VolumeName::new("db", VolumeLifecycle::Deleted { retention_id: id + 1 }),
         ..build_entry(1, 5)
     };
     let fixture = recover_from_entries(&[1, 1, 3, 3].map(build_deleted_entry));
@@ -248,7 +251,7 @@ fn measure_reconstruction_at_fleet_size() {
         let build_replica = |id: u64| InventoryEntry {
             replica_id: ReplicaId(id),
             volume_id: VolumeId(id / 3),
-            volume_name: format!("volume-{}", id / 3),
+            volume_name: format!("volume-{}", id / 3).into(),
             ..add_default_members(&build_entry(1, 5), id / 3 * 3..id / 3 * 3 + 3)
         };
         let replicas = (index as u64..3 * volume_count).step_by(server_count).map(build_replica).collect();

@@ -178,7 +178,7 @@ fn admit_fewest_survivors_first_within_slots() {
     };
     assert_ne!(critical.name, "a");
     assert_eq!(list_rebuilding(&fixture), [critical.name.as_str()]);
-    let preferred = *names.iter().rfind(|name| **name != critical.name).unwrap();
+    let preferred = *names.iter().rfind(|name| critical.name != **name).unwrap();
     let update = tervol_controller::VolumeUpdate::SetRebuildPriority(true);
     fixture.execute(AdminRequest::UpdateVolume { name: preferred.into(), update }).unwrap();
     assert!(list_rebuilding(&fixture).contains(&preferred.into()));

@@ -51,7 +51,7 @@ impl AttachedVolume {
         pending_claims: &[WriteClaim],
     ) -> Result<Decision, ControlError> {
         let config = &self.config;
-        let name = config.name.clone();
+        let name = config.name.to_string();
         let token = request.name.find_token();
         let is_locking = request.name.find_lock_token().is_some();
         if !request.name.matches_ids(config, token.map_or(self.get_generation().0, |token| token.revision.0)) {
@@ -137,7 +137,8 @@ impl AttachedVolume {
             if !self.write_access.is_committed(record, claim) {
                 self.waiting_clients.push((client, probe_state));
             } else if self.write_access.is_superseded(claim, is_multi_writer) {
-                results.push((client_id, Err(ControlError::ConnectionSuperseded { name: self.config.name.clone() })));
+                results
+                    .push((client_id, Err(ControlError::ConnectionSuperseded { name: self.config.name.to_string() })));
             } else {
                 ended.superseded_ids.extend(self.write_access.add_writer(client_id, claim, is_multi_writer));
                 results.push((client_id, Ok(false)));

@@ -22,7 +22,7 @@ impl AttachedVolume {
     pub(super) fn send_size_query(&mut self, now: Timestamp, outputs: &mut Outputs) {
         let timeout = self.timeouts.control_timeout;
         while let Some(query) = self.size_queries.pop_front_if(|query| now >= query.start_time + timeout) {
-            let result = Err(ControlError::SizeUnconfirmed { name: self.config.name.clone(), timeout });
+            let result = Err(ControlError::SizeUnconfirmed { name: self.config.name.to_string(), timeout });
             outputs.events.push_back(GuestEvent::Listed { query_id: query.query_id, result });
         }
         let Some((oldest, newest)) = self.size_queries.front().zip(self.size_queries.back()) else { return };
@@ -31,7 +31,7 @@ impl AttachedVolume {
         if now >= oldest.start_time + self.timeouts.size_query_timeout {
             outputs.send_control(ControlRequest::ListVolumes {
                 request_id: query_id,
-                name: Some(self.config.name.clone()),
+                name: Some(self.config.name.to_string()),
             });
         }
     }

@@ -99,7 +99,7 @@ impl SnapshotReader {
         }
         self.confirmations.is_primary_late |= now > pending.start_time;
         if self.confirmations.is_primary_late {
-            outputs.send_control(ControlRequest::ListSnapshots { request_id, name: config.name.clone() });
+            outputs.send_control(ControlRequest::ListSnapshots { request_id, name: config.name.to_string() });
         }
         // The delay doubles, so that a slow link causes few repetitions.
         let max_delay = self.timeouts.ping_interval;

@@ -86,7 +86,7 @@ impl Scenario {
     /// Attaches another volume with the same primary. The cluster does not know it, so its requests are never answered.
     pub fn attach_neighbor(&mut self, index: u64) {
         let config =
-            VolumeConfig { volume_id: VolumeId(index), name: index.to_string(), ..self.cluster.config.clone() };
+            VolumeConfig { volume_id: VolumeId(index), name: index.to_string().into(), ..self.cluster.config.clone() };
         let ClientId(request_id) = self.open_export(&config.name, false);
         self.deliver_command(ControlCommand::AttachResult { boot_id: BootId(7), request_id, result: Ok(config) });
         assert!(matches!(self.wait_for_event(), GuestEvent::Attached { result: Ok(_), .. }));

@@ -63,6 +63,7 @@ impl From<HeaderV1> for ReplicaHeader {
     fn from(
         HeaderV1 { cluster_id, volume_id, volume_name, sealed_epoch, matched_epoch, is_suspect }: HeaderV1,
     ) -> Self {
+        let volume_name = tervol_protocol::VolumeName::from_legacy_name(&volume_name);
         Self { cluster_id, volume_id, volume_name, sealed_epoch, matched_epoch, is_suspect, ..Self::default() }
     }
 }

@@ -147,7 +147,7 @@ fn select_replica<'a>(
         Some((shard, replica)) if replica.coverage.is_complete || request.should_salvage => Ok((shard, replica)),
         Some(_) => Err(ExportError::Incomplete { volume_name }),
         None => {
-            let available_names = replicas.map(|(_, replica)| replica.header.volume_name.clone()).collect();
+            let available_names = replicas.map(|(_, replica)| replica.header.volume_name.to_string()).collect();
             Err(ExportError::UnknownVolume { volume_name, available_names })
         }
     }

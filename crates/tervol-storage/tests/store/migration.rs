@@ -201,7 +201,7 @@ fn read_each_saved_export_from_two_full_disks() {
 fn count_copies(driver: &mut Driver, export_name: &str, window: &serde_json::Value) -> usize {
     let [first_block, block_count] = ["offset", "length"].map(|field| window[field].as_u64().unwrap() / BLOCK_BYTES);
     let mut replicas = driver.recovery.replicas.clone();
-    replicas.retain(|replica| replica.header.volume_name.split('~').next() == export_name.split('@').next());
+    replicas.retain(|replica| Some(replica.header.volume_name.get_base_name()) == export_name.split('@').next());
     replicas.retain(|replica| {
         let mut state = replica.state.clone();
         replica.unapplied.iter().for_each(|record| state.apply_record(record));

@@ -75,7 +75,7 @@ impl Simulation {
     pub(super) fn discard_retained_replicas(&mut self) {
         let build_request = |config: &VolumeConfig| {
             let replica_ids: Vec<_> = config.retained_replicas.iter().map(|replica| replica.replica_id).collect();
-            let name = config.name.clone();
+            let name = config.name.to_string();
             (!replica_ids.is_empty())
                 .then_some(AdminRequest::UpdateVolume { name, update: VolumeUpdate::DiscardReplicas(replica_ids) })
         };

@@ -37,7 +37,7 @@ impl FaultInjector<'_> {
         let moves = self.simulation.get_cluster_state().get_events().iter().filter(|event| {
             event.kind == EventKind::MoveStarted
                 && event.revision > initial_config.revision
-                && event.volume.as_ref() == Some(&initial_config.name)
+                && event.volume.as_deref() == Some(&initial_config.name)
         });
         if election_count > MAX_ELECTION_COUNT + moves.count() as u64 {
             return Err(Violation::FailoverLoop { volume, election_count });

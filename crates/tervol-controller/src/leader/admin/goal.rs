@@ -229,7 +229,7 @@ pub(super) fn validate_growth(
     };
     let server = cluster.state.get_server_name(server_id);
     let reason = format!("with size_bytes={size_bytes}, server {server:?} would exceed max_provisioned_percent");
-    Err(ApiError::PlacementImpossible { name: record.config.name.clone(), reason })
+    Err(ApiError::PlacementImpossible { name: record.config.name.to_string(), reason })
 }
 
 fn place_volume(

@@ -167,7 +167,7 @@ impl Leader {
             AdminRequest::Purge { retention_id } => {
                 let item =
                     state.find_retained_item(retention_id).ok_or(ApiError::UnknownRetainedItem { retention_id })?;
-                (Goal::Purge { retention_id }, item.record.config.name.clone())
+                (Goal::Purge { retention_id }, item.record.config.name.to_string())
             }
             AdminRequest::SetRetention(settings) => (Goal::SetRetention(settings), String::new()),
             AdminRequest::SetPrimary { name, server } => {

@@ -6,7 +6,6 @@ use tervol_protocol::{GatewayId, NodeId, ServerId, VolumeId};
 
 use super::Context;
 use crate::api::ApiError;
-use crate::state::parse_deleted_name;
 use crate::{ClusterState, VolumeRecord};
 
 /// The volumes, by name, whose servers must confirm a committed change.
@@ -42,7 +41,7 @@ impl DeletedVolume {
             let records = state.iter_retained_items(0).map(|item| item.record);
             records
                 .filter(|record| volume_id.is_none_or(|id| id == record.config.volume_id))
-                .filter(|record| parse_deleted_name(&record.config.name) == Some(name))
+                .filter(|record| record.config.name.find_former_name() == Some(name))
                 .last()
         };
         let Some(record) = record.or_else(find_retained_record) else {
@@ -122,7 +121,11 @@ impl AffectedVolumes {
 }
 
 pub(super) fn list_volume_names(state: &ClusterState, is_match: impl Fn(&VolumeRecord) -> bool) -> Vec<String> {
-    state.iter_volumes_after("").filter(|record| is_match(record)).map(|record| record.config.name.clone()).collect()
+    state
+        .iter_volumes_after("")
+        .filter(|record| is_match(record))
+        .map(|record| record.config.name.to_string())
+        .collect()
 }
 
 /// A fence counts too, because the request that set it may have ended before the primary had it.

@@ -89,7 +89,7 @@ async fn remove_grant(
     // Without the grant, an attempt whose response was lost may have removed it, and with it the record of the reader.
     // The client then takes `UnknownGrant` for success.
     let may_be_reader = |record: &VolumeRecord| match has_grant {
-        true => read_volumes.binary_search(&record.config.name).is_ok(),
+        true => read_volumes.binary_search_by_key(&record.config.name.as_str(), String::as_str).is_ok(),
         // A partitioned replica may still have a deleted snapshot.
         false => !record.registry.snapshots.is_empty() || record.registry.last_operation_id != Default::default(),
     };

@@ -82,6 +82,12 @@ convert_enums! {
     SnapshotAction { Create(value), Delete(value), Rollback(value), Synchronize };
 }
 
+impl Convert<VolumeName> for String {
+    fn convert(self) -> VolumeName {
+        VolumeName::from_legacy_name(&self)
+    }
+}
+
 impl Convert<WalPositions> for legacy::WalPositions {
     fn convert(self) -> WalPositions {
         std::iter::once(self.first).chain(self.further).collect()

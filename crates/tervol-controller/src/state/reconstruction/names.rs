@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tervol_protocol::{TimelinePosition, VolumeId};
 
 use crate::api::{ApiError, EventKind};
-use crate::state::{ClusterState, Transaction, VolumeRecord, parse_deleted_name, validate_name};
+use crate::state::{ClusterState, Transaction, VolumeRecord, validate_name};
 
 /// The unresolved volumes that may have been the last to have each name.
 pub(super) type NameClaims = BTreeMap<String, BTreeSet<VolumeId>>;
@@ -51,7 +51,7 @@ impl ClusterState {
     pub(crate) fn validate_unreserved_name(&self, name: &str) -> Result<(), ApiError> {
         let has_name = |volume_id: &VolumeId| {
             let evidence = self.collect_evidence(*volume_id);
-            !evidence.is_purged() && evidence.collect_names().iter().any(|(other, _)| *other == name)
+            !evidence.is_purged() && evidence.collect_names().iter().any(|(other, _)| **other == name)
         };
         let Some(volume_id) = self.iter_unresolved_ids().find(has_name) else { return Ok(()) };
         let reason = format!(
@@ -71,11 +71,12 @@ impl Transaction<'_> {
         claims: &NameClaims,
     ) -> String {
         let volume_id = record.config.volume_id;
-        let mut name = record.config.name.clone();
+        let config_name = record.config.name.clone();
+        let mut name = config_name.to_string();
         if let Some(former_name) =
-            parse_deleted_name(&name).filter(|name| names.len() == 1 && validate_name(name).is_ok())
+            config_name.find_former_name().filter(|name| names.len() == 1 && validate_name(name).is_ok())
         {
-            record.mark_deleted(former_name, self.recover_retention(&name), Vec::new());
+            record.mark_deleted(former_name, self.recover_retention(&config_name), Vec::new());
             return former_name.to_owned();
         }
         let reconstruction = &mut self.state.reconstruction;
@@ -99,7 +100,7 @@ impl Transaction<'_> {
             }
         }
         self.state.volume_ids_by_name.insert(name.clone(), volume_id);
-        record.config.name.clone_from(&name);
+        record.config.name = name.as_str().into();
         name
     }
 
@@ -108,7 +109,7 @@ impl Transaction<'_> {
         let state = &mut *self.state;
         let evidence = state.collect_evidence(volume_id);
         if state.is_volume_unresolved(volume_id) && !evidence.is_purged() {
-            let names = evidence.collect_names().into_iter().map(|(name, _)| name.to_owned());
+            let names = evidence.collect_names().into_iter().map(|(name, _)| name.to_string());
             let free_names = Vec::from_iter(names.filter(|name| !state.volume_ids_by_name.contains_key(name)));
             state.reconstruction.attach_only_names.extend(free_names);
         }
@@ -119,7 +120,7 @@ impl Transaction<'_> {
         let reconstruction = &self.state.reconstruction;
         if [&reconstruction.fenced_names, &reconstruction.attach_only_names]
             .iter()
-            .any(|names| names.contains(&record.config.name))
+            .any(|names| names.contains(record.config.name.as_str()))
         {
             record.fences.mark_lost();
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use tervol_protocol::{
     Epoch, InventoryEntry, Learner, Member, REPLICA_COUNT, ReplicaId, Revision, Sharing, TimelinePosition,
-    VolumeConfig, VolumeId,
+    VolumeConfig, VolumeId, VolumeName,
 };
 
 use super::history::History;
@@ -58,15 +58,15 @@ impl<'a> Evidence<'a> {
 
     /// Returns each name that the volume may have had last, and when. A rename writes no log record, so the best replica
     /// may have missed it.
-    pub fn collect_names(&self) -> BTreeSet<(&'a str, TimelinePosition)> {
+    pub fn collect_names(&self) -> BTreeSet<(&'a VolumeName, TimelinePosition)> {
         let entries = self.reconstruction.iter_latest_entries(&self.replicas);
         let surviving_config = self.surviving_record.map(|record| &record.config).filter(|_| self.replicas.is_empty());
-        (entries.map(|entry| (entry.volume_name.as_str(), entry.get_config_position())))
-            .chain(surviving_config.map(|config| (config.name.as_str(), config.get_timeline_position())))
+        (entries.map(|entry| (&entry.volume_name, entry.get_config_position())))
+            .chain(surviving_config.map(|config| (&config.name, config.get_timeline_position())))
             .collect()
     }
 
-    pub fn find_name(&self) -> Option<&'a str> {
+    pub fn find_name(&self) -> Option<&'a VolumeName> {
         self.collect_names().first().map(|(name, _)| *name)
     }
 
@@ -197,8 +197,9 @@ impl<'a> Evidence<'a> {
     /// Returns a config for the first election. Pending operations are dropped: each is in the log, or never happens.
     fn build_config(&self, state: &ClusterState, is_confirmed: bool) -> Option<VolumeConfig> {
         let best = &self.replicas.first()?.entry;
-        let name = self.find_name()?.to_owned();
-        let mut config = VolumeConfig::new(state.get_cluster_id(), best.volume_id, name, best.size_bytes, Vec::new());
+        let mut config =
+            VolumeConfig::new(state.get_cluster_id(), best.volume_id, String::new(), best.size_bytes, Vec::new());
+        config.name = self.find_name()?.clone();
         config.is_new = false;
         config.lineage_id = best.lineage_id;
         config.epoch = Epoch(self.count_elections() + 1).with_generation(state.revision.get_generation());
@@ -269,7 +270,7 @@ impl Transaction<'_> {
         let history = evidence.history.clone()?;
         let generation = history.config_position.revision.get_generation();
         let position = evidence.replicas.first()?.entry.last_position;
-        let names = evidence.collect_names().into_iter().map(|(name, _)| name.to_owned()).collect();
+        let names = evidence.collect_names().into_iter().map(|(name, _)| name.to_string()).collect();
         let config = evidence.build_config(self.state, is_confirmed)?;
         let has_unfinished_import = evidence.has_unfinished_import(&history);
         if !is_confirmed {

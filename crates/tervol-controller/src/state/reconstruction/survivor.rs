@@ -42,9 +42,9 @@ impl ClusterState {
     /// Returns the commands that give this state to other controllers. They must precede [`RecoveryCommand::Start`].
     pub fn list_import_commands(&self) -> Vec<RecoveryCommand> {
         let fenced_records = self.volumes.values().filter(|record| record.fences.iter_gateways().next().is_some());
-        let fenced_names = fenced_records.map(|record| &record.config.name);
-        let fenced_names = fenced_names.chain(self.retention.name_fences.iter_names());
-        let fenced_names = fenced_names.chain(&self.reconstruction.fenced_names);
+        let fenced_names = fenced_records.map(|record| record.config.name.to_string());
+        let fenced_names = fenced_names.chain(self.retention.name_fences.iter_names().cloned());
+        let fenced_names = fenced_names.chain(self.reconstruction.fenced_names.iter().cloned());
         let settings = SurvivingSettings {
             access: self.access.clone(),
             grants: self.iter_grants().map(|(gateway, patterns)| (gateway.to_owned(), patterns)).collect(),
@@ -52,7 +52,7 @@ impl ClusterState {
             space_limits: self.space_limits,
             retention: self.retention.settings,
             server_modes: self.servers.values().map(|server| (server.registration.name.clone(), server.mode)).collect(),
-            fenced_names: fenced_names.cloned().collect(),
+            fenced_names: fenced_names.collect(),
             revision: self.revision,
             attach_only_names: self.reconstruction.attach_only_names.clone(),
             timeline_ends: self.iter_timeline_ends().collect(),

@@ -114,7 +114,10 @@ fn fence_later_volume_with_recovered_name() {
     attach_volume(&mut survivor).unwrap();
     survivor.apply(&Command::RemoveGrant { gateway_id: GatewayId::from_name(TENANT), pattern: "*".into() });
     survivor.apply(&Command::DeleteVolume { volume_id, with_snapshots: false });
-    let deleted_entry = InventoryEntry { volume_name: "db~9".into(), ..build_entry(1, 5) };
+    let deleted_entry = InventoryEntry {
+        volume_name: VolumeName::new("db", VolumeLifecycle::Deleted { retention_id: 9 }),
+        ..build_entry(1, 5)
+    };
     for mut state in [recover_state(Some(&survivor), &[]), recover_state(None, &[deleted_entry])] {
         create_volume(&mut state);
         assert_eq!(attach_volume(&mut state), Err(AttachError::Fenced { name: "db".into() }));

@@ -17,7 +17,7 @@ fn recover_with_unconfirmed_volume() -> Fixture {
         InventoryEntry {
             volume_id,
             replica_id,
-            volume_name: name.into(),
+            volume_name: VolumeName::from_legacy_name(name),
             ..add_default_members(&build_entry(1, 5), 2..4)
         }
     });
