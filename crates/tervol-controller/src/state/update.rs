@@ -105,22 +105,17 @@ impl VolumeRecord {
             Some(source_id) => {
                 !self.is_held_by_other(source_id) && self.fences.iter_gateways().all(|id| id != source_id)
             }
-            // Format 4 recorded no source, but a reservation for the destination implies its fence.
+            // Format 2 recorded no source, but a reservation for the destination implies its fence.
             None => self.handoff_gateway.is_none() || self.handoff_gateway != self.reserved_gateway,
         }
     }
 
-    /// Adds the checks that a replay must not apply, because released builds have logged updates without them.
-    pub(crate) fn validate_new_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
-        if *update == VolumeUpdate::CancelHandoff && !self.can_source_resume() {
-            return Err(ApiError::NoHandoff { name: self.config.name.to_string() });
-        }
-        self.validate_update(update)
-    }
-
-    fn validate_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
+    pub(crate) fn validate_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
         let config = &self.config;
         let name = self.config.name.to_string();
+        if *update == VolumeUpdate::CancelHandoff && !self.can_source_resume() {
+            return Err(ApiError::NoHandoff { name });
+        }
         let identify_gateway = |gateway: &String| match validate_name(gateway) {
             Ok(()) => Ok(GatewayId::from_name(gateway)),
             Err(_) => Err(ApiError::MalformedRequest { reason: format!("gateway={gateway:?} is not a node name") }),

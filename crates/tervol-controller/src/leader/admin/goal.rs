@@ -169,7 +169,7 @@ impl Goal {
                 match *update {
                     _ if !is_applied && !record.recent_update_tokens.contains(&token) => {
                         cluster.state.validate_gateway(&record.config.name, update)?;
-                        record.validate_new_update(update)?;
+                        record.validate_update(update)?;
                         let reservations = match *update {
                             VolumeUpdate::Resize { size_bytes } => validate_growth(cluster, record, size_bytes)?,
                             _ => Vec::new(),

@@ -14,7 +14,7 @@ define_tests!(
 );
 
 pub(super) fn resolve_divergence(simulation: &mut Simulation, volume: usize, server: usize) -> Outcome {
-    let name = simulation.get_volume_config(volume).name.clone();
+    let name = simulation.get_volume_config(volume).name.to_string();
     let update = VolumeUpdate::ResolveDivergence { server: tervol_sim::Address::Server(server).to_string() };
     assert!(simulation.submit_admin_request(AdminRequest::UpdateVolume { name, update }));
     simulation.wait_until(TIMEOUT, "the choice is committed", |simulation| {
