@@ -68,7 +68,7 @@ impl TestMachine {
 
 #[tokio::test]
 async fn reach_equal_states_from_different_snapshot_indexes() {
-    for fixture_name in FIXTURE_NAMES {
+    for fixture_name in FIXTURE_NAMES.into_iter().chain(["upgraded-cluster-ca7fcc2"]) {
         let (snapshot, entries) = load_history(fixture_name).await;
         let expected = TestMachine::from_snapshot(&snapshot).await.apply_entries(&entries).await.unwrap();
         assert!(expected.get_volumes().len() > 1, "fixture_name={fixture_name}");
@@ -120,4 +120,21 @@ fn convert_snapshot_of_running_controller_recovery() {
     let bytes = state.encode_snapshot();
     assert_eq!((bytes[0], &ReplayedState::decode_snapshot(&bytes).unwrap()), (6, &state));
     assert_eq!(state.into_current().find_required_server_count(), Some(3));
+}
+
+/// Controllers of two builds may convert the same log. Until the release, `TERVOL_UPDATE_GOLDEN=1` rewrites the hashes.
+#[tokio::test]
+async fn match_golden_hashes_of_converted_states() {
+    const GOLDEN_PATH: &str = "tests/converted_states.txt";
+    let mut text = String::new();
+    for fixture_name in FIXTURE_NAMES {
+        let (snapshot, entries) = load_history(fixture_name).await;
+        let mut machine = TestMachine::from_snapshot(&snapshot).await;
+        machine.apply_entries(&entries).await.unwrap();
+        text += &format!("{fixture_name} {}\n", blake3::hash(&machine.build_snapshot().await.snapshot));
+    }
+    if std::env::var_os("TERVOL_UPDATE_GOLDEN").is_some() {
+        std::fs::write(GOLDEN_PATH, &text).unwrap();
+    }
+    assert_eq!(text, std::fs::read_to_string(GOLDEN_PATH).unwrap(), "the conversion or the encoding has changed");
 }
