@@ -105,6 +105,7 @@ async fn refuse_format_2_directory_of_another_cluster() {
     [foreign, first].into_iter().for_each(|name| cluster.start_controller(name));
     check_no_leader(&client, FAILURE_TIMEOUT * 6).await;
     cluster.start_controller(second);
+    client.resume_controllers(["server-1", "server-2", "server-3"].map(String::from).into()).await.unwrap();
     assert_eq!(client.get_rebuild_limits().await.unwrap().max_bytes_per_second, Some(900_000_000));
     assert!(client.list_grants().await.unwrap().iter().any(|grants| grants.gateway == "other-gateway"));
 }

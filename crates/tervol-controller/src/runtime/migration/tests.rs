@@ -29,7 +29,9 @@ async fn load_history(fixture_name: &str) -> (Snapshot, Vec<EntryOf<TypeConfig>>
     assert!(tar.arg("data/controller-1").status().unwrap().success());
     let database = Database::open(directory.path()).unwrap();
     migrate_directory(directory.path(), &database).await.unwrap();
-    let snapshot = SnapshotFile::open(directory.path()).unwrap().1.unwrap();
+    let snapshot = SnapshotFile::open(directory.path()).unwrap().1;
+    let snapshot =
+        snapshot.unwrap_or(Snapshot { meta: Default::default(), snapshot: ReplayedState::default().encode_snapshot() });
     let mut entries = LogStore::load(database).unwrap().list_entries(get_next_index(&snapshot)..);
     let LogId { leader_id, index } = entries.last().unwrap().log_id;
     let batch = Batch::Commands(vec![Command::StartTimeline { timeline_id: TimelineId(7) }]);
