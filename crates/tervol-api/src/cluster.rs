@@ -38,6 +38,9 @@ pub struct ClusterStatus {
     /// Otherwise healthy volumes whose import is running or was killed. They do not affect `health`.
     #[serde(default)]
     pub incomplete_volume_count: usize,
+    /// Volumes, also retained ones, whose primary reports a `checksum_conversion`. They do not affect `health`.
+    #[serde(default)]
+    pub converting_volume_count: usize,
     pub rebuild_count: usize,
     pub repair: RepairSummary,
     pub space: super::SpaceSummary,

@@ -101,6 +101,9 @@ pub struct VolumeStatus {
     pub placement_error: Option<String>,
     /// Present while the guest's requests queue.
     pub throttle: Option<ThrottleStatus>,
+    /// Present until the blocks of an earlier release have 128-bit checksums, if the volume has a primary.
+    #[serde(default)]
+    pub checksum_conversion: Option<tervol_protocol::ChecksumConversion>,
     /// `None` while the volume is idle, or its gateway does not report.
     #[serde(default)]
     pub io: Option<super::VolumeIo>,

@@ -466,7 +466,7 @@ pub struct Heartbeat {
     pub space: crate::SpaceReport,
     #[n(6)]
     pub is_disk_stalled: bool,
-    /// Only the volumes that this server leads and that are not serving, are throttled, or have an unreachable member or a rebuild.
+    /// Only the volumes that this server leads and that are not serving, are throttled or converting, or have an unreachable member or a rebuild.
     #[n(7)]
     pub volumes: Vec<VolumeReport>,
     /// The volumes whose member on this server would send a `SealReport` without `is_confirmed`.
@@ -490,6 +490,8 @@ pub struct VolumeReport {
     pub rebuilds: Vec<RebuildReport>,
     #[n(5)]
     pub throttle: Option<crate::Throttle>,
+    #[n(6)]
+    pub checksum_conversion: Option<crate::ChecksumConversion>,
 }
 
 #[derive(

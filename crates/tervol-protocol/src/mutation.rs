@@ -12,6 +12,7 @@ pub enum Mutation {
     StoreOnlyCrc,
     SkipChecksumBinding,
     SkipAppendVerification,
+    SkipConversionComparison,
     AcknowledgeBeforeFlush,
     SkipJointMembership,
     SkipReadConfirmation,

@@ -165,6 +165,8 @@ pub struct Acknowledgment {
     pub digest_step_count: u64,
     /// The number of base lanes that the follower's server sends.
     pub base_lane_count: u64,
+    /// The regions in which a version may have only a CRC32C. Zero outside the conversion of the volume.
+    pub unconverted_region_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -299,6 +299,7 @@ impl Follower {
             let is_disk_full = context.server.is_disk_full;
             let window_bytes = context.server.get_receive_window_bytes();
             let digest_step_count = if self.running_digest_count > 0 { context.io.count_digest_steps() } else { 0 };
+            let is_converting = local.log.get_applied_state().checksum_phase.is_in_progress();
             let acknowledgment = Acknowledgment {
                 durable_lsn,
                 probe_sequence,
@@ -309,6 +310,7 @@ impl Follower {
                 window_bytes,
                 digest_step_count,
                 base_lane_count: context.server.link_shaper.lanes.count_lanes(),
+                unconverted_region_count: if is_converting { context.io.count_unconverted_regions() } else { 0 },
             };
             upstream.send(local, context, FollowerMessage::Acknowledge(acknowledgment));
         }

@@ -45,6 +45,9 @@ pub trait ReplicaIo {
 
     fn count_allocated_regions(&self) -> u64;
 
+    /// Returns the number of regions in which a version may have only a CRC32C.
+    fn count_unconverted_regions(&self) -> u64;
+
     /// Increases whenever a digest job completes a read or a computation.
     fn count_digest_steps(&self) -> u64;
 }

@@ -89,6 +89,8 @@ pub(crate) struct FollowerLink {
     pub confirmed_probe_sequence: u64,
     /// From the last acknowledgment.
     pub base_lane_count: u64,
+    /// `None` before the first acknowledgment.
+    pub unconverted_region_count: Option<u64>,
     pub is_disk_full: bool,
     pub is_trim_reserve_exhausted: bool,
     pub is_wal_exhausted: bool,
@@ -141,6 +143,7 @@ impl FollowerLink {
             acknowledged_bytes: 0,
             confirmed_probe_sequence: 0,
             base_lane_count: 0,
+            unconverted_region_count: None,
             is_disk_full: false,
             is_trim_reserve_exhausted: false,
             is_wal_exhausted: false,
@@ -271,6 +274,7 @@ impl FollowerLink {
     pub fn handle_acknowledgment(&mut self, log: &Log, server: &mut ServerState, acknowledgment: Acknowledgment) {
         let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
         self.base_lane_count = acknowledgment.base_lane_count;
+        self.unconverted_region_count = Some(acknowledgment.unconverted_region_count);
         self.is_disk_full = acknowledgment.is_disk_full;
         self.is_trim_reserve_exhausted = acknowledgment.is_trim_reserve_exhausted;
         self.is_wal_exhausted = acknowledgment.is_wal_exhausted;

@@ -11,13 +11,12 @@ use crate::replicas::ReplicaSet;
 use crate::shared_resources::ShardLoad;
 use crate::tasks::TaskSet;
 
-/// For the whole server, so 10 TiB take two days. The store's pacing of bulk I/O may lower it.
-const BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 /// What the table pages of a region count for.
 const REGION_OVERHEAD_BYTES: u64 = 32 << 10;
 
 /// Converts one region at a time, and one replica after the other.
 pub(crate) struct ConversionPacer {
+    bytes_per_second: u64,
     volume_ids: VecDeque<VolumeId>,
     task: TaskSet<(ReplicaKey, Result<Option<u64>, ReadError>)>,
     /// `None` unless a region is being converted.
@@ -27,8 +26,9 @@ pub(crate) struct ConversionPacer {
 }
 
 impl ConversionPacer {
-    pub fn new() -> Self {
+    pub fn new(bytes_per_second: u64) -> Self {
         Self {
+            bytes_per_second,
             volume_ids: VecDeque::new(),
             task: TaskSet::new(),
             start_time: None,
@@ -40,7 +40,7 @@ impl ConversionPacer {
     /// Returns when it must be called again, unless the next tick suffices.
     pub fn poll_conversions(&mut self, set: &mut ReplicaSet, other_load: &ShardLoad) -> Option<Timestamp> {
         let now = set.server.now;
-        if self.start_time.is_none() && now >= self.next_start_time {
+        if self.start_time.is_none() && now >= self.next_start_time && self.bytes_per_second > 0 {
             self.start_conversion(set);
         }
         if let Some(start_time) = self.start_time {
@@ -54,7 +54,8 @@ impl ConversionPacer {
             let read_bytes = read_bytes.unwrap_or(0);
             set.server.counters.converted_bytes += read_bytes;
             let cost_bytes = (read_bytes + REGION_OVERHEAD_BYTES) * (1 + other_load.occupied_shard_count);
-            self.next_start_time = start_time + Duration::from_secs_f64(cost_bytes as f64 / BYTES_PER_SECOND);
+            self.next_start_time =
+                start_time + Duration::from_secs_f64(cost_bytes as f64 / self.bytes_per_second as f64);
             self.start_time = None;
         }
         (!self.volume_ids.is_empty()).then_some(self.next_start_time.max(now))

@@ -186,7 +186,7 @@ impl RunningServer {
             history: DiskHistory { disk_id, boot_generation, recent_boot_ids, wal_position },
             scrubber: Scrubber::new(options.scrub, now),
             clone_tasks: CloneTasks::new(),
-            conversion_pacer: ConversionPacer::new(),
+            conversion_pacer: ConversionPacer::new(options.scrub.conversion_bytes_per_second),
             performance: PerformanceMonitor::default(),
             store_task,
             next_tick_time: now,

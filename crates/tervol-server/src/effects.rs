@@ -181,6 +181,10 @@ impl ReplicaIo for ReplicaEffects<'_> {
         self.effects.store.find_allocated_region(self.key.replica_id, first_region)
     }
 
+    fn count_unconverted_regions(&self) -> u64 {
+        self.effects.store.count_unconverted_regions(self.key.replica_id)
+    }
+
     fn count_digest_steps(&self) -> u64 {
         self.effects.store.count_digest_steps(self.key.replica_id)
     }

@@ -42,11 +42,18 @@ pub struct ScrubOptions {
     pub initial_delay: Duration,
     /// The least time between the starts of two passes over all replicas.
     pub interval: Duration,
+    /// The limit on the conversion of earlier checksums, for the whole server. Zero disables it.
+    pub conversion_bytes_per_second: u64,
 }
 
 impl Default for ScrubOptions {
-    /// One pass over 10 TiB takes 15 days.
+    /// One pass over 10 TiB takes 15 days, and their conversion two.
     fn default() -> Self {
-        Self { bytes_per_second: 8 << 20, initial_delay: Duration::from_secs(10), interval: Duration::from_secs(3600) }
+        Self {
+            bytes_per_second: 8 << 20,
+            initial_delay: Duration::from_secs(10),
+            interval: Duration::from_secs(3600),
+            conversion_bytes_per_second: 64 << 20,
+        }
     }
 }

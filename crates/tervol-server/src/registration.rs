@@ -46,6 +46,7 @@ pub(crate) fn send_heartbeat(
         !report.is_serving
             || !report.unreachable_members.is_empty()
             || report.throttle.is_some()
+            || report.checksum_conversion.is_some()
             || !report.rebuilds.is_empty()
     };
     let reports = set.replicas.values().filter_map(|replica| replica.get_primary_report(&set.server));

@@ -262,6 +262,7 @@ impl SimulatedServer {
                 is_serving,
                 unreachable_members,
                 throttle: None,
+                checksum_conversion: None,
                 rebuilds: Vec::new(),
             })
         };

@@ -198,6 +198,7 @@ impl SimulationConfig {
                 bytes_per_second: 8 << 20,
                 initial_delay: failure_timeout * choose(random, &[1, 10]),
                 interval: failure_timeout * choose(random, &[10, 20]),
+                ..ScrubOptions::default()
             },
             network_latency,
             disk_latency: choose_micros(random, &[30, 200, 1000, 4000]),

@@ -33,7 +33,7 @@ pub use disk_throttle::DiskLimits;
 pub use handles::{Client, GuestId, OperationId};
 pub use message_kind::MessageKind;
 pub use network::{Address, Envelope, LinkFault};
-pub use run::{RunReport, run_seed};
+pub use run::{RunReport, run_migrated_seed, run_seed};
 pub use statistics::{RARE_STATES, Statistics};
 pub use violation::Violation;
 pub use write_fault::{FileKind, WriteFaultKind};

@@ -14,8 +14,23 @@ pub struct RunReport {
 
 /// Runs a random workload under the random faults of `config.seed`, then ends the faults and runs the final checks.
 pub fn run_seed(config: SimulationConfig) -> Result<RunReport, Violation> {
+    run_with_faults(config, |_| Ok(()))
+}
+
+/// Like [`run_seed`], but the faults start after a migration, and meet the conversion of its checksums.
+pub fn run_migrated_seed(mut config: SimulationConfig) -> Result<RunReport, Violation> {
+    config.scrub.conversion_bytes_per_second = 0;
+    let bytes_per_second = 32 << (10 + config.seed % 4);
+    run_with_faults(config, |simulation| simulation.migrate_cluster(bytes_per_second))
+}
+
+fn run_with_faults(
+    config: SimulationConfig,
+    prepare_cluster: impl FnOnce(&mut Simulation) -> Result<(), Violation>,
+) -> Result<RunReport, Violation> {
     let run = || {
         let mut simulation = Simulation::start(config)?;
+        prepare_cluster(&mut simulation)?;
         simulation.start_workload();
         FaultInjector::new(&mut simulation).run()?;
         Ok(RunReport { statistics: simulation.finish()?, fingerprint: simulation.get_fingerprint() })

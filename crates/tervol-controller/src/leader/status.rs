@@ -52,6 +52,10 @@ impl<'a> StatusReader<'a> {
             unavailable_volume_count: count_volumes(Health::Unavailable),
             incomplete_volume_count: conditions
                 .count_volumes(|condition| condition.is_incomplete && condition.health.0 == Health::Healthy),
+            converting_volume_count: (self.leader.servers.iter_observations().filter(|server| server.is_online()))
+                .flat_map(|server| server.reports.values())
+                .filter(|report| report.checksum_conversion.is_some())
+                .count(),
             rebuild_count: conditions.count_volumes(|condition| condition.stage == RepairStage::Rebuilding),
             repair: self.summarize_repair(&conditions),
             space: self.summarize_space(&conditions),
@@ -336,6 +340,7 @@ impl<'a> StatusReader<'a> {
                 gateway_id: format!("{:x}", attachment.gateway_id.0),
                 generation: attachment.generation.0,
             }),
+            checksum_conversion: view.find_report().and_then(|report| report.checksum_conversion),
             throttle: view.find_report().and_then(|report| report.throttle).and_then(|throttle| {
                 let server = self.state.get_server_name(record.find_server(throttle.replica_id)?).to_owned();
                 Some(crate::api::ThrottleStatus { cause: throttle.cause, server })

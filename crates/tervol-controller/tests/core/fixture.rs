@@ -360,6 +360,7 @@ impl Fixture {
             is_serving: true,
             unreachable_members,
             throttle: None,
+            checksum_conversion: None,
             rebuilds,
         };
         self.get_server(self.find_primary().unwrap()).reports = vec![report];

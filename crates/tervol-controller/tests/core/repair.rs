@@ -166,6 +166,7 @@ fn admit_fewest_survivors_first_within_slots() {
         is_serving: false,
         unreachable_members: vec![replica_id],
         throttle: None,
+        checksum_conversion: None,
         rebuilds: Vec::new(),
     };
     fixture.get_server(critical.find_primary_location().unwrap().server_id).reports = vec![report];

@@ -136,6 +136,10 @@ pub enum ChecksumPhase {
 }
 
 impl ChecksumPhase {
+    pub fn is_in_progress(self) -> bool {
+        !matches!(self, Self::Native | Self::Converted)
+    }
+
     /// Returns the stamp through which digests cover only the CRC32C of a version.
     pub fn get_last_crc_lsn(self) -> Lsn {
         match self {
@@ -149,6 +153,17 @@ impl ChecksumPhase {
     pub fn get_clone_phase(self) -> Self {
         if self == Self::Native { Self::Native } else { Self::Migrated }
     }
+}
+
+/// A volume has blocks that an earlier release wrote with only a CRC32C.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, utoipa::ToSchema)]
+pub struct ChecksumConversion {
+    /// The size of the regions that the slowest member has yet to convert.
+    #[n(0)]
+    pub remaining_bytes: u64,
+    /// All members have converted their blocks, but have not yet been found equal.
+    #[n(1)]
+    pub is_comparing: bool,
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ mod admission;
 pub(crate) mod authorization;
 mod bypass;
 mod comparison;
+mod conversion;
 mod divergence;
 mod frontend;
 mod guest_requests;
@@ -23,8 +24,8 @@ mod writes;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ChecksumPhase, ControlRequest, Digest, EvictionCause, Fenced, FollowerMessage, GuestReplyBody, Lane, Lsn,
-    PrimaryMessage, RecordBody, ReplicaId, ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
+    ControlRequest, Digest, EvictionCause, Fenced, FollowerMessage, GuestReplyBody, Lane, Lsn, PrimaryMessage,
+    RecordBody, ReplicaId, ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
 };
 
 use self::frontend::Frontend;
@@ -80,6 +81,7 @@ pub(crate) struct Primary {
     size: size::VolumeSize,
     size_queries: size_queries::SizeQueries,
     verification: Option<Verification>,
+    conversion: conversion::ConversionDriver,
     divergence_monitor: divergence::DivergenceMonitor,
     snapshot_operation: Option<snapshots::SequencedOperation>,
     handover: Option<Handover>,
@@ -126,6 +128,7 @@ impl Primary {
             size: size::VolumeSize::new(local, epoch_start_lsn),
             size_queries: size_queries::SizeQueries::default(),
             verification: None,
+            conversion: conversion::ConversionDriver::new(local, context, epoch_start_lsn),
             divergence_monitor: divergence::DivergenceMonitor::new(local, context.server.now),
             snapshot_operation: None,
             handover: None,
@@ -138,10 +141,6 @@ impl Primary {
         for body in local.config.recovery.iter().flat_map(|recovery| recovery.damage.list_records()).collect::<Vec<_>>()
         {
             local.log.sequence_record(context, epoch, body);
-        }
-        if local.log.compute_state(epoch_start_lsn).checksum_phase == ChecksumPhase::Migrated {
-            let phase = ChecksumPhase::Converting { last_crc_lsn: epoch_start_lsn };
-            local.log.sequence_record(context, epoch, RecordBody::SetChecksumPhase(phase));
         }
         primary.apply_config(local, context);
         primary
@@ -262,6 +261,7 @@ impl Primary {
         rebuilds
             .chain(self.verification.as_mut().map(|verification| &mut verification.comparison.prover))
             .chain(self.divergence_monitor.find_prover())
+            .chain(self.conversion.find_prover())
     }
 
     fn record_digest(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>) {
@@ -346,6 +346,7 @@ impl Primary {
         }
         let is_rebuild_waiting = self.advance_proofs(local, context);
         if self.handover.is_none() && self.is_epoch_committed(local) {
+            self.conversion.advance_conversion(local, context, &self.peers);
             self.divergence_monitor.advance_comparisons(local, context, &self.peers);
         }
         self.divergence_monitor.announce_regions(local, context, &self.peers, is_heartbeat);
@@ -511,6 +512,7 @@ impl Primary {
                 && self.can_commit(local, server),
             unreachable_members: unreachable.map(|peer| peer.link.endpoint.replica_id).collect(),
             throttle: self.throttle_monitor.get_throttle(),
+            checksum_conversion: self.conversion.get_progress(local),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),
         }
     }

@@ -246,6 +246,7 @@ impl<'a> Generator<'a> {
                 window_bytes: 1 << 20,
                 durable_lsn: self.choose_lsn(),
                 digest_step_count: 1,
+                unconverted_region_count: self.choose_near(0),
                 base_lane_count: 0,
                 probe_sequence: self.choose_below(8),
                 is_disk_full: self.choose_index(16) == 1,

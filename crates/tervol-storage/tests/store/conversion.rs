@@ -217,3 +217,19 @@ fn pause_the_conversion_on_a_full_disk() {
     driver.wait_until(|driver| !driver.store.get_status().is_disk_full);
     assert_eq!(convert_replica(&mut driver, REPLICA), 2 * BLOCK_BYTES);
 }
+
+#[test]
+fn convert_the_versions_of_a_quarantined_source_by_copying_them() {
+    let mut driver = start_migrated(&[create_write(1, 0..2)]);
+    commit_record(&mut driver, &create_write(2, 300..301));
+    write_checkpoint(&mut driver);
+    let file = FileName::Index { replica_id: REPLICA, generation: 0 };
+    assert!(driver.disk.flip_bit(file, driver.disk.list_pages(file).pop().unwrap(), 0));
+    let mut driver = restart_driver(driver);
+    assert!(!driver.recovery.replicas[0].coverage.is_complete);
+    assert_eq!(convert_next_region(&mut driver, REPLICA), Ok(None));
+
+    driver.store.set_coverage(REPLICA, Coverage::new_complete());
+    assert_eq!(convert_replica(&mut driver, REPLICA), 2 * BLOCK_BYTES);
+    assert!(read_blocks(&mut driver, 0..2) == Ok(create_payload(1, 0..2)));
+}

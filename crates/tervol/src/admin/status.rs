@@ -34,6 +34,9 @@ pub fn format_status(status: &ClusterStatus) -> String {
         )
     }));
     lines.push(format_space(&status.space));
+    if status.converting_volume_count > 0 {
+        lines.push(format!("Checksums:\tconverting volume_count={}", status.converting_volume_count));
+    }
     lines.push(format!(
         "Controllers:\t{reachable_count} of {} reachable, leader {}",
         status.controllers.len(),
@@ -171,6 +174,10 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
     lines.extend(
         volume.throttle.iter().map(|throttle| format!("Throttled by:\t{} ({})", throttle.cause, throttle.server)),
     );
+    lines.extend(volume.checksum_conversion.map(|conversion| match conversion.is_comparing {
+        true => "Checksums:\tconverted; the replicas have yet to match".into(),
+        false => format!("Checksums:\tconverting, {} left", format_bytes(conversion.remaining_bytes)),
+    }));
     lines.extend(volume.placement_error.iter().map(|error| format!("Placement:\t{error}")));
     lines.join("\n")
 }

@@ -231,6 +231,15 @@ fn check_export(cluster: &LocalCluster, name: &str, window: &Window) -> Result<N
     Ok(client)
 }
 
+fn wait_for_conversion(cluster: &LocalCluster) -> Result<()> {
+    wait_until(TIMEOUT, || {
+        let status: Value = serde_json::from_str(&run_line(cluster, "status --json")?)?;
+        let volume_count = &status["converting_volume_count"];
+        ensure!(volume_count == 0, "converting_volume_count={volume_count}");
+        Ok(())
+    })
+}
+
 fn check_fixture(archive_path: &Path) -> Result<()> {
     check_extracted_fixture(archive_path, extract_fixture(archive_path)?)
 }
@@ -254,6 +263,7 @@ fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalClust
         if is_volume {
             client.write_at(window.offset, &[8; 512])?;
             cluster.wait_until_healthy(name, TIMEOUT)?;
+            wait_for_conversion(&cluster)?;
             run_line(&cluster, &format!("volume verify {name}"))?;
         }
     }
@@ -295,6 +305,7 @@ fn recover_controllers_from_released_directories() -> Result<()> {
     }
     for volume in cluster.list_volume_statuses()? {
         cluster.wait_until_healthy(&volume.name, TIMEOUT)?;
+        wait_for_conversion(&cluster)?;
         run_line(&cluster, &format!("volume verify {}", volume.name))?;
     }
     cluster.close();

@@ -3,11 +3,11 @@
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use tervol_protocol::{BlockVersions, Lsn, ReplicaId};
+use tervol_protocol::{BLOCK_SIZE, BlockVersions, Lsn, Payload, Record, RecordBody, ReplicaId};
 use tervol_storage::Store;
 
 use super::Simulation;
-use crate::Violation;
+use crate::{CrashKind, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_COUNT: usize = 60_000;
@@ -51,10 +51,42 @@ impl Simulation {
         self.resolve_store_future(corruption) == Ok(Some(()))
     }
 
+    /// Changes `block` without changing its CRC32C, which must be its only checksum.
+    pub fn inject_crc_collision(&mut self, server: usize, volume: usize, block: u64) {
+        self.checker.has_injected_divergence = true;
+        self.tolerate_corruption(server);
+        assert!(self.corrupt_block_keeping_crc(server, volume, block), "block={block} is not in a data file");
+    }
+
+    /// Logs a write that does not match its checksum, as if memory had failed after its verification. The volume must be idle, and
+    /// the server must then be restarted.
+    pub fn append_corrupt_record(&mut self, server: usize, volume: usize) -> Result<(), Violation> {
+        let (store, replica_id) = self.get_replica_store(server, volume);
+        let mut position = self.inspect_replica(server, volume).expect("the replica runs").last_position;
+        position.lsn = position.lsn.next();
+        let payload = Payload { data: vec![1; BLOCK_SIZE].into(), checksums: vec![Default::default()] };
+        store.append(replica_id, Record { position, body: RecordBody::Write { first_block: 0, payload } }.into());
+        self.resolve_store_future(store.checkpoint(replica_id))
+    }
+
     /// Makes all replicas in the shard of `volume` look as if they were just migrated from a format that stored only CRC32Cs.
     /// They must be idle, and the server must then be restarted.
     pub fn truncate_checksums(&mut self, server: usize, volume: usize) -> Result<(), Violation> {
         self.resolve_store_future(self.get_replica_store(server, volume).0.truncate_checksums())
+    }
+
+    /// Runs the workload for a while, truncates all checksums, and restarts the servers, whose conversion must be disabled.
+    pub(crate) fn migrate_cluster(&mut self, conversion_bytes_per_second: u64) -> Result<(), Violation> {
+        self.start_workload();
+        self.run_for(self.config.failure_timeout)?;
+        self.stop_workload();
+        self.run_for(10 * self.config.failure_timeout)?;
+        for volume in 0..self.config.volume_count {
+            self.list_members(volume).into_iter().try_for_each(|server| self.truncate_checksums(server, volume))?;
+        }
+        self.config.scrub.conversion_bytes_per_second = conversion_bytes_per_second;
+        (0..self.servers.len()).for_each(|server| self.restart_server(server, CrashKind::Process));
+        Ok(())
     }
 
     pub fn count_crc_only_versions(&mut self, server: usize, volume: usize) -> Result<usize, Violation> {

@@ -3,11 +3,16 @@
 use std::sync::Arc;
 
 use tervol_protocol::{BLOCK_BYTES, GuestRequestBody, Message, Operation, PrimaryMessage, RecordBody};
-use tervol_sim::{Address, Envelope, MessageKind, RuleAction, SimulationConfig};
+use tervol_sim::{Address, CrashKind, Envelope, MessageKind, RuleAction, SimulationConfig};
 
 use crate::support::*;
 
-define_tests!(repair_block_that_keeps_its_crc, resend_write_with_corrupt_offset, refuse_corrupt_append);
+define_tests!(
+    repair_block_that_keeps_its_crc,
+    resend_write_with_corrupt_offset,
+    refuse_corrupt_append,
+    replace_primary_with_corrupt_record
+);
 
 pub fn repair_block_that_keeps_its_crc(seed: u64) -> Outcome {
     let (mut simulation, client, [a, ..]) = start_cluster(SimulationConfig::new(seed))?;
@@ -70,5 +75,15 @@ pub fn refuse_corrupt_append(seed: u64) -> Outcome {
     assert_eq!([a, b, c].map(|server| simulation.get_server_counters(server).corrupt_payloads), [0, 1, 1]);
     simulation.release_messages(rule);
     simulation.wait_for_success(SETTLE_DURATION, write)?;
+    simulation.finish().map(drop)
+}
+
+/// A wins the election through a record that no backup accepts.
+fn replace_primary_with_corrupt_record(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.append_corrupt_record(a, 0)?;
+    [a, b, c].into_iter().for_each(|server| simulation.restart_server(server, CrashKind::Process));
+    simulation.read_block(client, 0)?;
+    assert!(simulation.get_server_counters(a).corrupt_payloads > 0 && simulation.find_primary(0) != Some(a));
     simulation.finish().map(drop)
 }

@@ -42,7 +42,7 @@ fn list_held_regions(simulation: &Simulation, volume: usize) -> Vec<u64> {
     simulation.get_volume_config(volume).held_regions.iter_ranges().flat_map(|range| range.regions.clone()).collect()
 }
 
-fn wait_for_held_regions(simulation: &mut Simulation, volume: usize, expected: &[u64]) -> Outcome {
+pub fn wait_for_held_regions(simulation: &mut Simulation, volume: usize, expected: &[u64]) -> Outcome {
     let condition = format!("volume={volume} holds exactly regions={expected:?}");
     simulation.wait_until(TIMEOUT, &condition, |simulation| list_held_regions(simulation, volume) == expected)
 }
@@ -58,7 +58,7 @@ fn expect_io_error(simulation: &mut Simulation, request: OperationId) -> Outcome
 }
 
 /// A partial write would copy the rest of the primary's block to all members. The next region must work.
-fn assert_region_held(simulation: &mut Simulation, client: Client) -> Outcome {
+pub fn assert_region_held(simulation: &mut Simulation, client: Client) -> Outcome {
     for submit_request in [Simulation::submit_read, Simulation::submit_write] {
         let request = submit_request(simulation, client, 0..512);
         expect_io_error(simulation, request)?;

@@ -21,6 +21,7 @@ macro_rules! define_tests {
 mod checksums;
 mod clones;
 mod controller_recovery;
+mod conversion;
 mod damaged_survivors;
 mod damaged_winners;
 mod divergence;

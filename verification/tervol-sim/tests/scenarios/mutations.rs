@@ -7,7 +7,7 @@ use crate::divergence::{clones, detection, kept_copies};
 use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
-    checksums, elections, fencing, old_disks, proof, read_probes, repairs, restored_controllers, snapshots,
+    checksums, conversion, elections, fencing, old_disks, proof, read_probes, repairs, restored_controllers, snapshots,
     stale_sessions, writers, writes,
 };
 
@@ -78,6 +78,9 @@ define_mutation_tests! {
     }
     remove_checksum_binding: SkipChecksumBinding {
         (checksums::resend_write_with_corrupt_offset, CorruptRead { .. });
+    }
+    remove_conversion_comparison: SkipConversionComparison {
+        (conversion::hold_block_that_was_wrong_before_its_conversion, Timeout { .. });
     }
     remove_append_verification: SkipAppendVerification {
         (checksums::refuse_corrupt_append, PositionReused { .. });

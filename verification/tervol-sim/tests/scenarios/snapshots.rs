@@ -317,8 +317,12 @@ pub fn hold_repair_until_log_catches_up(seed: u64) -> Outcome {
     let mut config = SimulationConfig { audit_probability: 1.0, ..SimulationConfig::new(seed) };
     config.store.replica_delta_limit = 1;
     config.store.checkpoint_interval = SETTLE_DURATION;
-    config.scrub =
-        ScrubOptions { bytes_per_second: 8 << 20, initial_delay: SETTLE_DURATION, interval: SETTLE_DURATION };
+    config.scrub = ScrubOptions {
+        bytes_per_second: 8 << 20,
+        initial_delay: SETTLE_DURATION,
+        interval: SETTLE_DURATION,
+        ..ScrubOptions::default()
+    };
     let (mut simulation, client, [_, b, _]) = start_cluster(config)?;
     simulation.change_snapshots(0, Kind::Create, "first")?;
     simulation.write_blocks(client, [0, 1, 2])?;

@@ -13,7 +13,7 @@ define_tests!(
     serve_former_member_after_forced_recovery,
 );
 
-pub(super) fn resolve_divergence(simulation: &mut Simulation, volume: usize, server: usize) -> Outcome {
+pub fn resolve_divergence(simulation: &mut Simulation, volume: usize, server: usize) -> Outcome {
     let name = simulation.get_volume_config(volume).name.to_string();
     let update = VolumeUpdate::ResolveDivergence { server: tervol_sim::Address::Server(server).to_string() };
     assert!(simulation.submit_admin_request(AdminRequest::UpdateVolume { name, update }));

@@ -1,0 +1,152 @@
+//! A volume whose blocks have only a CRC32C, as after a migration.
+
+use tervol_controller::SnapshotCommandKind;
+use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion};
+use tervol_sim::{Client, CrashKind, Simulation};
+
+use crate::divergence::resolution::resolve_divergence;
+use crate::divergence::{assert_region_held, evict_server, start_without_audits, wait_for_held_regions};
+use crate::support::*;
+
+define_tests!(
+    convert_snapshots_and_clones_through_crashes,
+    rebuild_from_members_at_different_stages,
+    hold_block_that_was_wrong_before_its_conversion,
+    compare_member_that_missed_the_conversion,
+    repair_damage_that_the_conversion_finds,
+);
+
+/// Returns with all members stopped. Their disks are full, so none converts anything before [`start_conversion`].
+fn migrate_cluster(simulation: &mut Simulation, members: [usize; 3]) -> Outcome {
+    simulation.run_for(TIMEOUT / 10)?;
+    let free_bytes = simulation.get_config().store.reserve_margin_bytes;
+    members.into_iter().for_each(|server| simulation.set_free_space(server, Some(free_bytes)));
+    simulation.run_for(TIMEOUT / 10)?;
+    members.into_iter().try_for_each(|server| simulation.truncate_checksums(server, 0))?;
+    for server in members {
+        assert!(simulation.count_crc_only_versions(server, 0)? >= INITIAL_BLOCKS.len());
+    }
+    members.into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    Ok(())
+}
+
+/// The members run, but cannot convert.
+fn start_migrated_cluster(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let (mut simulation, client, mut members) = start_without_audits(seed, 3)?;
+    migrate_cluster(&mut simulation, members)?;
+    members.into_iter().for_each(|server| simulation.start_server(server));
+    simulation.run_for(TIMEOUT / 10)?;
+    members.sort_by_key(|server| simulation.find_primary(0) != Some(*server));
+    assert!(find_conversion(&simulation).is_some_and(|conversion| conversion.remaining_bytes > 0));
+    Ok((simulation, client, members))
+}
+
+fn start_conversion(simulation: &mut Simulation, servers: &[usize]) {
+    servers.iter().for_each(|server| simulation.set_free_space(*server, None));
+}
+
+fn find_conversion(simulation: &Simulation) -> Option<ChecksumConversion> {
+    simulation.inspect_replica(simulation.find_primary(0)?, 0)?.primary_report?.checksum_conversion
+}
+
+fn wait_for_conversion(simulation: &mut Simulation, volume: usize) -> Outcome {
+    simulation.wait_until(TIMEOUT, "the volume is converted", |simulation| {
+        let primary = simulation.find_primary(volume).and_then(|server| simulation.inspect_replica(server, volume));
+        primary.and_then(|primary| primary.primary_report).is_some_and(|report| report.checksum_conversion.is_none())
+    })?;
+    for server in simulation.list_members(volume) {
+        assert_eq!(simulation.count_crc_only_versions(server, volume)?, 0, "server={server} volume={volume}");
+    }
+    Ok(())
+}
+
+fn convert_snapshots_and_clones_through_crashes(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_without_audits(seed, 3)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
+    simulation.write_blocks(client, INITIAL_BLOCKS)?;
+    migrate_cluster(&mut simulation, members)?;
+    start_conversion(&mut simulation, &members);
+    members.into_iter().for_each(|server| simulation.start_server(server));
+    for step in 0..9 {
+        simulation.run_for(SETTLE_DURATION / 50 * (1 + (seed as u32 + 7 * step) % 30))?;
+        simulation.restart_server(members[step as usize % 3], CrashKind::PowerLoss);
+    }
+    simulation.write_block(client, 1)?;
+    simulation.wait_until_healthy(TIMEOUT)?;
+    let clone = simulation.clone_volume(0, "base")?;
+    [0, clone].into_iter().try_for_each(|volume| wait_for_conversion(&mut simulation, volume))?;
+    simulation.finish()?;
+    assert_eq!(simulation.find_cluster_status().unwrap().converting_volume_count, 0);
+    Ok(())
+}
+
+/// A cannot convert, B has, and the emptied C receives full checksums. A spare server would get the replica of the full A.
+fn rebuild_from_members_at_different_stages(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, c]) = start_migrated_cluster(seed)?;
+    start_conversion(&mut simulation, &[b]);
+    simulation.run_for(TIMEOUT / 10)?;
+    evict_server(&mut simulation, c)?;
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    crate::proof::promote_without_mismatch(&mut simulation, c)?;
+    simulation.run_for(TIMEOUT / 6)?;
+    for (server, expected) in [(a, INITIAL_BLOCKS.len()), (b, 0), (c, 0)] {
+        assert_eq!(simulation.count_crc_only_versions(server, 0)?, expected);
+    }
+    assert!(find_conversion(&simulation).is_some_and(|conversion| !conversion.is_comparing));
+    assert_eq!(simulation.find_cluster_status().unwrap().converting_volume_count, 1);
+    start_conversion(&mut simulation, &[a]);
+    wait_for_conversion(&mut simulation, 0)?;
+    simulation.finish().map(drop)
+}
+
+pub fn hold_block_that_was_wrong_before_its_conversion(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_migrated_cluster(seed)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    start_conversion(&mut simulation, &[a, b, c]);
+    simulation.run_for(TIMEOUT / 3)?;
+    // A read alone would not show a missing hold: a handover or a hedged read can let a correct member serve it.
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    assert_region_held(&mut simulation, client)?;
+    assert!(find_conversion(&simulation).is_some_and(|conversion| conversion.is_comparing));
+    resolve_divergence(&mut simulation, 0, b)?;
+    wait_for_held_regions(&mut simulation, 0, &[])?;
+    wait_for_conversion(&mut simulation, 0)?;
+    simulation.read_block(client, 0)?;
+    simulation.finish().map(drop)
+}
+
+/// With an odd seed, C has a wrong block that its CRC32C does not reveal.
+fn compare_member_that_missed_the_conversion(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_migrated_cluster(seed)?;
+    let is_wrong = seed % 2 == 1;
+    if is_wrong {
+        simulation.inject_crc_collision(c, 0, 0);
+    }
+    start_conversion(&mut simulation, &[a, b]);
+    evict_server(&mut simulation, c)?;
+    wait_for_conversion(&mut simulation, 0)?;
+    simulation.write_block(client, BLOCKS_PER_REGION + 1)?;
+    start_conversion(&mut simulation, &[c]);
+    simulation.start_server(c);
+    if is_wrong {
+        wait_for_held_regions(&mut simulation, 0, &[0])?;
+        assert!(!simulation.list_members(0).contains(&c));
+        resolve_divergence(&mut simulation, 0, a)?;
+        wait_for_held_regions(&mut simulation, 0, &[])?;
+    } else {
+        crate::proof::promote_without_mismatch(&mut simulation, c)?;
+        assert_eq!(simulation.count_crc_only_versions(c, 0)?, 0);
+    }
+    simulation.finish().map(drop)
+}
+
+fn repair_damage_that_the_conversion_finds(seed: u64) -> Outcome {
+    let (mut simulation, _, members) = start_migrated_cluster(seed)?;
+    let server = members[seed as usize % 3];
+    assert!(simulation.corrupt_block(server, 0, 0));
+    start_conversion(&mut simulation, &members);
+    wait_for_conversion(&mut simulation, 0)?;
+    assert!(simulation.get_server_counters(server).repairs > 0);
+    simulation.finish().map(drop)
+}
