@@ -15,8 +15,8 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | ID | Promise | Page |
 |---|---|---|
 | P1 | Two members store a write durably before it counts as saved; one server's crash, pause or partition loses none | guarantees |
-| P2† | No read yields a value older than the block's last saved write | guarantees |
-| P3† | A learner answers no read and adds no durability; at its promotion it equals the primary at the target position | guarantees |
+| P2 | No read yields a value older than the block's last saved write | guarantees |
+| P3 | A learner answers no read and adds no durability; at its promotion it equals the primary at the target position | guarantees |
 | P4 | An outdated epoch or session can neither write nor acknowledge | guarantees |
 | P5 | Pressure may delay or fail a write, but loses no acknowledged one | guarantees |
 | B1 | A dead server's replicas are recreated exactly on other servers while guests write | The brief |
@@ -33,10 +33,10 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D1 | An acknowledgment means saved, so FLUSH and FUA add nothing | guarantees |
 | D2 | Clocks affect reaction times, never safety. **Unstated:** a clock jump starts no election | guarantees |
 | D3 | Network faults of every kind only delay guests | guarantees |
-| D4 | All nodes may crash, pause or lose power without losing a saved write. **Weaker:** two members resumed I/O; an election that depends on a restarted one now waits for the third and its disk, or for `server remove` | guarantees, failures |
+| D4 | All nodes may crash, pause or lose power without losing a saved write. **Weaker:** two members resumed I/O; an election that depends on a restarted one now waits for the third and its disk, or for `server remove`, and restarted controllers wait for two thirds of the witnesses | guarantees, failures |
 | D5 | Any failure or rollback of one disk costs at most a failover | guarantees |
 | D6 | An empty or outdated disk, or a damaged WAL, costs a replica its vote | architecture |
-| D7† | One replica's corruption reaches no guest or learner, and a peer repairs it | guarantees |
+| D7 | One replica's corruption reaches no guest or learner, and a peer repairs it | guarantees |
 | D8 | Without an intact reachable copy, a read fails with EIO after 30 s | guarantees |
 | D9† | ENOSPC needs two full servers; reads, trims and deletions go on. **Weaker:** all trims worked; partial-block ones now count as writes after 1,024 of a volume or about 4,096 on a server, and all can stop if another program takes the reserve | space |
 | D10† | Starting, reading and deleting need no free space | disk-format |
@@ -58,6 +58,9 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D26 | *New.* A returning replica that proves a lost write makes the volume unavailable, with an event | failures |
 | D27 | *New.* A controller that more servers or gateways reach than the leader replaces it in about 3 to 7 s | failures |
 | D28 | *New.* The scrub continues after a restart, from a position saved at least every 30 s | sizing, disk-format |
+| D29 | *New.* A block's 128-bit checksum detects a lost, misdirected or torn disk write, also if the block ends in its own CRC32C. Every replica verifies a write before it acknowledges it | guarantees, disk-format |
+| D30 | *New.* The API acknowledges a change only after more than a third of the witnesses have stored it. Server modes, rebuild and space limits, verification and forced recovery are exempt | controller-recovery |
+| D31 | *New.* A former member is deleted only while its volume has three voters | volumes |
 
 ## Consistency
 
@@ -72,6 +75,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | C7 | A write of up to 1 MiB is atomic at any alignment | guests |
 | C8 | *New.* A concurrent snapshot splits no write of up to 1 MiB. One table implied that of unaligned trims and write-zeroes too, which a model tester showed to be false, and `guests.md` always denied | guarantees |
 | C9 | *New.* A read waits for the overlapping writes that a closed connection has left unanswered | guests |
+| C10 | *New.* A superseded writer never overwrites its successor, whatever it resends | guarantees |
 
 ## Rebuild and placement
 
@@ -79,7 +83,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 |---|---|---|
 | R1 | Digests of the learner's disk and a barrier over all versions precede a promotion | architecture |
 | R2 | Learner, primary and controller each check the epoch and the session | architecture |
-| R3† | A mismatch promotes nothing; a new learner is copied again, and its third mismatch replaces it. **Changed:** no majority decides. Replicas that pass their checksums and differ return EIO for that region, also after a failover, and nothing automatic changes or deletes a copy | architecture |
+| R3 | A mismatch promotes nothing; a new learner is copied again, and its third mismatch replaces it. **Changed:** no majority decides. Replicas that pass their checksums and differ return EIO for that region, also after a failover, and nothing automatic changes or deletes a copy | architecture |
 | R4† | A catch-up transfers only what was missed, and an interrupted copy resumes. **Unstated:** at most 5% is sent again | failures, architecture |
 | R5 | The two lanes carry at most five volume sizes | flow-control |
 | R6 | Slots and the rate limit bound rebuilds, and the fewest survivors go first; a last replica may use twice the slots | failures, flow-control |
@@ -89,7 +93,8 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | R10 | *New.* Rebuilds get 80% of the spare capacity and at least a tenth of the total, and restart after 20 s without progress; `rebuild priority` goes first | failures, architecture |
 | R11 | *New.* Load is rebalanced 60 s after a failure, without concentrating a volume in a rack | space |
 | R12 | *New.* A catch-up verifies all data that the replica already had | architecture |
-| R13 | *New.* A former member that disagrees with a majority of possibly one source is kept unchanged | architecture, runbook |
+| R13 | *New.* A held region outlasts a restart, a drain and the loss of a replica. The rest of the volume works, and `volume resolve` keeps the chosen replica's content, online | failures, runbook |
+| R14 | *New.* The members compare their metadata soon after each election, before a move deletes one of them, and every 1 to 24 hours | failures |
 
 ## Resources
 
@@ -122,7 +127,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | N3 | `BLOCK_STATUS` reports the allocation | guests |
 | N4 | Invalid requests get the listed errors and leave the connection usable | guests |
 | N5 | **Unstated:** a truncated request has no effect, and malformed input harms no other connection | |
-| N6 | `VOLUME+TOKEN` admits only that token, and is refused beside another client | guests |
+| N6 | `VOLUME+NUMBER` admits only that number, and is refused beside another client. **Weaker:** processes with one number shared the right to write | guests |
 | N7 | **Unstated:** a gateway replaces only a dead socket at `socket_path` | |
 | N8 | *New.* `+read-only` claims no right to write; `+force` with `force_attach` lifts a fence | guests |
 | N9 | *New.* A refused attachment gets `ERR_POLICY`, an unknown volume `ERR_UNKNOWN`, and a controller timeout of 10 s `ERR_SHUTDOWN` | guests |
@@ -142,7 +147,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | V7 | Fair sharing holds a busy volume's backlog in the gateway. **Unstated:** a floor of 8,192 requests or 64 MiB per second, and no effect without a neighbor | volumes |
 | V8 | An attachment or reservation prevents deletion, and snapshots require `--with-snapshots` | volumes |
 | V9 | `replica export` reads a stopped server without a cluster | volumes |
-| V10 | *New.* Deletions, with snapshots and grants, and rollbacks are reversible for 24 hours of leader time, unless space or a snapshot slot is needed; a wrong clock purges nothing | volumes |
+| V10 | *New.* Deletions, with snapshots and grants, and rollbacks are reversible for 24 hours of leader time, unless space is needed; the snapshot limit refuses a request instead of purging, and a wrong clock purges nothing | volumes |
 | V11 | *New.* Protection prevents deletion and rollback | volumes |
 | V12 | *New.* A killed import's volume refuses clients | volumes |
 | V13 | *New.* Flattening is online and keeps the content; `replica export --salvage` lists the ranges that it zeroes | snapshots, volumes |
@@ -155,12 +160,12 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | M1 | One gateway holds a volume at a time | guests |
 | M2 | A forced change gives the previous gateway EIO, even if it is unreachable; the command fails after 10 s if the servers have not confirmed the stored change | guests, CHANGELOG |
 | M3 | A reservation needs no client, and only force overrides a holder | guests |
-| M4† | The first connection attaches and the last one detaches. **Weaker:** a stopped gateway keeps the volume, and a process that has lost a connection keeps it until it exits. **Unstated:** listings do not attach | guests |
-| M5† | A handoff's destination reads while its source writes, and its first write or `--complete` ends the source's token. **Weaker:** its writable connection now needs the controllers | guests |
-| M6 | The destination takes the volume and its reservation at its first write, or when the source has no client | guests |
+| M4 | The first connection attaches and the last one detaches. **Weaker:** a stopped gateway keeps the volume, and a process that has lost a connection keeps it until it exits. **Unstated:** listings do not attach | guests |
+| M5 | A handoff's destination reads while its source writes, and its first write or `--complete` ends the source's token. **Weaker:** its writable connection now needs the controllers | guests |
+| M6 | The destination takes the volume and its reservation at its first write or `--complete`, and under a plain name also when the source has no client | guests |
 | M7 | The source may resume after a successful `--cancel`, which fails after a takeover | guests |
 | M8 | *New.* A forced attach, detach or recovery, a handoff or its cancellation, a grant's removal and a gateway's revocation fence the gateway. A fence outlasts restarts and `force_attach`, and passes to the next volume of that name, until `volume attach` or `handoff` lifts it | guests, security |
-| M9† | *New.* Under a plain name only the first local process may write, on any number of connections and across gateway restarts; others get a read-only disk. Forked workers count as their parent | guests |
+| M9 | *New.* Under a plain name only the first local process may write, on any number of connections and across gateway restarts; others get a read-only disk. Forked workers count as their parent | guests |
 | M10 | *New.* `multi-writer on` admits several on one gateway; `off` needs a detached volume | guests |
 | M11 | *New.* A restarted gateway releases a volume after about 10 s unless a process with the right to write may still run | guests |
 | M12 | *New.* Credentials, machine ID, host name and `socket_path` identify a gateway; a cloned machine fences its original | guests |
@@ -175,7 +180,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | F3 | A volume that heals unaided is refused, and a half-built replica needs `--from`, as does any choice that could discard data of an online former member | volumes |
 | F4 | The outcome equals a power loss at the stated position, with the listed ranges zeroed | volumes |
 | F5 | The guest is fenced, and I/O waits for a second replica | volumes |
-| F6 | A dropped replica is deleted when its server returns | volumes |
+| F6 | **Changed:** a dropped replica stays readable by `replica export` until `volume discard-replicas` or the volume's purge | volumes |
 | F7 | *New.* It cancels a running import, and a snapshot or rollback that the replica has not received | volumes |
 
 ## Controller recovery
@@ -184,12 +189,12 @@ All are new, and on the page controller-recovery.
 
 | ID | Promise |
 |---|---|
-| CR1† | With at most one server omitted or without its disk, no acknowledged write is lost; a volume in doubt needs `recovery accept` |
+| CR1 | With at most one server omitted or without its disk, no acknowledged write is lost; a volume in doubt needs `recovery accept` |
 | CR2 | A recovery reuses no epoch or ID, servers delete only what the controllers have removed, and old directories cannot join. **Weaker:** across a restore, IDs are only probably unique |
 | CR3† | A guest continues if its primary or two replicas kept running; otherwise it gets EIO. Until admitted, a gateway is fenced from the other recovered volumes, and from later volumes with their names. **Weaker:** the guest of a volume that needs `recovery accept` also gets EIO |
 | CR4 | A directory of any age supplies snapshot names, revocations, modes, protection and limits. **Weaker:** its grants are only suggested |
 | CR5 | Only `retention purge` ends the retention of a volume that was deleted earlier |
-| CR6† | A volume gets a name only if it is proved to have had it last; otherwise it becomes `recovered-ID`. Only the operator chooses between two histories |
+| CR6 | A volume gets a name only if it is proved to have had it last; otherwise it becomes `recovered-ID`. Only the operator chooses between two histories |
 | CR7 | A volume that the kept directory has purged stays `unconfirmed`; the name of any other `unconfirmed` or `missing` volume is reserved. No volume is created before `recovery finish`, and no admission covers an accepted or discarded name |
 | CR8 | An unfinished import stays incomplete |
 
@@ -241,12 +246,13 @@ All are new, and on the page controller-recovery.
 
 | ID | Promise | Page |
 |---|---|---|
-| U1 | Data of any earlier release opens | operations |
+| U1 | Data of both earlier releases opens, also if the node is killed during its conversion | upgrade |
 | U2 | Differing protocol versions are refused and logged; a newer directory is left unchanged | operations |
 | U3 | The package starts no service, and only reloads a running gateway; the installation fails if that has not reloaded within 100 s | deployment, operations |
 | U4 | Its removal leaves data and credentials | operations |
-| U5 | *New.* Guests stay connected through the upgrade from 0.1.0, and wait until servers and controllers have restarted; TLS clients must disconnect, and every gateway must reload first | CHANGELOG |
+| U5 | *New.* All nodes restart together. Local guests of ca7fcc2 reconnect and stay their volumes' writers. **Weaker:** guests stayed connected; all others must now be stopped | upgrade |
 | U6 | *New.* Each role has its own user, and `systemctl start` returns when the node is ready | deployment |
+| U7 | *New.* Earlier checksums are converted online, and the final comparison holds a region that was already wrong on one member | guarantees, disk-format |
 
 ## API, command line and configuration
 
@@ -273,7 +279,7 @@ All are new, and on the page controller-recovery.
 | G3 | Controllers and servers confine a gateway to its grants | security |
 | G4 | `grant remove` and a gateway's revocation return once the primary enforces them, or fail after 10 s; they wait for all replicas if the gateway has read a snapshot. An NBD client's revocation waits for the gateways, and a server's or controller's for the nodes that accept its credentials. One failed pattern does not prevent the removal of the others | security |
 | G5 | A grant includes snapshots and excludes clones; one by name ends with its volume | security |
-| G6† | Expired and revoked credentials are refused, and a revocation closes connections; later credentials work | security |
+| G6† | Expired and revoked credentials are refused, whatever their date and without the serial log, and a revocation closes connections. **Weaker:** all later credentials worked; they now need the next generation | security |
 | G7 | Rotation takes no restart and causes no I/O error, also for open NBD connections of a dropped authority; first use revokes the predecessors | security |
 | G8 | A TLS client is confined to its patterns. **Weaker:** it needs a token to write, and other clients may read the volume | security |
 | G9 | Credentials, guest data and by default the socket have mode 0600, and data directories 0700. **Unstated:** the mode of exports and streams | security, configuration |
@@ -347,5 +353,10 @@ All are new, and on the page controller-recovery.
 | X44 | *New.* A retry of a revocation with `includes_used` can revoke later credentials | A2, G6 | api |
 | X45 | *New.* Stored revocations also apply in a new cluster with the same authority, which does not list them | G16 | security |
 | X46 | *New.* After `volume delete` has failed with a timeout, a gateway that is partitioned together with the replicas can still read the snapshots | S6 | snapshots |
+| X47 | *New.* If replicas differ although each passes its checksums, the primary's content is read and copied until the next comparison | P2, R3 | guarantees |
+| X48 | *New.* Lifting a fence readmits an old guest with a plain name, and a process that closes its last connection must not resend its writes | C10 | guarantees |
+| X49 | *New.* Changes time out and promotions wait while at most a third of the witnesses are online | B1, D18 | controller-recovery |
+| X50 | *New.* A controller recovery can lose held regions | R13 | controller-recovery |
+| X51 | *New.* A retained replica occupies space, and can block a rebuild or a drain | D18, O2 | volumes |
 
 The manual has dropped X4 (a restored disk after 64 boots), X14 (a catch-up skipped unchanged regions), X18 (unexplained dead space) and X19 (a deferred third copy).
