@@ -14,7 +14,7 @@ use crate::{ClusterState, Command};
 
 /// With 2% of the servers down at random, 6 of 15 witnesses are absent with a probability of 3 * 10^-7.
 const MAX_WITNESS_COUNT: usize = 15;
-/// The largest set with a write quorum of two. Lost witnesses stay in it, because a smaller one would have the same quorum.
+/// The largest set with a write quorum of two. A lost witness stays in it, because a smaller one would have the same quorum.
 const MIN_WITNESS_COUNT: usize = 5;
 
 #[derive(Default)]
@@ -76,14 +76,17 @@ fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> B
             continue;
         }
         let host_index = *host_counts.entry(&record.registration.host).and_modify(|count| *count += 1).or_insert(0);
-        let rack_index = *rack_counts.entry(&record.registration.rack).and_modify(|count| *count += 1).or_insert(0);
+        let rack_index =
+            *rack_counts.entry((&record.registration.rack, host_index)).and_modify(|count| *count += 1).or_insert(0);
         candidates.push((host_index, rack_index, *server_id));
     }
     if candidates.len() > MAX_WITNESS_COUNT {
         candidates.select_nth_unstable(MAX_WITNESS_COUNT);
         candidates.truncate(MAX_WITNESS_COUNT);
     }
-    lost_ids.truncate(MIN_WITNESS_COUNT.saturating_sub(candidates.len()));
+    // With two lost witnesses, the online ones would be no read quorum.
+    let lost_count = usize::from(candidates.len() < MIN_WITNESS_COUNT);
+    lost_ids.truncate(lost_count.max(REPLICA_COUNT.saturating_sub(candidates.len())));
     draining_ids.truncate(REPLICA_COUNT.saturating_sub(candidates.len() + lost_ids.len()));
     candidates.into_iter().map(|(_, _, server_id)| server_id).chain(lost_ids).chain(draining_ids).collect()
 }

@@ -24,3 +24,4 @@ mod scale;
 mod shards;
 mod shared_hosts;
 mod space;
+mod witnesses;

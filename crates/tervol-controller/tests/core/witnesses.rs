@@ -1,0 +1,30 @@
+//! The choice of the servers that unlock controllers after a cold start.
+
+use std::collections::BTreeMap;
+
+use crate::fixture::*;
+
+#[test]
+fn keep_at_most_one_lost_witness() {
+    let mut fixture = Fixture::new(5);
+    let lost_ids = Vec::from_iter(fixture.servers.keys().copied().take(2));
+    lost_ids.iter().for_each(|server_id| fixture.kill_server(*server_id));
+    fixture.run_for(TIMEOUT * 30);
+    let witness_ids = fixture.core.get_state().collect_witness_ids();
+    assert_eq!((witness_ids.len(), lost_ids.iter().filter(|id| witness_ids.contains(id)).count()), (4, 1));
+}
+
+#[test]
+fn give_three_racks_equal_witness_counts() {
+    for host_count in [18, 21, 24, 27] {
+        let mut fixture = Fixture::with_servers((0..6 * host_count).map(|index| {
+            build_registration(index, format!("host-{}", index % host_count), format!("rack-{}", index % 3))
+        }));
+        fixture.run_for(TIMEOUT * 10);
+        let mut rack_counts = BTreeMap::new();
+        for server_id in fixture.core.get_state().collect_witness_ids() {
+            *rack_counts.entry(&fixture.servers[&server_id].registration.rack).or_insert(0) += 1;
+        }
+        assert_eq!(Vec::from_iter(rack_counts.into_values()), [5, 5, 5], "host_count={host_count}");
+    }
+}
