@@ -14,11 +14,13 @@ fn start_scenario() -> Result<Scenario> {
     Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })
 }
 
+/// Forces a recovery, and then starts all nodes.
 pub fn recover_volume(scenario: &Scenario, options: &[&str]) -> Result<()> {
     let plan =
         wait_until(TIMEOUT, || scenario.run_tervol(&[&["volume", "recover", VOLUME, "--json"], options].concat()))?;
     let plan_id = serde_json::from_str::<Value>(&plan)?["plan_id"].to_string();
     scenario.run_tervol(&["volume", "recover", VOLUME, "--confirm", plan_id.trim_matches('"')])?;
+    scenario.start_all_nodes()?;
     // The final comparison exports one replica from each server.
     scenario.run_tervol(&["volume", "discard-replicas", VOLUME]).map(drop)
 }
@@ -72,7 +74,6 @@ fn recover_volume_and_snapshot_despite_missing_redirected_write() -> Result<()> 
     let statement = wait_until(TIMEOUT, || scenario.run_tervol(&["volume", "recover", VOLUME]))?;
     assert!(statement.contains("Any after LSN") && !statement.contains("ALL WRITES"), "{statement}");
     recover_volume(&scenario, &[])?;
-    scenario.start_all_nodes()?;
     scenario.wait_for_health()?;
     assert!(scenario.run_tervol(&["snapshot", "list", VOLUME])?.contains("first"));
     scenario.run_tervol(&["volume", "attach", VOLUME])?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tervol_harness::faults::{DiskFault, EventKind, FaultOptions};
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::wait_until;
 
 use super::lost_tails::{BLOCK, damage_logged_block, evict_second_backup};
@@ -60,7 +60,8 @@ fn heal_after_wal_damage_on_the_sole_member() -> Result<()> {
     damage_logged_block(&scenario, &scenario.primary)?;
     scenario.start_node(&scenario.primary)?;
     scenario.start_node(&scenario.backups[1])?;
-    expect_known_failure("the volume has no primary", || {
+    // The damage has no effect if a checkpoint has covered its WAL entry before the kill.
+    expect_intermittent_failure("the volume has no primary", || {
         wait_until(Duration::from_secs(8), || {
             let status = scenario.get_status()?;
             status.primary.as_ref().context("the volume has no primary")?;

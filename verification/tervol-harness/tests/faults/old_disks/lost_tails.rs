@@ -153,7 +153,6 @@ fn keep_and_report_returning_replica_that_proves_a_loss() -> Result<()> {
     assert_eq!(scenario.get_status()?.primary, None);
 
     recover_volume(&scenario, &["--from", holder])?;
-    scenario.start_node(&scenario.backups[1])?;
     scenario.wait_for_health()?;
     scenario.run_tervol(&["volume", "attach", VOLUME])?;
     assert!(scenario.volume.connect()?.read_at(offset, 4096)?[..] == BLOCK);
