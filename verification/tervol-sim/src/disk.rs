@@ -67,6 +67,7 @@ pub(crate) struct SimulatedDisk {
     /// This many of the next reads return EIO.
     pub read_error_count: u32,
     pub write_fault: Option<WriteFault>,
+    pub last_wal_damage_time: Option<std::time::Duration>,
     /// The effects of `write_fault` that the simulation has yet to record.
     pub new_damage: Vec<DamagedRange>,
     /// A write or flush of the current boot returned EIO.
@@ -98,6 +99,7 @@ impl SimulatedDisk {
             has_write_error: false,
             read_error_count: 0,
             write_fault: None,
+            last_wal_damage_time: None,
             new_damage: Vec::new(),
             has_failed: false,
             flipped_offsets: Vec::new(),

@@ -102,7 +102,14 @@ impl Ledger {
     /// Returns the blocks and snapshots that are equal at `position` and at `last`, or `None` if that log lacks `position`.
     pub fn compute_unchanged_content(&self, position: Position, last: Position) -> Option<Model> {
         let mut model = self.compute_model(position, &[]).ok().filter(|_| self.is_in_log(position, last))?;
-        let last_model = self.compute_model(last, &[]).ok()?;
+        // A later redirected write is unknown if a fault has destroyed its only copy. It then excuses no difference.
+        let mut unknown_records = Vec::new();
+        let last_model = loop {
+            match self.compute_model(last, &unknown_records) {
+                Ok(model) => break model,
+                Err(position) => unknown_records.push(Arc::new(Record { position, body: RecordBody::Omitted })),
+            }
+        };
         model.head.retain(|block, version| last_model.head.get(block) == Some(version));
         model.snapshots.retain(|id, _| last_model.snapshots.contains_key(id));
         Some(model)

@@ -230,7 +230,10 @@ impl Simulation {
                 self.iter_configs().filter(|config| self.servers[server].get_shard(config.volume_id) == shard);
             configs.any(|config| self.find_member_location(config, server).is_some())
         });
+        // Until a later batch follows, damage to the end of a WAL looks like a torn write, which the comparison accepts.
+        let mut damage_times = self.servers[server].disks.iter().filter_map(|disk| disk.last_wal_damage_time);
         let is_repaired = self.is_registered(server)
+            && damage_times.all(|time| self.now - time >= self.config.failure_timeout)
             && (has_member || !self.servers[server].is_corrupted)
             && self.servers[server].disks.iter().all(|disk| {
                 disk.read_error_count == 0 && disk.write_fault.is_none() && disk.flipped_offsets.is_empty()

@@ -293,6 +293,9 @@ impl Simulation {
         while let Some(DamagedRange { file, byte_range }) = self.servers[server].disks[shard].new_damage.pop() {
             trace!(self, "FAULT a write damages server-{server} shard={shard} file={file} byte_range={byte_range:?}");
             self.count_state(&format!("write_damage.{:?}", FileKind::from(file)));
+            if file == FileName::Wal {
+                self.servers[server].disks[shard].last_wal_damage_time = Some(self.now);
+            }
             self.servers[server].disks[shard].damage_log.record_damage(self.now, file, byte_range);
             self.servers[server].is_corrupted = true;
         }
