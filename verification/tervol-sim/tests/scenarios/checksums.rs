@@ -15,7 +15,10 @@ define_tests!(
 );
 
 pub fn repair_block_that_keeps_its_crc(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, ..]) = start_cluster(SimulationConfig::new(seed))?;
+    let mut config = SimulationConfig::new(seed);
+    // The primary must serve the read from its own copy.
+    config.replication_limits.hedged_read_percent = 0;
+    let (mut simulation, client, [a, ..]) = start_cluster(config)?;
     simulation.run_for(TIMEOUT / 10)?;
     assert!(simulation.corrupt_block_keeping_crc(a, 0, 0));
     simulation.read_block(client, 0)?;
