@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tervol_protocol::{Message, NetworkOutput, Node, NodeId, Revision, TimelinePosition, Timestamp};
 
-use crate::api::ApiError;
 use crate::leader::Leader;
 use crate::{AdminReply, AdminRequest, ClusterState, Command, StatusReader};
+use tervol_api::ApiError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ControllerOptions {

@@ -17,5 +17,4 @@ pub use state::{
     ImportCommand, ImportStep, MoveCause, PurgeCause, RecoveryCommand, Retention, ServerLoad, ServerRecord, SlowDelay,
     SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
 };
-pub use tervol_api::{self as api, client};
 pub(crate) use timeouts::Timeouts;

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tervol_controller::api::{ApiError, RevocationEntry};
-use tervol_controller::client::ClientError;
+use tervol_api::client::ClientError;
+use tervol_api::{ApiError, RevocationEntry};
 use tervol_transport::{
     CertificateAuthority, Credentials, Identity, IssueRequest, MAX_GENERATION, Role, SerialFields, find_authority_name,
     get_current_serial,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use rustix::process::Signal;
-use tervol_controller::api::Health;
+use tervol_api::Health;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 

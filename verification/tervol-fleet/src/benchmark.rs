@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt};
-use tervol_controller::api::{ClusterStatus, EventKind, Health, VolumeStatus};
+use tervol_api::{ClusterStatus, EventKind, Health, VolumeStatus};
 use tokio::time::sleep;
 
 use crate::FleetSize;

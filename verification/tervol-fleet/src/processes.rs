@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tervol_controller::client::ApiClient;
+use tervol_api::client::ApiClient;
 use tervol_transport::{CertificateAuthority, Credentials, Identity, Role};
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};

@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use rand::prelude::*;
 use rand_distr::{Exp, LogNormal};
 use rustc_hash::FxHashMap;
-use tervol_controller::api::{CreateVolumeRequest, EventKind};
+use tervol_api::{CreateVolumeRequest, EventKind};
 use tervol_controller::{AdminRequest, ClusterState, ControllerCore, ControllerOptions};
 use tervol_protocol::*;
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
-pub use tervol_controller::api::{Health, RebuildStatus, ReplicaState, ReplicaStatus, VolumeStatus};
+pub use tervol_api::{Health, RebuildStatus, ReplicaState, ReplicaStatus, VolumeStatus};
 
 /// Adds the fields that the first release does not print, so that one harness can measure both releases.
 pub(crate) fn parse_volume_status(fields: Map<String, Value>) -> serde_json::Result<VolumeStatus> {

@@ -1,7 +1,7 @@
 //! Counts the evictions and elections that the injected failure does not explain.
 
 use serde::Serialize;
-use tervol_controller::api::{Event, EventKind};
+use tervol_api::{Event, EventKind};
 
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub struct FalseFailures {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rand::rngs::SmallRng;
-use tervol_controller::api::{BaseSource, RebuildLimits};
+use tervol_api::{BaseSource, RebuildLimits};
 use tervol_protocol::{BLOCK_BYTES, REGION_BYTES, ShardOptions};
 use tervol_server::{ReplicationLimits, ScrubOptions};
 use tervol_storage::StoreOptions;

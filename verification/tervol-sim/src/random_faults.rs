@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rand::rngs::SmallRng;
+use tervol_api::ServerMode;
 use tervol_controller::AdminRequest;
-use tervol_controller::api::ServerMode;
 
 use self::catalog::{FAULTS, Fault, STEPS};
 use crate::config::choose;

@@ -10,7 +10,7 @@ use tervol_protocol::{
 };
 
 use crate::ClusterState;
-use crate::api::{IoRates, Latency, VolumeIo};
+use tervol_api::{IoRates, Latency, VolumeIo};
 
 /// With 20 bytes per sample, 40,000 busy volumes take 49 MiB.
 const HISTORY_CAPACITY: usize = 60;

@@ -12,8 +12,8 @@ use self::goal::Goal;
 use super::context::LeaderContext;
 use super::servers::{Reservation, ServerTable};
 use super::volumes::{PendingCommand, VolumeReconciler};
-use crate::api::ApiError;
 use crate::{ClusterState, Command, ElectionCause};
+use tervol_api::ApiError;
 
 pub use self::request::{AdminReply, AdminRequest};
 

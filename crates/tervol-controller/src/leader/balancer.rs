@@ -18,8 +18,8 @@ use tervol_protocol::{REPLICA_COUNT, ServerId, Timestamp, VolumeId};
 
 use super::servers::{ServerObservation, ServerTable};
 use super::view::VolumeView;
-use crate::api::{RebalanceStatus, ServerMode};
 use crate::{BalanceScope, ClusterState, Command, ElectionCause, ServerRecord, Timeouts};
+use tervol_api::{RebalanceStatus, ServerMode};
 
 /// Differences of less than this fraction of the mean are left alone.
 const TOLERANCE_DIVISOR: u64 = 10;

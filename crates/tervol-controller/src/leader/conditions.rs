@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tervol_protocol::{ServerId, VolumeId};
 
 use super::view::ClusterView;
-use crate::api::Health;
+use tervol_api::Health;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum RepairStage {

@@ -7,7 +7,7 @@ use tervol_protocol::{BootId, ControlCommand, GATEWAY_REPORT_INTERVAL, GatewayId
 
 use super::StatusReader;
 use crate::ClusterState;
-use crate::api::GatewayStatus;
+use tervol_api::GatewayStatus;
 
 /// A running gateway reports at least once in this time.
 const SILENCE_TIMEOUT: Duration = GATEWAY_REPORT_INTERVAL.saturating_mul(3);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tervol_protocol::{ControlCommand, ReplicaLocation, ServerId, Timestamp};
 
 use super::view::VolumeView;
-use crate::api::ServerMode;
+use tervol_api::ServerMode;
 
 #[derive(Default)]
 pub(super) struct HandoverPlanner {

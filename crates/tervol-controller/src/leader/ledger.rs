@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{Registration, ReplicaSpace, SpaceReport, VolumeId};
 
-use crate::api::SpaceLevel;
+use tervol_api::SpaceLevel;
 
 /// The levels are this fraction of the usable space apart.
 const LEVEL_STEP_DIVISOR: u64 = 20;

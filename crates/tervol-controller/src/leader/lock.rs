@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Registration, ServerId, Timestamp};
 
-use crate::api::{ApiError, ControllerLock};
 use crate::state::{compute_read_quorum, is_disk_current};
 use crate::{ClusterState, Command};
+use tervol_api::{ApiError, ControllerLock};
 
 pub(super) struct Lock {
     witness_sets: [BTreeSet<ServerId>; 2],

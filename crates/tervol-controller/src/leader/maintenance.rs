@@ -6,7 +6,7 @@ use tervol_protocol::{Member, REPLICA_COUNT, ServerId, Timestamp};
 
 use super::view::VolumeView;
 use crate::ClusterState;
-use crate::api::{Health, ServerMode, UnclaimedState};
+use tervol_api::{Health, ServerMode, UnclaimedState};
 
 /// Returns why a drain or removal of `server_id` leaves records on it that no volume has.
 pub(super) fn find_unclaimed_blocker(state: &ClusterState, server_id: ServerId) -> Option<String> {

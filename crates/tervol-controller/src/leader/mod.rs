@@ -63,8 +63,8 @@ use self::throttle_log::ThrottleLog;
 use self::verify::VerificationTable;
 use self::view::ClusterView;
 use self::volumes::VolumeReconciler;
-use crate::api::ApiError;
 use crate::{Applied, ClusterState, Command, Timeouts};
+use tervol_api::ApiError;
 
 pub(crate) use self::activity::HISTORY_DURATION;
 pub use self::admin::{AdminReply, AdminRequest};

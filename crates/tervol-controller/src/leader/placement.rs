@@ -8,8 +8,8 @@ use super::hosts;
 use super::images::{Image, ImagePenalty};
 use super::ledger::Demand;
 use super::servers::{Resource, ServerObservation, ServerTable};
-use crate::api::{ServerMode, SpaceLevel};
 use crate::{ClusterState, ServerRecord};
+use tervol_api::{ServerMode, SpaceLevel};
 
 /// The search stops after this many servers without a penalty, so its cost is independent of the fleet.
 const SAMPLE_SIZE: usize = 32;

@@ -10,7 +10,7 @@ use super::balancer::{Balancer, Fleet, Handover, Move, Round};
 use super::context::LeaderContext;
 use super::servers::Resource;
 use crate::ClusterState;
-use crate::api::RebalanceStatus;
+use tervol_api::RebalanceStatus;
 
 impl Leader {
     pub(super) fn run_balancer(

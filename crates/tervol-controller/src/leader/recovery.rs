@@ -10,8 +10,8 @@ use tervol_protocol::{
 use super::context::{LeaderContext, UniqueIds};
 use super::view::{ClusterView, VolumeView};
 use crate::VolumeRecord;
-use crate::api::{ApiError, DroppedReplica, EventKind, RecoveryOutcome, RecoveryPlan, RecoveryStatus, WriteLoss};
 use crate::state::{MAX_RETAINED_REPLICA_COUNT, RecoveryOrder, compute_seal_quorum};
+use tervol_api::{ApiError, DroppedReplica, EventKind, RecoveryOutcome, RecoveryPlan, RecoveryStatus, WriteLoss};
 
 const RECOVERY_CAPACITY: usize = 1024;
 
@@ -126,7 +126,7 @@ impl RecoveryPlanner {
             let mut finished = self.recoveries.extract_if(.., |_, recovery| recovery.status.outcome.is_some());
             finished.next().ok_or(ApiError::Overloaded)?;
         }
-        let plan_id = ids.allocate_id() % crate::api::EXACT_INTEGER_LIMIT;
+        let plan_id = ids.allocate_id() % tervol_api::EXACT_INTEGER_LIMIT;
         let status = RecoveryStatus { plan_id, completed_bytes: 0, total_bytes: 0, outcome: None };
         let recovery = PlannedRecovery {
             volume_id,

@@ -4,9 +4,9 @@ use tervol_protocol::{BootId, ControlCommand, NodeId, Registration, ServerId, Ti
 
 use super::Leader;
 use super::view::ClusterView;
-use crate::api::ServerMode;
 use crate::state::is_next_boot;
 use crate::{ClusterState, Command};
+use tervol_api::ServerMode;
 
 impl Leader {
     pub(super) fn send_challenge(&mut self, state: &ClusterState, server_id: ServerId, boot_id: BootId) {

@@ -21,7 +21,7 @@ use super::progress::SessionProgress;
 use super::servers::{Reservation, Resource};
 use super::view::VolumeView;
 use crate::Command;
-use crate::api::ServerMode;
+use tervol_api::ServerMode;
 
 /// Consecutive sessions without progress before their target may be replaced.
 const MAX_FAILURE_COUNT: u32 = 3;

@@ -12,9 +12,9 @@ use super::snapshots::send_snapshot_list;
 use super::view::VolumeView;
 use super::volumes::VolumeTracker;
 use super::witnesses::collect_blocking_witnesses;
-use crate::api::ServerMode;
 use crate::state::{AttachCommand, is_proposal_resolved};
 use crate::{ClusterState, Command, ElectionCause, VolumeRecord};
+use tervol_api::ServerMode;
 
 impl Leader {
     /// The answer lets the server propose evictions, so a leader that would ignore them sends none.
@@ -129,7 +129,7 @@ impl Leader {
             max_bytes_per_second: limits.max_bytes_per_second,
             is_pacing_enabled: limits.is_pacing_enabled,
             is_coalescing_enabled: limits.is_coalescing_enabled,
-            is_source_balancing_enabled: limits.base_source == crate::api::BaseSource::Auto,
+            is_source_balancing_enabled: limits.base_source == tervol_api::BaseSource::Auto,
             has_retained_items: self.purger.retaining_servers.contains(&server_id),
         };
         let is_update_due = self.servers.poll_settings_update(now, server_id, settings);

@@ -12,9 +12,9 @@ use super::ledger::{Demand, SpaceAccount};
 use super::placement::{PlacementRequest, check_server};
 use super::servers::ServerTable;
 use super::view::VolumeView;
-use crate::api::{MAX_RETAINED_PAGE_SIZE, RetainedQuery, RetainedStatus, SpaceLevel};
 use crate::state::RetainedItem;
 use crate::{ClusterState, Command, PurgeCause, Timeouts, VolumeRecord};
+use tervol_api::{MAX_RETAINED_PAGE_SIZE, RetainedQuery, RetainedStatus, SpaceLevel};
 
 /// Each tick of the retention clock is a log entry, and an item outlives its period by up to two ticks.
 const TICKS_PER_PERIOD: u64 = 100;

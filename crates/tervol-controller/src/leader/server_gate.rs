@@ -11,8 +11,8 @@ use tervol_protocol::{
 
 use super::lock::Lock;
 use super::outbox::Outbox;
-use crate::api::{ApiError, ControllerRecoveryStatus};
 use crate::{ClusterState, Command, RecoveryCommand, Timeouts};
+use tervol_api::{ApiError, ControllerRecoveryStatus};
 
 /// Each inventory becomes a command of about 50 KB, and a whole fleet's would stall the Raft log.
 const INVENTORY_REQUESTS_PER_INTERVAL: usize = 128;

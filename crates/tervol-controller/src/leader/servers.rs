@@ -13,8 +13,8 @@ use tervol_protocol::{
 use super::ledger::SpaceAccount;
 use super::outbox::Outbox;
 use super::performance::PerformanceTable;
-use crate::api::ServerMode;
 use crate::{ClusterState, Command, Timeouts};
+use tervol_api::ServerMode;
 
 /// More lost servers than both of these, in several racks, are a partition or a power failure, not a set of dead disks.
 const MASS_OUTAGE_FRACTION: f64 = 0.1;

@@ -13,9 +13,9 @@ use super::outbox::Outbox;
 use super::placement::{PlacementRequest, Rejection, Rejections, check_server};
 use super::servers::Resource;
 use super::view::{ClusterView, VolumeView};
-use crate::api::{ApiError, ParentStatus, SnapshotStatus};
 use crate::state::{CloneCommand, SnapshotCommand, SnapshotCommandKind, SnapshotRecord};
 use crate::{ClusterState, Command, VolumeRecord};
+use tervol_api::{ApiError, ParentStatus, SnapshotStatus};
 
 pub(super) struct SnapshotGoal {
     pub volume_id: VolumeId,

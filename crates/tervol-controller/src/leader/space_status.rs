@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use super::StatusReader;
 use super::conditions::ConditionIndex;
 use super::status::is_listed;
-use crate::api::{SpaceLevel, SpaceLimits, SpaceSummary};
+use tervol_api::{SpaceLevel, SpaceLimits, SpaceSummary};
 
 const MAX_SERVER_COUNT: usize = 200;
 

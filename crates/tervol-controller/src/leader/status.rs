@@ -9,11 +9,11 @@ use super::maintenance::{
 };
 use super::snapshots::describe_snapshot;
 use super::view::VolumeView;
-use crate::api::{
+use crate::{ClusterState, ServerRecord, VolumeRecord};
+use tervol_api::{
     ApiError, AttachmentStatus, ClusterStatus, Health, RebuildLimits, RebuildStatus, ReplicaState, ReplicaStatus,
     ServerDetails, ServerMode, ServerPage, ServerStatus, VerifyStatus, VolumePage, VolumeStatus,
 };
-use crate::{ClusterState, ServerRecord, VolumeRecord};
 
 const MAX_DEGRADED_VOLUME_COUNT: usize = 200;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -78,7 +78,7 @@ impl<'a> StatusReader<'a> {
         server_ids.chain(self.leader.gateways.iter_online_ids(self.now).map(NodeId::Gateway)).collect()
     }
 
-    pub fn get_controller_recovery(&self) -> crate::api::ControllerRecoveryStatus {
+    pub fn get_controller_recovery(&self) -> tervol_api::ControllerRecoveryStatus {
         self.leader.gate.describe_recovery(self.state)
     }
 
@@ -90,7 +90,7 @@ impl<'a> StatusReader<'a> {
             format!(
                 "changes and promotions wait for the offline witnesses {}: start them, or run `tervol server remove` for \
                  each that is lost for good",
-                crate::api::format_server_names(&self.state.list_server_names(server_ids))
+                tervol_api::format_server_names(&self.state.list_server_names(server_ids))
             )
         })
     }
@@ -217,16 +217,16 @@ impl<'a> StatusReader<'a> {
         &self,
         config: &tervol_protocol::VolumeConfig,
         is_standby: bool,
-    ) -> Option<crate::api::TokenStatus> {
+    ) -> Option<tervol_api::TokenStatus> {
         let issued = config.get_writer_record(is_standby).token?;
-        Some(crate::api::TokenStatus {
+        Some(tervol_api::TokenStatus {
             export_name: tervol_protocol::ExportName::from_token(&config.name, issued.token).to_string(),
             gateway: self.state.find_gateway_name(issued.gateway_id).map(str::to_owned),
             is_required: issued.is_required,
         })
     }
 
-    pub fn list_snapshots(&self, name: &str) -> Result<Vec<crate::api::SnapshotStatus>, ApiError> {
+    pub fn list_snapshots(&self, name: &str) -> Result<Vec<tervol_api::SnapshotStatus>, ApiError> {
         let record = self.state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.to_owned() })?;
         let space = self.build_view(record).find_space();
         Ok(record.registry.iter_visible_snapshots().map(|snapshot| describe_snapshot(snapshot, space)).collect())
@@ -251,7 +251,7 @@ impl<'a> StatusReader<'a> {
         self.state.get_limits()
     }
 
-    pub fn get_recovery_plan(&self, plan_id: u64) -> Result<crate::api::RecoveryStatus, ApiError> {
+    pub fn get_recovery_plan(&self, plan_id: u64) -> Result<tervol_api::RecoveryStatus, ApiError> {
         self.leader.recoveries.get_status(plan_id)
     }
 
@@ -315,7 +315,7 @@ impl<'a> StatusReader<'a> {
             has_rebuild_priority: config.has_rebuild_priority,
             is_protected: record.is_protected,
             is_incomplete: record.import_token.is_some(),
-            health: if record.import_token.is_some() { crate::api::Health::Unavailable } else { view.compute_health() },
+            health: if record.import_token.is_some() { tervol_api::Health::Unavailable } else { view.compute_health() },
             epoch: config.epoch,
             primary: record.find_primary_server().map(|server_id| self.state.get_server_name(server_id).to_owned()),
             election_wait: tracker
@@ -323,7 +323,7 @@ impl<'a> StatusReader<'a> {
                 .and_then(|_| view.describe_election_wait()),
             replicas: members.chain(learners).collect(),
             retained_replicas: (config.retained_replicas.iter())
-                .map(|replica| crate::api::RetainedReplicaStatus {
+                .map(|replica| tervol_api::RetainedReplicaStatus {
                     server: self.state.get_server_name(replica.server_id).to_owned(),
                     replica_id: replica.replica_id,
                     requires_discard: replica.requires_discard,
@@ -343,7 +343,7 @@ impl<'a> StatusReader<'a> {
             checksum_conversion: view.find_report().and_then(|report| report.checksum_conversion),
             throttle: view.find_report().and_then(|report| report.throttle).and_then(|throttle| {
                 let server = self.state.get_server_name(record.find_server(throttle.replica_id)?).to_owned();
-                Some(crate::api::ThrottleStatus { cause: throttle.cause, server })
+                Some(tervol_api::ThrottleStatus { cause: throttle.cause, server })
             }),
             io: self.leader.activity.find_io(self.now, config.volume_id),
             placement_error: tracker.and_then(|tracker| tracker.repair.placement_error.clone()),

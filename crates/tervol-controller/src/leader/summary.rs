@@ -10,7 +10,7 @@ use super::conditions::{ConditionIndex, RepairStage};
 use super::progress::SessionProgress;
 use super::status::is_listed;
 use crate::VolumeRecord;
-use crate::api::{Health, OfflineServer, RepairSummary, ServerMode, ServerStatus};
+use tervol_api::{Health, OfflineServer, RepairSummary, ServerMode, ServerStatus};
 
 const MAX_OFFLINE_SERVER_COUNT: usize = 200;
 

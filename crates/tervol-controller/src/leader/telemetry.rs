@@ -3,8 +3,8 @@
 use tervol_protocol::{GuestLatency, MAX_STALE_SESSION_REPORTS, ServerId, Telemetry, Timestamp, VolumeReport};
 
 use super::{Leader, StatusReader};
-use crate::api::{ApiError, Event, EventQuery, ServerStatus};
 use crate::{ClusterState, Command};
+use tervol_api::{ApiError, Event, EventQuery, ServerStatus};
 
 impl Leader {
     pub(super) fn record_telemetry(

@@ -8,7 +8,7 @@ use tervol_protocol::{DelayTotal, ServerId, VolumeId};
 
 use super::StatusReader;
 use crate::VolumeRecord;
-use crate::api::{ActiveServer, ActiveVolume, ApiError, IoRates, Latency, TopOrder, TopQuery, TopStatus, VolumeIo};
+use tervol_api::{ActiveServer, ActiveVolume, ApiError, IoRates, Latency, TopOrder, TopQuery, TopStatus, VolumeIo};
 
 const MAX_ROW_COUNT: usize = 1000;
 

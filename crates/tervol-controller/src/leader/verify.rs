@@ -8,8 +8,8 @@ use tervol_protocol::{
 
 use super::context::{LeaderContext, UniqueIds};
 use super::view::ClusterView;
-use crate::api::{ApiError, DifferentRange, VerifyResult, VerifyStatus};
 use crate::{ClusterState, VolumeRecord};
+use tervol_api::{ApiError, DifferentRange, VerifyResult, VerifyStatus};
 
 const VERIFICATION_CAPACITY: usize = 1024;
 
@@ -59,7 +59,7 @@ impl VerificationTable {
             finished.next().ok_or(ApiError::Overloaded)?;
         }
         let status = VerifyStatus {
-            verify_id: ids.allocate_id() % crate::api::EXACT_INTEGER_LIMIT,
+            verify_id: ids.allocate_id() % tervol_api::EXACT_INTEGER_LIMIT,
             completed_bytes: 0,
             total_bytes: 0,
             outcome: None,

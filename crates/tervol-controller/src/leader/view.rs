@@ -7,9 +7,9 @@ use tervol_protocol::{
 };
 
 use super::servers::{ServerObservation, ServerTable};
-use crate::api::{Health, ServerMode};
 use crate::state::compute_seal_quorum;
 use crate::{ClusterState, Timeouts, VolumeRecord};
+use tervol_api::{Health, ServerMode};
 
 /// The committed state, joined with the leader's observations of the servers.
 #[derive(Clone, Copy)]

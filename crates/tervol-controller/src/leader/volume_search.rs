@@ -5,7 +5,7 @@ use tervol_protocol::{ServerId, VolumeId};
 
 use super::StatusReader;
 use crate::VolumeRecord;
-use crate::api::{ApiError, Health, VolumePage, VolumeQuery};
+use tervol_api::{ApiError, Health, VolumePage, VolumeQuery};
 
 impl StatusReader<'_> {
     /// Returns one page, and the number of matches on all pages.

@@ -8,9 +8,9 @@ use tervol_protocol::{ControlCommand, NodeId, REPLICA_COUNT, Revision, ServerId,
 
 use super::context::LeaderContext;
 use super::view::ClusterView;
-use crate::api::ServerMode;
 use crate::state::compute_write_quorum;
 use crate::{ClusterState, Command};
+use tervol_api::ServerMode;
 
 /// With 2% of the servers down at random, 6 of 15 witnesses are absent with a probability of 3 * 10^-7.
 const MAX_WITNESS_COUNT: usize = 15;

@@ -17,8 +17,8 @@ use super::monitoring::answer_scrape;
 use super::node_network::{EVENT_BATCH_CAPACITY, NodeNetwork, OutputBatch};
 use super::query_gate::QueryGate;
 use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
-use crate::api::{ApiError, Event};
 use crate::{Command, ControllerCore};
+use tervol_api::{ApiError, Event};
 
 /// Commands that arrive while this many entries are uncommitted wait and form a larger batch.
 const MAX_WRITES_IN_FLIGHT: usize = 4;

@@ -53,8 +53,8 @@ use self::recovery::Recovery;
 use self::state_machine::StateMachine;
 pub use self::survivor::read_surviving_state;
 use self::thread_pool::ThreadPool;
-use crate::api::ApiError;
 use crate::{AdminReply, ClusterState, ControllerCore, ControllerOptions};
+use tervol_api::ApiError;
 
 /// A member that lags a snapshot by more entries receives the snapshot.
 const RETAINED_ENTRY_COUNT: u64 = 256;

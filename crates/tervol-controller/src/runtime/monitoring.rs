@@ -14,8 +14,8 @@ use tokio::time::MissedTickBehavior;
 use super::Context;
 use super::http_api::add_runtime_status;
 use crate::ElectionKind;
-use crate::api::EventKind;
 use crate::web::{History, SAMPLE_INTERVAL};
+use tervol_api::EventKind;
 
 #[derive(Default)]
 struct Counters {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use reqwest::tls::TlsInfo;
 use tervol_transport::{CertificateInfo, Credentials};
 
-use crate::client::build_http_client;
+use tervol_api::client::build_http_client;
 
 pub(super) struct PeerConnections {
     credentials: Credentials,

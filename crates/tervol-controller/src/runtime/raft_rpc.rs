@@ -36,7 +36,7 @@ use super::peer_connections::PeerConnections;
 use super::recovery::History;
 use super::snapshot_file::{Snapshot, decode_with_header, encode_with_header};
 use super::{Batch, Context, Raft, RuntimeConfig, TypeConfig, compute_member_id};
-use crate::api::ApiError;
+use tervol_api::ApiError;
 
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Entries and snapshots travel in their stored encoding, so the two formats share one version.

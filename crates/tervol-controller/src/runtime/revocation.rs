@@ -7,8 +7,8 @@ use tervol_transport::Credentials;
 use super::Context;
 use super::actor::run_without_actor;
 use super::driver::commit_commands;
-use crate::api::ApiError;
 use crate::{ClusterState, Command};
+use tervol_api::ApiError;
 
 /// Makes the TLS layer refuse what `state` has revoked.
 pub(super) fn publish_revocations(credentials: &Credentials, state: &ClusterState) {

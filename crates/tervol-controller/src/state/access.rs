@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, Revocation, matches_volume_pattern};
 
 use super::{ClusterState, Transaction, VolumeRecord, VolumeUpdate};
-use crate::api::{ApiError, EventKind};
+use tervol_api::{ApiError, EventKind};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct AccessState {

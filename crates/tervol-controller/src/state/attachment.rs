@@ -8,7 +8,7 @@ use tervol_protocol::{
 };
 
 use super::{Transaction, VolumeRecord};
-use crate::api::EventKind;
+use tervol_api::EventKind;
 
 /// Gateway boots per volume whose latest request is remembered.
 const REQUEST_HISTORY_CAPACITY: usize = 8;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{Sharing, VolumeConfig, VolumeId};
 
 use super::{Command, Transaction, VolumeUpdate};
-use crate::api::EventKind;
+use tervol_api::EventKind;
 
 /// A request whose event is logged by a later command, once the servers have executed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]

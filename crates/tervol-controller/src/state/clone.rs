@@ -9,7 +9,7 @@ use tervol_protocol::{
 };
 
 use super::{ClusterState, Transaction, VolumeRecord};
-use crate::api::EventKind;
+use tervol_api::EventKind;
 
 /// Bounds the size of a config. The oldest ancestors are kept, because the most volumes share them.
 const MAX_ANCESTOR_COUNT: usize = 8;

@@ -7,7 +7,7 @@ use tervol_protocol::{
     ReplicaId, Revision, SealReport, ServerId, Session, SessionEndReason, VolumeId,
 };
 
-use crate::api::{RebuildLimits, ServerMode, SpaceLevel, SpaceLimits};
+use tervol_api::{RebuildLimits, ServerMode, SpaceLevel, SpaceLimits};
 
 /// Each command names the state that it was based on, so a stale or duplicate one has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -341,7 +341,7 @@ pub enum Command {
         #[n(0)]
         previous_version: u64,
         #[n(1)]
-        settings: crate::api::RetentionSettings,
+        settings: tervol_api::RetentionSettings,
     },
     /// Only logs an event.
     #[n(44)]

@@ -10,7 +10,7 @@ use tervol_protocol::{
 };
 
 use super::{ClusterState, Transaction, VolumeRecord};
-use crate::api::{ApiError, EventKind, HeldRangeStatus};
+use tervol_api::{ApiError, EventKind, HeldRangeStatus};
 
 const MAX_LOGGED_RANGE_COUNT: usize = 8;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tervol_protocol::{Epoch, Learner, Member, Primary, SealReport, VolumeConfig, VolumeId};
 
 use super::{ClusterState, ElectionCause, Transaction, VolumeRecord};
-use crate::api::EventKind;
+use tervol_api::EventKind;
 
 /// A committed record is on two members, so all members but one include a holder. Members without a vote count.
 pub(crate) fn compute_seal_quorum(config: &VolumeConfig) -> usize {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{ApiError, Event, EventQuery, MAX_EVENT_PAGE_SIZE};
+use tervol_api::{ApiError, Event, EventQuery, MAX_EVENT_PAGE_SIZE};
 
 /// Of each of the two queues.
 const EVENT_CAPACITY: usize = 10_000;

@@ -11,7 +11,7 @@ use super::{
     ClusterState, SnapshotCommand, SnapshotCommandKind, Transaction, VolumeRecord, validate_snapshot_name,
     validate_volume,
 };
-use crate::api::{AbortImportQuery, ApiError, EventKind, FinishImportRequest, StartImportRequest};
+use tervol_api::{AbortImportQuery, ApiError, EventKind, FinishImportRequest, StartImportRequest};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ImportCommand {

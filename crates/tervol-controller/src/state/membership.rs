@@ -9,7 +9,7 @@ use tervol_protocol::{
 };
 
 use super::{MoveCause, ReplicaRecord, Transaction, VolumeRecord};
-use crate::api::{EventKind, ProofRecord};
+use tervol_api::{EventKind, ProofRecord};
 
 /// A learner with this many digest mismatches is removed, so that a new replica starts from nothing. Those of a former
 /// member count only in regions that it has copied in full.

@@ -65,8 +65,8 @@ pub use self::update::VolumeUpdate;
 pub(crate) use self::volume::validate_volume;
 pub use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::{compute_read_quorum, compute_write_quorum};
-use crate::api::{Event, EventKind, RebuildLimits, SpaceLimits};
-pub(crate) use crate::api::{validate_grant, validate_name, validate_snapshot_name};
+use tervol_api::{Event, EventKind, RebuildLimits, SpaceLimits};
+pub(crate) use tervol_api::{validate_grant, validate_name, validate_snapshot_name};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterState {

@@ -22,7 +22,7 @@ use tervol_protocol::{
 use self::history::History;
 pub use self::survivor::SurvivingSettings;
 use super::{ClusterState, Transaction, VolumeRecord, Witnesses};
-use crate::api::{ApiError, EventKind, GatewayGrants, ServerMode, UnclaimedState, UnclaimedVolume};
+use tervol_api::{ApiError, EventKind, GatewayGrants, ServerMode, UnclaimedState, UnclaimedVolume};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum RecoveryCommand {

@@ -11,7 +11,7 @@ use tervol_protocol::{
 
 use super::attachment::AttachRequest;
 use super::{ElectionCause, SnapshotRegistry};
-use crate::api::ServerMode;
+use tervol_api::ServerMode;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ServerRecord {
@@ -39,7 +39,7 @@ pub struct ServerRecord {
     pub(crate) is_name_contested: bool,
     /// That of the last event. No decision depends on it.
     #[n(7)]
-    pub(crate) logged_space_level: crate::api::SpaceLevel,
+    pub(crate) logged_space_level: tervol_api::SpaceLevel,
     /// The delay for which a leader has flagged the server as slow.
     #[n(8)]
     pub(crate) slow_flag: Option<super::SlowDelay>,

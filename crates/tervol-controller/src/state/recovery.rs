@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{ConfigVersion, Damage, Epoch, ForcedRecovery, Member, Position, ReplicaId, Revision};
 
 use super::{ElectionCause, ReplicaRecord, Transaction, VolumeRecord};
-use crate::api::{ApiError, EventKind};
+use tervol_api::{ApiError, EventKind};
 
 /// A plan that the operator has confirmed, with the state that it describes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

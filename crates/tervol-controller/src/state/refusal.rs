@@ -3,7 +3,7 @@
 use tervol_protocol::{ServerId, StaleSessionReport};
 
 use super::{ClusterState, Transaction};
-use crate::api::EventKind;
+use tervol_api::EventKind;
 
 /// Servers repeat their reports, so each volume remembers this many of those that it has logged.
 const LOGGED_REFUSAL_CAPACITY: usize = 16;

@@ -5,7 +5,7 @@ use tervol_protocol::{BootId, DiskId, Registration, ReplicaId, Revision, ServerI
 
 use super::record::AbsentDisk;
 use super::{ElectionCause, ServerRecord, Transaction, VolumeRecord};
-use crate::api::{EventKind, ServerMode};
+use tervol_api::{EventKind, ServerMode};
 
 #[derive(Clone, Copy, PartialEq, Eq, derive_more::Display)]
 enum DiskState {

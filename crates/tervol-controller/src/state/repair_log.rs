@@ -3,7 +3,7 @@
 use tervol_protocol::{RepairReport, ServerId};
 
 use super::{ClusterState, Transaction};
-use crate::api::EventKind;
+use tervol_api::EventKind;
 
 impl ClusterState {
     pub(crate) fn is_repair_new(&self, server_id: ServerId, report: &RepairReport) -> bool {

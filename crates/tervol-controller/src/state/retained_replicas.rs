@@ -7,7 +7,7 @@ use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Position, REPLICA_COUNT, ReplicaId, ReplicaLocation, RetainedReplica, VolumeConfig};
 
 use super::{Transaction, VolumeRecord};
-use crate::api::EventKind;
+use tervol_api::EventKind;
 
 /// A forced recovery is refused while its volume has this many, because each of its configs lists them.
 pub(crate) const MAX_RETAINED_REPLICA_COUNT: usize = 64;

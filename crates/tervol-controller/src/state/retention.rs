@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, Revision, VolumeId, VolumeLifecycle, VolumeName};
 
 use super::{ClusterState, SnapshotCommand, SnapshotCommandKind, SnapshotRecord, Transaction, VolumeRecord};
-use crate::api::{ApiError, EventKind, RetentionSettings};
+use tervol_api::{ApiError, EventKind, RetentionSettings};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct RetentionState {

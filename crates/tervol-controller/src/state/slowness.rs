@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{DelayCause, ServerId, Throttle, VolumeId};
 
 use super::Transaction;
-use crate::api::EventKind;
+use tervol_api::EventKind;
 
 /// A mean delay of a server, and that of its peers at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, Encode, Decode)]

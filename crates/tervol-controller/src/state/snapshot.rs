@@ -14,7 +14,7 @@ use tervol_protocol::{
 
 use super::retention::Retention;
 use super::{ClusterState, Transaction, VolumeRecord, validate_snapshot_name};
-use crate::api::{ApiError, EXACT_INTEGER_LIMIT, EventKind};
+use tervol_api::{ApiError, EXACT_INTEGER_LIMIT, EventKind};
 
 /// A request can be repeated safely until this many later operations of its volume have ended.
 const TOKEN_HISTORY_CAPACITY: usize = 64;

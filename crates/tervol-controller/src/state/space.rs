@@ -3,7 +3,7 @@
 use tervol_protocol::ServerId;
 
 use super::Transaction;
-use crate::api::{EventKind, SpaceLevel, SpaceLimits};
+use tervol_api::{EventKind, SpaceLevel, SpaceLimits};
 
 const MAX_NAMED_VOLUME_COUNT: usize = 10;
 

@@ -3,7 +3,7 @@
 use tervol_protocol::{AttachError, ConfigVersion, ReplicaId, Revision, ServerId, VolumeConfig, VolumeId};
 
 use super::{ClusterState, Command, VolumeRecord};
-use crate::api::{Event, EventKind};
+use tervol_api::{Event, EventKind};
 
 /// The effects of one command that the leader must publish.
 #[derive(Debug, Default)]

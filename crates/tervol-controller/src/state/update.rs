@@ -6,7 +6,7 @@ use tervol_protocol::{GatewayId, IoLimits, VolumeId};
 
 use super::recovery::RecoveryOrder;
 use super::{Transaction, VolumeRecord, validate_name, validate_volume};
-use crate::api::{ApiError, EventKind};
+use tervol_api::{ApiError, EventKind};
 
 const UPDATE_HISTORY_CAPACITY: usize = 64;
 

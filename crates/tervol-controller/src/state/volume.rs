@@ -8,7 +8,7 @@ use tervol_protocol::{
 };
 
 use super::{ClusterState, ReplicaRecord, Transaction, VolumeChange, VolumeRecord};
-use crate::api::{ApiError, EventKind};
+use tervol_api::{ApiError, EventKind};
 
 /// The retry of a creation is recognized until this many volumes were deleted after its own.
 const DELETED_CREATION_CAPACITY: usize = 1024;

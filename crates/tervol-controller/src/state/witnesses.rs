@@ -12,7 +12,7 @@ use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Revision, ServerId};
 
 use super::{ClusterState, Transaction};
-use crate::api::{EventKind, ServerMode};
+use tervol_api::{EventKind, ServerMode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Witnesses {

@@ -5,8 +5,8 @@ use tervol_protocol::GATEWAY_REPORT_INTERVAL;
 
 use super::plot::{Axis, Plot, Series, format_latency};
 use super::{Page, PageQuery, PageView};
-use crate::api::{ActiveServer, Latency, TopOrder, TopStatus, VolumeIo, VolumeStatus};
 use crate::leader::HISTORY_DURATION;
+use tervol_api::{ActiveServer, Latency, TopOrder, TopStatus, VolumeIo, VolumeStatus};
 
 impl Page {
     pub(super) fn link_top(&self, sort: Option<TopOrder>) -> String {

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use maud::{Markup, html};
 
 use super::{Page, PageQuery, PageView};
-use crate::api::Event;
+use tervol_api::Event;
 
 impl Page {
     pub(super) fn render_events(&self) -> Markup {

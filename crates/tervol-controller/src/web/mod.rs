@@ -15,7 +15,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 pub use self::history::{History, SAMPLE_INTERVAL};
 use crate::StatusReader;
-use crate::api::{
+use tervol_api::{
     ApiError, ClusterStatus, Event, EventQuery, GatewayStatus, Latency, PageQuery, PageView, ServerStatus, TopQuery,
     TopStatus, VolumePage, VolumeQuery, VolumeStatus,
 };

@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 
-use crate::api::format_seconds;
+use tervol_api::format_seconds;
 
 /// The style sheet has this many colors.
 pub(super) const SERIES_CAPACITY: usize = 6;
@@ -35,7 +35,7 @@ pub(super) struct Plot<'a> {
 }
 
 pub(super) fn format_latency(seconds: f64) -> String {
-    crate::api::format_microseconds((seconds * 1e6).round() as u64)
+    tervol_api::format_microseconds((seconds * 1e6).round() as u64)
 }
 
 impl Plot<'_> {

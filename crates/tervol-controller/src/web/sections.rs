@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use maud::{Markup, html};
 
 use super::{Page, PageQuery};
-use crate::api::{Health, ServerMode, ServerStatus, SpaceLevel, VolumeStatus, format_seconds};
+use tervol_api::{Health, ServerMode, ServerStatus, SpaceLevel, VolumeStatus, format_seconds};
 
 /// In a larger cluster, a server is a small square with a tooltip.
 const MAX_LABELLED_SERVER_COUNT: usize = 48;

@@ -1,7 +1,7 @@
 //! The reports of gateways and servers: the parts of a latency, repairs and releases.
 
+use tervol_api::{EventKind, TopQuery};
 use tervol_controller::Command;
-use tervol_controller::api::{EventKind, TopQuery};
 use tervol_protocol::*;
 
 use crate::fixture::*;

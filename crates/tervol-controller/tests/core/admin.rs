@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 mod handoffs;
 mod retries;
 
-use tervol_controller::api::{ApiError, CreateVolumeRequest, RebuildLimits, VerifyResult};
+use tervol_api::{ApiError, CreateVolumeRequest, RebuildLimits, VerifyResult};
 use tervol_controller::{AdminReply, AdminRequest};
 use tervol_protocol::*;
 
@@ -105,12 +105,8 @@ fn keep_later_volume_when_deletion_is_repeated() {
     let mut fixture = Fixture::new(3);
     fixture.create_volume("db").unwrap();
     let volume_id = Some(fixture.get_config().volume_id.0);
-    let query = tervol_controller::api::DeleteVolumeQuery {
-        with_snapshots: true,
-        is_purged: true,
-        volume_id,
-        idempotency_token: None,
-    };
+    let query =
+        tervol_api::DeleteVolumeQuery { with_snapshots: true, is_purged: true, volume_id, idempotency_token: None };
     let deletion = AdminRequest::DeleteVolume { name: "db".into(), query };
     assert_eq!(fixture.execute(deletion.clone()), Ok(AdminReply::Done));
     fixture.create_volume("db").unwrap();
@@ -121,7 +117,7 @@ fn keep_later_volume_when_deletion_is_repeated() {
 fn delete_only_detached_volume() {
     let (mut fixture, servers) = Fixture::with_volume(3);
     let volume_id = fixture.get_config().volume_id;
-    let query = tervol_controller::api::DeleteVolumeQuery { is_purged: true, ..Default::default() };
+    let query = tervol_api::DeleteVolumeQuery { is_purged: true, ..Default::default() };
     let deletion = AdminRequest::DeleteVolume { name: "db".into(), query };
     assert_eq!(fixture.execute(deletion.clone()), Err(ApiError::VolumeAttached { name: "db".into() }));
     fixture
@@ -207,8 +203,7 @@ fn report_verification_outcome_or_interruption() {
     fixture.send(primary, report);
     let server = fixture.servers[&backup].registration.name.clone();
     let byte_range = REGION_BYTES..VOLUME_BYTES;
-    let differences =
-        vec![tervol_controller::api::DifferentRange { server: server.clone(), byte_range: byte_range.clone() }];
+    let differences = vec![tervol_api::DifferentRange { server: server.clone(), byte_range: byte_range.clone() }];
     assert_eq!(
         get_outcome(&fixture, verify_id),
         Some(VerifyResult::Different { server, byte_range, lsn: Lsn(7), differences })

@@ -6,7 +6,7 @@ mod names;
 mod restored_controllers;
 mod unresolved_volumes;
 
-use tervol_controller::api::{RetentionSettings, UnclaimedState};
+use tervol_api::{RetentionSettings, UnclaimedState};
 use tervol_controller::{AdminRequest, Command, RecoveryCommand};
 use tervol_protocol::*;
 
@@ -218,10 +218,7 @@ fn create_no_volume_while_a_server_has_a_newer_state() {
     let revision = Revision(state.get_revision().0 + 1000);
     let holdings = Holdings { cluster_id: Some(state.get_cluster_id()), revision, ..Holdings::default() };
     fixture.send(server_id, ControlRequest::Heartbeat(Heartbeat { holdings, ..fixture.build_heartbeat(server_id) }));
-    assert!(matches!(
-        fixture.create_volume("second"),
-        Err(tervol_controller::api::ApiError::ControllerRecoveryRequired { .. })
-    ));
+    assert!(matches!(fixture.create_volume("second"), Err(tervol_api::ApiError::ControllerRecoveryRequired { .. })));
     fixture.kill_server(server_id);
     fixture.run_for(TIMEOUT * 2);
     fixture.create_volume("second").unwrap();

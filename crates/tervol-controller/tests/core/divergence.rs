@@ -1,4 +1,4 @@
-use tervol_controller::api::{ApiError, CloneRequest, ServerMode, VerifyResult};
+use tervol_api::{ApiError, CloneRequest, ServerMode, VerifyResult};
 use tervol_controller::{AdminReply, AdminRequest, SnapshotCommandKind, VolumeUpdate};
 use tervol_protocol::{
     ControlRequest, Digest, HeldRange, HeldRegions, HoldCause, Lsn, REGION_BYTES, ServerId, SessionEndReason,

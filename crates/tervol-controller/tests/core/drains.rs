@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tervol_controller::api::ServerMode;
+use tervol_api::ServerMode;
 use tervol_protocol::SessionEndReason;
 
 use crate::fixture::*;
@@ -14,12 +14,12 @@ fn continue_replacement_delay_across_leader_changes() {
     fixture.kill_server(dead);
     fixture.propose_members(&[primary, backup]);
     for step_index in 0..12 {
-        let placement_count = fixture.count_events(tervol_controller::api::EventKind::LearnerPlaced);
+        let placement_count = fixture.count_events(tervol_api::EventKind::LearnerPlaced);
         assert!(step_index >= 10 || placement_count == 0, "a learner was placed before step_index={step_index}");
         fixture.run_for(REPLACEMENT_DELAY / 10);
         fixture.replace_leader();
     }
-    assert_eq!(fixture.count_events(tervol_controller::api::EventKind::LearnerPlaced), 1);
+    assert_eq!(fixture.count_events(tervol_api::EventKind::LearnerPlaced), 1);
 }
 
 #[test]

@@ -1,5 +1,5 @@
+use tervol_api::{EventKind, ServerMode};
 use tervol_controller::Command;
-use tervol_controller::api::{EventKind, ServerMode};
 use tervol_protocol::*;
 
 use crate::fixture::*;

@@ -1,6 +1,6 @@
 //! Actors, retention and paging of the event log.
 
-use tervol_controller::api::{Event, EventKind, EventQuery, ServerMode};
+use tervol_api::{Event, EventKind, EventQuery, ServerMode};
 use tervol_controller::{AdminRequest, Command};
 use tervol_protocol::GatewayId;
 

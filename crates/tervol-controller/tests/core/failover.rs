@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
+use tervol_api::{EventKind, Health};
 use tervol_controller::ElectionKind;
-use tervol_controller::api::{EventKind, Health};
 use tervol_protocol::*;
 
 use crate::fixture::*;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tervol_controller::api::{ApiError, CreateVolumeRequest, EventKind, VolumeStatus};
+use tervol_api::{ApiError, CreateVolumeRequest, EventKind, VolumeStatus};
 use tervol_controller::{AdminReply, AdminRequest, ClusterState, Command, ControllerCore, ControllerOptions};
 use tervol_protocol::*;
 

@@ -1,6 +1,6 @@
 //! A recovery plan states every loss, and its confirmation causes no other.
 
-use tervol_controller::api::{ApiError, EventKind, RecoveryOutcome, ServerMode, WriteLoss};
+use tervol_api::{ApiError, EventKind, RecoveryOutcome, ServerMode, WriteLoss};
 use tervol_controller::{AdminReply, AdminRequest, SnapshotCommandKind as Kind};
 use tervol_protocol::*;
 

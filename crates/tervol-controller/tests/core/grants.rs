@@ -1,6 +1,6 @@
 //! A gateway learns of, and attaches, only the volumes that are granted to it.
 
-use tervol_controller::api::ApiError;
+use tervol_api::ApiError;
 use tervol_controller::{AdminRequest, Command, VolumeUpdate};
 use tervol_protocol::*;
 

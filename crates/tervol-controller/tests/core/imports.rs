@@ -1,6 +1,6 @@
 //! An import's steps take effect only while it holds the volume.
 
-use tervol_controller::api::*;
+use tervol_api::*;
 use tervol_controller::{AdminRequest, ImportCommand, ImportStep, VolumeUpdate};
 use tervol_protocol::{AttachmentGeneration, BootId, ControlRequest};
 

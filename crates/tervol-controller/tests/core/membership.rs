@@ -1,4 +1,4 @@
-use tervol_controller::api::{EventKind, Health};
+use tervol_api::{EventKind, Health};
 use tervol_protocol::*;
 
 use crate::fixture::*;

@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
+use tervol_api::PageQuery;
+use tervol_api::{EventKind, EventQuery};
 use tervol_controller::StatusReader;
-use tervol_controller::api::PageQuery;
-use tervol_controller::api::{EventKind, EventQuery};
 use tervol_controller::web::{History, Page};
 use tervol_protocol::*;
 

@@ -1,6 +1,6 @@
 //! Server modes, planned moves and rebalancing.
 
-use tervol_controller::api::{ApiError, EventKind, RebalanceStatus, ServerDetails, ServerMode};
+use tervol_api::{ApiError, EventKind, RebalanceStatus, ServerDetails, ServerMode};
 use tervol_controller::{AdminReply, AdminRequest};
 use tervol_protocol::*;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_controller::api::{EventKind, ServerMode};
+use tervol_api::{EventKind, ServerMode};
 use tervol_protocol::*;
 
 use crate::fixture::*;

@@ -1,5 +1,5 @@
+use tervol_api::{EventKind, Health, ServerMode};
 use tervol_controller::AdminRequest;
-use tervol_controller::api::{EventKind, Health, ServerMode};
 use tervol_protocol::*;
 
 use crate::fixture::*;

@@ -1,4 +1,4 @@
-use tervol_controller::api::{EventKind, Health, RebuildLimits, ReplicaState};
+use tervol_api::{EventKind, Health, RebuildLimits, ReplicaState};
 use tervol_controller::{AdminRequest, Command};
 use tervol_protocol::*;
 
@@ -195,7 +195,7 @@ fn admit_next_rebuild_after_a_session_proposal_has_no_effect() {
     let (mut fixture, [primary, backup, dead]) = Fixture::with_volume(3);
     let limits = RebuildLimits {
         target_slots: Some(1),
-        base_source: tervol_controller::api::BaseSource::Primary,
+        base_source: tervol_api::BaseSource::Primary,
         ..RebuildLimits::default()
     };
     fixture.execute(AdminRequest::SetRebuildLimits(limits)).unwrap();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use tervol_controller::api::{Health, ReplicaState, VolumeStatus};
+use tervol_api::{Health, ReplicaState, VolumeStatus};
 use tervol_controller::{AdminRequest, ClusterState};
 use tervol_protocol::encoding::{decode_tagged_exact, encode_tagged};
 use tervol_protocol::*;

@@ -1,6 +1,6 @@
 //! Reversible deletion and rollback, and the automatic purges.
 
-use tervol_controller::api::{ApiError, RetainedStatus, RetentionSettings, SnapshotRequest};
+use tervol_api::{ApiError, RetainedStatus, RetentionSettings, SnapshotRequest};
 use tervol_controller::{AdminReply, AdminRequest, Command, SnapshotCommandKind as Kind};
 use tervol_protocol::*;
 
@@ -203,7 +203,7 @@ fn refuse_requests_at_the_snapshot_limit_instead_of_purging() {
 fn protect_and_retain_snapshots_of_incomplete_volume() {
     let (mut fixture, start, _) = crate::imports::prepare_import();
     crate::imports::execute_step(&mut fixture, 1, &tervol_controller::ImportStep::Start(start)).unwrap();
-    let query = tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, ..Default::default() };
+    let query = tervol_api::DeleteVolumeQuery { with_snapshots: true, ..Default::default() };
     for is_protected in [true, false] {
         fixture.execute(build_protection(is_protected)).unwrap();
         let result = fixture.execute(AdminRequest::DeleteVolume { name: "db".into(), query });

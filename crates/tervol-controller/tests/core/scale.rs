@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use tervol_controller::api::{EventKind, Health, RebuildLimits};
+use tervol_api::{EventKind, Health, RebuildLimits};
 use tervol_protocol::*;
 
 use crate::fixture::*;

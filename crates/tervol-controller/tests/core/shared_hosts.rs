@@ -1,6 +1,6 @@
 //! Two replicas of a volume on one host are avoided, reported and separated.
 
-use tervol_controller::api::Health;
+use tervol_api::Health;
 use tervol_protocol::ServerId;
 
 use crate::fixture::*;

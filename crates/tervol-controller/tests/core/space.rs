@@ -1,6 +1,6 @@
 //! Reservations, filling servers, over-commit and automatic balancing.
 
-use tervol_controller::api::{ApiError, EventKind, Health, ServerMode, ServerStatus, SpaceLevel, SpaceLimits};
+use tervol_api::{ApiError, EventKind, Health, ServerMode, ServerStatus, SpaceLevel, SpaceLimits};
 use tervol_controller::{AdminRequest, VolumeUpdate};
 use tervol_protocol::*;
 

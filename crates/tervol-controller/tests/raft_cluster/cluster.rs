@@ -8,9 +8,9 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
+use tervol_api::client::{ApiClient, ClientError};
+use tervol_api::{ApiError, ControllerStatus, RebuildLimits};
 use tervol_controller::ControllerOptions;
-use tervol_controller::api::{ApiError, ControllerStatus, RebuildLimits};
-use tervol_controller::client::{ApiClient, ClientError};
 use tervol_controller::runtime::{self, RuntimeConfig};
 use tervol_transport::{CertificateAuthority, Credentials, Identity, Network, NetworkOptions, Role};
 use tokio::sync::oneshot;

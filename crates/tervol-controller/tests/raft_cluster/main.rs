@@ -9,8 +9,8 @@ mod revocations;
 use std::net::TcpListener;
 use std::time::Duration;
 
-use tervol_controller::api::{ApiError, EventKind, EventQuery, Health};
-use tervol_controller::client::{ApiClient, ClientError};
+use tervol_api::client::{ApiClient, ClientError};
+use tervol_api::{ApiError, EventKind, EventQuery, Health};
 use tervol_controller::runtime::{self, RuntimeConfig, RuntimeError};
 use tervol_transport::{CertificateAuthority, Identity, Role};
 

@@ -9,8 +9,8 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode};
 use serde_json::json;
-use tervol_controller::api::{ApiError, RetentionSettings, RevocationEntry, ServerMode, SpaceLimits};
-use tervol_controller::client::{ApiClient, ClientError};
+use tervol_api::client::{ApiClient, ClientError};
+use tervol_api::{ApiError, RetentionSettings, RevocationEntry, ServerMode, SpaceLimits};
 use tervol_transport::{CertificateAuthority, Identity, Role, get_current_serial};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -115,8 +115,8 @@ async fn refuse_retried_update_of_replaced_volume() {
     }
 }
 
-fn build_attach_request(gateway: &str, is_forced: bool) -> tervol_controller::api::AttachRequest {
-    tervol_controller::api::AttachRequest { gateway: gateway.into(), is_forced, is_token_only: false }
+fn build_attach_request(gateway: &str, is_forced: bool) -> tervol_api::AttachRequest {
+    tervol_api::AttachRequest { gateway: gateway.into(), is_forced, is_token_only: false }
 }
 
 #[tokio::test]

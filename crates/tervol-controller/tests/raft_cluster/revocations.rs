@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tervol_controller::api::RevocationEntry;
-use tervol_controller::client::ApiClient;
+use tervol_api::RevocationEntry;
+use tervol_api::client::ApiClient;
 use tervol_transport::{CertificateAuthority, Credentials, Identity, Role, get_current_serial};
 
 use crate::cluster::*;

@@ -1,7 +1,7 @@
 //! `tervol volume attach`, `detach`, `handoff` and `multi-writer`
 
 use anyhow::{Context, Result};
-use tervol_controller::api::{AttachRequest, TokenStatus, VolumeStatus};
+use tervol_api::{AttachRequest, TokenStatus, VolumeStatus};
 
 use super::Client;
 use super::uri::UriFormat;

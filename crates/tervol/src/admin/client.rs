@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tervol_controller::api::VolumeIdentity;
-use tervol_controller::client::ApiClient;
+use tervol_api::VolumeIdentity;
+use tervol_api::client::ApiClient;
 use tervol_protocol::{ClusterId, ExportIds, ExportMode, ExportName};
 use tervol_transport::{Credentials, RevocationStore};
 

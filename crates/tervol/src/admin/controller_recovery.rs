@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use tervol_controller::api::{ApiError, ControllerRecoveryStatus, UnclaimedState, UnclaimedVolume, VolumeQuery};
+use tervol_api::{ApiError, ControllerRecoveryStatus, UnclaimedState, UnclaimedVolume, VolumeQuery};
 use tervol_controller::runtime::read_surviving_state;
 use tervol_protocol::VolumeId;
 

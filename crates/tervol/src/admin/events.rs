@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use tervol_controller::api::{Event, EventQuery};
+use tervol_api::{Event, EventQuery};
 
 use super::Client;
 use crate::output::{Format, format_table};

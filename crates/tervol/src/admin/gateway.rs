@@ -1,7 +1,7 @@
 //! The subcommands of `tervol gateway`.
 
 use anyhow::Result;
-use tervol_controller::api::GatewayStatus;
+use tervol_api::GatewayStatus;
 
 use super::Client;
 use crate::output::{Format, format_table};

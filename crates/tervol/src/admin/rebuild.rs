@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use serde_json::{Map, Value, json};
-use tervol_controller::api::{BaseSource, RebuildLimits};
+use tervol_api::{BaseSource, RebuildLimits};
 
 use super::Client;
 use crate::output::Format;

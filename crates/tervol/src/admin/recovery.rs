@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
-use tervol_controller::api::{ApiError, DroppedReplica, RecoveryOutcome, RecoveryPlan, WriteLoss};
+use tervol_api::{ApiError, DroppedReplica, RecoveryOutcome, RecoveryPlan, WriteLoss};
 
 use super::Client;
 use crate::output::{Format, create_progress_bar, format_bytes, print_line, set_progress};

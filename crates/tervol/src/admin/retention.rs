@@ -3,8 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use tervol_controller::api::{ApiError, RetainedStatus, RetentionSettings, format_seconds};
-use tervol_controller::client::ClientError;
+use tervol_api::client::ClientError;
+use tervol_api::{ApiError, RetainedStatus, RetentionSettings, format_seconds};
 
 use super::Client;
 use crate::output::{Format, format_bytes, format_table, print_line};

@@ -4,9 +4,7 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use tervol_controller::api::{
-    Health, RebalanceStatus, ServerDetails, ServerMode, ServerStatus, VolumeQuery, describe_usage,
-};
+use tervol_api::{Health, RebalanceStatus, ServerDetails, ServerMode, ServerStatus, VolumeQuery, describe_usage};
 
 use super::Client;
 use crate::output::{Format, create_spinner, format_bytes, format_table, print_line};

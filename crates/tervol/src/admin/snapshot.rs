@@ -6,7 +6,7 @@ pub mod name;
 mod stream;
 
 use anyhow::Result;
-use tervol_controller::api::{ApiError, SnapshotStatus};
+use tervol_api::{ApiError, SnapshotStatus};
 use tervol_protocol::format_snapshot_name;
 
 use self::name::SnapshotArguments;

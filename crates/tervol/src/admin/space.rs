@@ -1,7 +1,7 @@
 //! `tervol space`
 
 use anyhow::Result;
-use tervol_controller::api::SpaceLimits;
+use tervol_api::SpaceLimits;
 
 use super::Client;
 use super::rebuild::Limit;

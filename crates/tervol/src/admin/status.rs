@@ -1,6 +1,6 @@
 //! Text forms of the cluster's and the volumes' status.
 
-use tervol_controller::api::{
+use tervol_api::{
     ClusterStatus, RebuildStatus, ReplicaState, SpaceSummary, VolumeIo, VolumeStatus, describe_usage,
     format_microseconds, format_seconds,
 };

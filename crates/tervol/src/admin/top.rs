@@ -1,7 +1,7 @@
 //! `tervol top`
 
 use anyhow::Result;
-use tervol_controller::api::{ActiveServer, ActiveVolume, TopOrder, TopQuery, TopStatus, VolumeIo};
+use tervol_api::{ActiveServer, ActiveVolume, TopOrder, TopQuery, TopStatus, VolumeIo};
 
 use super::Client;
 use crate::output::{Format, format_table};

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
-use tervol_controller::api::{ApiError, Health, VerifyResult, VolumeQuery};
-use tervol_controller::client::ClientError;
+use tervol_api::client::ClientError;
+use tervol_api::{ApiError, Health, VerifyResult, VolumeQuery};
 use tervol_protocol::REPLICA_COUNT;
 
 use super::Client;

@@ -9,9 +9,9 @@ use anyhow::{Context, Result};
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use tervol_controller::api::ApiError;
-use tervol_controller::api::PageQuery;
-use tervol_controller::client::ClientError;
+use tervol_api::ApiError;
+use tervol_api::PageQuery;
+use tervol_api::client::ClientError;
 use tervol_controller::web::{get_response_headers, render_error, render_not_found};
 use tokio::net::TcpListener;
 

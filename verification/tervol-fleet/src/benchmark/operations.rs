@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tervol_controller::api::{ClusterStatus, EventKind, RebalanceStatus, ServerMode, ServerStatus};
+use tervol_api::{ClusterStatus, EventKind, RebalanceStatus, ServerMode, ServerStatus};
 use tokio::time::sleep;
 
 use super::{Benchmark, STEP_TIMEOUT, count_events, get_rack, print_figure};

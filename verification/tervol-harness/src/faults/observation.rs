@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Context, Result};
-pub use tervol_controller::api::{Event, EventKind};
+pub use tervol_api::{Event, EventKind};
 
 use super::FaultCluster;
 

@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use tervol_controller::api::{Health, VolumeStatus};
+use tervol_api::{Health, VolumeStatus};
 
 use super::VOLUME_BYTES;
 use crate::cluster::STEP_TIMEOUT;

@@ -1,7 +1,7 @@
 //! Who did what, and whose credentials expire.
 
 use anyhow::{Result, ensure};
-use tervol_controller::api::Event;
+use tervol_api::Event;
 use tervol_harness::wait_until;
 use tervol_transport::Role;
 

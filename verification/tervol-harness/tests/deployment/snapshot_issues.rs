@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tervol_controller::api::ClusterStatus;
+use tervol_api::ClusterStatus;
 use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::ChildGuard;
 use tervol_harness::{LocalCluster, Role, wait_until};

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Result, ensure};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use tervol_controller::api::SnapshotStatus;
+use tervol_api::SnapshotStatus;
 use tervol_harness::Role;
 use tervol_harness::faults::{FaultCluster, FaultOptions};
 use tervol_harness::process::{ChildGuard, run_command};

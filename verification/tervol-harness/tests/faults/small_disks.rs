@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rustix::fs::{FallocateFlags, fallocate};
-use tervol_controller::api::{ClusterStatus, Health, ServerStatus, SnapshotStatus, SpaceLevel};
+use tervol_api::{ClusterStatus, Health, ServerStatus, SnapshotStatus, SpaceLevel};
 use tervol_harness::faults::EventKind;
 use tervol_harness::small_disk::SmallDisk;
 use tervol_harness::{CheckedVolume, Load, LoadOptions, wait_until};

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, process, thread};
 
 use anyhow::{Context, Result};
-use tervol_controller::api::EventKind;
+use tervol_api::EventKind;
 use tervol_harness::faults::FaultOptions;
 use tervol_harness::process::{map_in_parallel, run_command};
 use tervol_harness::snapshot::SnapshotUser;

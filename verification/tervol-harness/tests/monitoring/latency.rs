@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tervol_controller::api::{Latency, TopStatus};
+use tervol_api::{Latency, TopStatus};
 use tervol_harness::cluster::STEP_TIMEOUT;
 use tervol_harness::faults::{FaultCluster, FaultOptions};
 use tervol_harness::{ClusterOptions, Load, LoadOptions, LocalCluster, wait_until};

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use tervol_controller::api::ServerMode;
+use tervol_api::ServerMode;
 use tervol_controller::{AdminRequest, AuthorityReport, ClusterState, Command, ControllerCore, ControllerOptions};
 use tervol_protocol::{GatewayId, NodeId, ReplicaLocation, Timestamp, VolumeConfig};
 
@@ -114,8 +114,7 @@ impl Simulation {
 
     /// Includes the volume's snapshots, and retains nothing.
     pub fn request_deletion(&mut self, name: String) -> bool {
-        let query =
-            tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, is_purged: true, ..Default::default() };
+        let query = tervol_api::DeleteVolumeQuery { with_snapshots: true, is_purged: true, ..Default::default() };
         self.submit_admin_request(AdminRequest::DeleteVolume { name, query })
     }
 

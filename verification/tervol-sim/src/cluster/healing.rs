@@ -143,7 +143,7 @@ impl Simulation {
         let timeout = self.config.failure_timeout;
         self.crash_server(server, crate::CrashKind::Process);
         self.run_for(timeout * STABILITY_TIMEOUTS)?;
-        self.request_server_mode(server, tervol_controller::api::ServerMode::Removed);
+        self.request_server_mode(server, tervol_api::ServerMode::Removed);
         if self.servers[server].is_destroyed {
             return Ok(());
         }

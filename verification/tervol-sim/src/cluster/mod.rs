@@ -34,7 +34,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHasher;
-use tervol_controller::api::CreateVolumeRequest;
+use tervol_api::CreateVolumeRequest;
 use tervol_controller::{AdminRequest, Command};
 use tervol_protocol::{GatewayId, Message, NetworkOutput, Node, NodeId, ServerId, ShardIndex, Timestamp};
 

@@ -49,7 +49,7 @@ impl Simulation {
     }
 
     /// What `status` reports, if a leader answers.
-    pub fn find_cluster_status(&self) -> Option<tervol_controller::api::ClusterStatus> {
+    pub fn find_cluster_status(&self) -> Option<tervol_api::ClusterStatus> {
         let reader = self.controllers.leader.as_ref()?.read_status(self.get_local_time(crate::Address::Controller));
         Some(reader.ok()?.get_cluster_status())
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
+use tervol_api::{RecoveryOutcome, RecoveryPlan, WriteLoss};
 use tervol_controller::AdminRequest;
-use tervol_controller::api::{RecoveryOutcome, RecoveryPlan, WriteLoss};
 use tervol_protocol::{AttachmentGeneration, Position, ReplicaLocation, VolumeConfig};
 use tervol_storage::FileName;
 

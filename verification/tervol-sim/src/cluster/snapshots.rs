@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tervol_controller::api::{CloneRequest, SnapshotRequest};
+use tervol_api::{CloneRequest, SnapshotRequest};
 use tervol_controller::{AdminRequest, Command, SnapshotCommandKind, SnapshotRecord};
 use tervol_protocol::{
     AttachmentGeneration, Epoch, Revision, Sharing, SnapshotAction, SnapshotId, SnapshotOperation, SnapshotRef,

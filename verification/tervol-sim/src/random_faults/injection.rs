@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rand::prelude::*;
+use tervol_api::{CreateVolumeRequest, ServerMode};
 use tervol_controller::AdminRequest;
-use tervol_controller::api::{CreateVolumeRequest, ServerMode};
 
 use super::catalog::{Fault, STALL_PREDICATES, STEPS};
 use super::{Action, FaultInjector};

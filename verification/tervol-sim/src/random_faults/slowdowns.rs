@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_controller::api::EventKind;
+use tervol_api::EventKind;
 
 use super::{Action, FaultInjector};
 use crate::config::choose;

@@ -4,8 +4,8 @@ mod absent_members;
 mod returning_disks;
 
 use rand::prelude::*;
+use tervol_api::{UnclaimedState, UnclaimedVolume};
 use tervol_controller::RecoveryCommand;
-use tervol_controller::api::{UnclaimedState, UnclaimedVolume};
 use tervol_sim::Address::{Controller, Server};
 use tervol_sim::{CrashKind, Simulation, SimulationConfig};
 

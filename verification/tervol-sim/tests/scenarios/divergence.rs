@@ -7,8 +7,8 @@ pub mod resolution;
 
 use std::time::Duration;
 
+use tervol_api::ServerMode;
 use tervol_controller::SnapshotCommandKind;
-use tervol_controller::api::ServerMode;
 use tervol_gateway::IoError;
 use tervol_protocol::BLOCKS_PER_REGION;
 use tervol_sim::{Client, CrashKind, OperationId, Simulation, SimulationConfig, Violation};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use tervol_api::Health;
 use tervol_controller::ElectionKind;
-use tervol_controller::api::Health;
 use tervol_protocol::{Lane, Message};
 use tervol_sim::{Address, Client, CrashKind, LinkFault, RuleAction, Simulation, SimulationConfig};
 

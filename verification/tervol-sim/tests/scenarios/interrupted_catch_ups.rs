@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use tervol_api::WriteLoss;
 use tervol_controller::SnapshotCommandKind as Kind;
-use tervol_controller::api::WriteLoss;
 use tervol_sim::{CrashKind, MessageKind, RuleAction, SimulationConfig};
 
 use crate::support::*;

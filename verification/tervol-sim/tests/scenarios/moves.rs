@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_controller::api::ServerMode;
+use tervol_api::ServerMode;
 use tervol_protocol::{FollowerMessage, Message};
 use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, SimulationConfig};
 

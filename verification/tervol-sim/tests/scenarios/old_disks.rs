@@ -127,7 +127,7 @@ fn elect_holder_whose_absent_disk_returns(seed: u64) -> Outcome {
     simulation.wipe_disk(b);
     simulation.start_server(b);
     simulation.run_for(Duration::from_secs(5))?;
-    assert!(simulation.request_server_mode(a, tervol_controller::api::ServerMode::Removed));
+    assert!(simulation.request_server_mode(a, tervol_api::ServerMode::Removed));
     simulation.run_for(Duration::from_secs(20))?;
     assert!(simulation.get_volume_config(0).primary.is_none());
     simulation.restore_disk(b, &disk);

@@ -1,6 +1,6 @@
 //! Forced recovery, and the replicas and gateways of the lost history.
 
-use tervol_controller::api::WriteLoss;
+use tervol_api::WriteLoss;
 use tervol_controller::{AdminRequest, SnapshotCommandKind as Kind};
 use tervol_protocol::{BLOCK_BYTES, ControlRequest, Message, RepairMessage};
 use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, WriteId};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use tervol_api::CreateVolumeRequest;
 use tervol_controller::AdminRequest;
-use tervol_controller::api::CreateVolumeRequest;
 use tervol_protocol::{BLOCKS_PER_REGION, ControlRequest, Message, REGION_BYTES};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 use tervol_storage::{DiskOperation, FileName};

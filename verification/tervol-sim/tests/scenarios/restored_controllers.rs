@@ -1,6 +1,6 @@
 //! The controllers start cold, on their current directories or on a copy.
 
-use tervol_controller::api::{ControllerLock, ServerMode};
+use tervol_api::{ControllerLock, ServerMode};
 use tervol_controller::{ClusterState, Command, SnapshotCommandKind};
 use tervol_protocol::{GatewayId, ServerId, TimelineId};
 use tervol_sim::Address::{Controller, Server};

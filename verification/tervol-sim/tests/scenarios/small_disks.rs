@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tervol_api::{Health, ServerMode};
 use tervol_controller::SnapshotCommandKind;
-use tervol_controller::api::{Health, ServerMode};
 use tervol_gateway::IoError;
 use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::BLOCK_BYTES;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tervol_controller::api::BaseSource;
+use tervol_api::BaseSource;
 use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, ControlRequest, Lsn, Message, PrimaryMessage, SessionId};
 use tervol_server::ReplicaSnapshot;
 use tervol_sim::{

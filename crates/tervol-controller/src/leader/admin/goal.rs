@@ -3,7 +3,6 @@
 use tervol_protocol::{ControlCommand, REPLICA_COUNT, ServerId, VolumeId};
 
 use super::{AdminReply, Step};
-use crate::api::{ApiError, RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
 use crate::leader::placement::{PlacementRequest, choose_server, is_overcommitted};
 use crate::leader::retention::{choose_purge_step, is_purge_pending};
 use crate::leader::servers::{Reservation, Resource};
@@ -11,6 +10,7 @@ use crate::leader::snapshots::{CloneGoal, SnapshotGoal, place_clone, validate_fl
 use crate::leader::view::ClusterView;
 use crate::state::SnapshotCommand;
 use crate::{Command, PurgeCause, VolumeRecord, VolumeUpdate};
+use tervol_api::{ApiError, RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
 
 /// A request with its names resolved, so that it never affects a later volume or attachment of the same name.
 pub(super) enum Goal {

@@ -4,10 +4,10 @@ use tervol_protocol::VolumeId;
 
 use super::goal::validate_growth;
 use super::{AdminReply, Step};
-use crate::api::{AbortImportQuery, ApiError};
 use crate::leader::view::ClusterView;
 use crate::state::ImportProgress;
 use crate::{Command, ImportCommand, ImportStep, VolumeUpdate};
+use tervol_api::{AbortImportQuery, ApiError};
 
 pub(super) fn choose_import_step(
     cluster: ClusterView,

@@ -4,16 +4,16 @@ use tervol_protocol::{ServerId, Timestamp};
 
 use super::Operation;
 use super::goal::{Goal, InitialContent};
-use crate::api::{
-    ApiError, CloneRequest, CreateVolumeRequest, DeleteVolumeQuery, RebalanceStatus, RebuildLimits, RecoveryStatus,
-    RetentionSettings, ServerMode, SnapshotRequest, SnapshotStatus, SpaceLimits, VerifyStatus, VolumeStatus,
-};
 use crate::leader::balancer::Balancer;
 use crate::leader::snapshots::{CloneGoal, SnapshotGoal};
 use crate::leader::view::ClusterView;
 use crate::leader::{Leader, StatusReader};
 use crate::state::{SnapshotCommand, SnapshotCommandKind, validate_name, validate_volume};
 use crate::{ClusterState, VolumeUpdate};
+use tervol_api::{
+    ApiError, CloneRequest, CreateVolumeRequest, DeleteVolumeQuery, RebalanceStatus, RebuildLimits, RecoveryStatus,
+    RetentionSettings, ServerMode, SnapshotRequest, SnapshotStatus, SpaceLimits, VerifyStatus, VolumeStatus,
+};
 
 const OPERATION_CAPACITY: usize = 1024;
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 use tervol_protocol::{ReplicaSpace, ServerId, VolumeId};
 
 use super::{Fleet, MAX_EXAMINED_COUNT, Move, TOLERANCE_DIVISOR};
-use crate::api::{ServerMode, SpaceLevel};
 use crate::leader::claims::compute_demand;
 use crate::leader::images::{Image, ImagePenalty};
 use crate::leader::ledger::Demand;
@@ -16,6 +15,7 @@ use crate::leader::placement::{
 use crate::leader::servers::ServerObservation;
 use crate::leader::view::VolumeView;
 use crate::{Command, MoveCause, ServerRecord};
+use tervol_api::{ServerMode, SpaceLevel};
 
 /// Concurrent copies from or to one server.
 const MAX_MOVES_PER_SERVER: usize = 2;

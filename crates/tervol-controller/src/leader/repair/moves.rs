@@ -6,7 +6,6 @@ use super::{
     MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, is_kept_for_operator,
     is_learner_usable,
 };
-use crate::api::{ServerMode, SpaceLevel};
 use crate::leader::claims::compute_demand;
 use crate::leader::handover::find_required_target;
 use crate::leader::images::Image;
@@ -14,6 +13,7 @@ use crate::leader::placement::{PlacementRequest, check_server, choose_server, co
 use crate::leader::servers::Resource;
 use crate::leader::view::VolumeView;
 use crate::{Command, MoveCause};
+use tervol_api::{ServerMode, SpaceLevel};
 
 impl Repair {
     /// Decides for a volume that has at least three in-sync replicas.

@@ -4,10 +4,10 @@ use tervol_protocol::VolumeId;
 
 use super::VolumeReconciler;
 use crate::Command;
-use crate::api::BaseSource;
 use crate::leader::admission_queue::Candidate;
 use crate::leader::context::LeaderContext;
 use crate::leader::servers::Resource;
+use tervol_api::BaseSource;
 
 impl VolumeReconciler {
     pub fn admit_rebuilds(&mut self, context: &mut LeaderContext) {

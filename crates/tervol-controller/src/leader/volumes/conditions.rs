@@ -6,9 +6,9 @@ use std::cmp::Reverse;
 use tervol_protocol::REPLICA_COUNT;
 
 use super::VolumeReconciler;
-use crate::api::Health;
 use crate::leader::conditions::{Condition, ConditionIndex, RepairStage};
 use crate::leader::view::{ClusterView, VolumeView};
+use tervol_api::Health;
 
 impl VolumeReconciler {
     /// The entries are those of the last [`Self::refresh_conditions`].

@@ -6,7 +6,7 @@ use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 
 use super::{ApiResult, Context, SharedContext};
-use crate::api::ApiError;
+use tervol_api::ApiError;
 
 /// The operator needs these while most servers are down. None of them takes access away, and the promotion that follows a
 /// forced recovery waits for the witnesses itself.

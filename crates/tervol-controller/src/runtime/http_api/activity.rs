@@ -4,7 +4,7 @@ use axum::extract::{Query, State};
 use utoipa_axum::routes;
 
 use super::{ApiResult, Routes, SharedContext, read_status};
-use crate::api::{GatewayStatus, TopQuery, TopStatus};
+use tervol_api::{GatewayStatus, TopQuery, TopStatus};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_top)).routes(routes!(list_gateways))

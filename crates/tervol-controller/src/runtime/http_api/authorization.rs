@@ -7,8 +7,8 @@ use axum::middleware::Next;
 use tervol_transport::{CertificateInfo, Role};
 
 use super::ApiResult;
-use crate::api::ApiError;
 use crate::runtime::actor::run_as_actor;
+use tervol_api::ApiError;
 
 pub(super) async fn authorize_request(
     Extension(peer): Extension<CertificateInfo>,

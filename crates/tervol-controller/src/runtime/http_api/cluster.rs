@@ -11,9 +11,9 @@ use openraft::async_runtime::WatchReceiver;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership};
-use crate::api::{ClusterStatus, ControllerStatus, ExpiringCredentials};
 use crate::runtime::compute_member_id;
 use crate::runtime::recovery::confirm_member_caught_up;
+use tervol_api::{ClusterStatus, ControllerStatus, ExpiringCredentials};
 
 /// That of the alert `TervolCredentialsExpiring`.
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);

@@ -8,15 +8,15 @@ use tervol_protocol::{ReplicaId, VolumeId};
 use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state, read_status};
-use crate::api::{
-    AcceptVolumeQuery, ApiError, ControllerRecoveryStatus, DiscardRequest, ResumeRequest, StartRecoveryQuery,
-    UnclaimedState,
-};
 use crate::runtime::driver::commit_commands;
 use crate::runtime::format::decode_state;
 use crate::runtime::raft_rpc::MAX_BODY_BYTES;
 use crate::state::validate_grant;
 use crate::{Command, RecoveryCommand};
+use tervol_api::{
+    AcceptVolumeQuery, ApiError, ControllerRecoveryStatus, DiscardRequest, ResumeRequest, StartRecoveryQuery,
+    UnclaimedState,
+};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use tervol_protocol::{GatewayId, NodeId, ServerId, VolumeId};
 
 use super::Context;
-use crate::api::ApiError;
 use crate::{ClusterState, VolumeRecord};
+use tervol_api::ApiError;
 
 /// The volumes, by name, whose servers must confirm a committed change.
 #[derive(Default)]

@@ -4,7 +4,7 @@ use axum::extract::{Query, State};
 use utoipa_axum::routes;
 
 use super::{ApiResult, Routes, SharedContext, read_status};
-use crate::api::{Event, EventQuery};
+use tervol_api::{Event, EventQuery};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(list_events))

@@ -9,9 +9,9 @@ use utoipa_axum::routes;
 use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached};
 use super::idempotency::{bind_token, commit_once};
 use super::{ApiResult, Routes, SharedContext, check_volume_id, read_state};
-use crate::api::{ApiError, GatewayGrants, RETAINED_GRANT_HEADER, TokenQuery};
 use crate::state::validate_grant;
 use crate::{ClusterState, Command, VolumeRecord};
+use tervol_api::{ApiError, GatewayGrants, RETAINED_GRANT_HEADER, TokenQuery};
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]

@@ -4,8 +4,8 @@ use serde::Serialize;
 
 use super::Context;
 use crate::Command;
-use crate::api::ApiError;
 use crate::runtime::driver::commit_commands;
+use tervol_api::ApiError;
 
 /// Returns a token that only a repetition of `request` has, so a reused `token` never suppresses another request.
 pub(super) fn bind_token(token: Option<u64>, request: impl Serialize) -> Option<u64> {

@@ -6,8 +6,8 @@ use axum::response::IntoResponse;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Routes, SharedContext, execute_request, read_state};
-use crate::api::{AbortImportQuery, ApiError, FinishImportRequest, IdentityQuery, StartImportRequest, VolumeIdentity};
 use crate::{AdminRequest, ClusterState, ImportCommand, ImportStep, VolumeUpdate};
+use tervol_api::{AbortImportQuery, ApiError, FinishImportRequest, IdentityQuery, StartImportRequest, VolumeIdentity};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()

@@ -37,8 +37,8 @@ use utoipa_axum::router::OpenApiRouter;
 pub(super) use self::cluster::add_runtime_status;
 pub use self::openapi::build_openapi;
 use super::Context;
-use crate::api::ApiError;
 use crate::{AdminReply, AdminRequest, StatusReader};
+use tervol_api::ApiError;
 
 const MAX_REJECTION_BYTES: usize = 4096;
 

@@ -6,7 +6,7 @@ use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::routes;
 
 use super::Routes;
-use crate::api::ApiError;
+use tervol_api::ApiError;
 
 const SECURITY_SCHEME: &str = "client_certificate";
 

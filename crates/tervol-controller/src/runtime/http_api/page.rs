@@ -6,8 +6,8 @@ use utoipa_axum::routes;
 
 use super::cluster::add_runtime_status;
 use super::{ApiResult, Routes, SharedContext, confirm_leadership};
-use crate::api::PageQuery;
 use crate::web::{Page, get_response_headers};
+use tervol_api::PageQuery;
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_page))

@@ -6,8 +6,8 @@ use serde_json::{Map, Value};
 use tokio::sync::Mutex;
 
 use super::{ApiResult, Context, execute_checked_request, read_state};
-use crate::api::ApiError;
 use crate::{AdminRequest, ClusterState};
+use tervol_api::ApiError;
 
 /// Keeps one update from restoring the old value of a field that a concurrent one sets.
 static UPDATE_LOCK: Mutex<()> = Mutex::const_new(());

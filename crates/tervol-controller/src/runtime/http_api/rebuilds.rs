@@ -8,7 +8,7 @@ use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, read_status};
 use crate::AdminRequest;
-use crate::api::{IdempotencyQuery, RebuildLimits};
+use tervol_api::{IdempotencyQuery, RebuildLimits};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_rebuild_limits)).routes(routes!(set_rebuild_limits))

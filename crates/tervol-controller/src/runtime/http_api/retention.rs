@@ -8,7 +8,7 @@ use utoipa_axum::routes;
 use super::idempotency::bind_token;
 use super::{ApiResult, Routes, SharedContext, execute_request, read_state, read_status};
 use crate::AdminRequest;
-use crate::api::{IdempotencyQuery, RestoreRequest, RetainedQuery, RetainedStatus, RetentionSettings, VolumeStatus};
+use tervol_api::{IdempotencyQuery, RestoreRequest, RetainedQuery, RetainedStatus, RetentionSettings, VolumeStatus};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()

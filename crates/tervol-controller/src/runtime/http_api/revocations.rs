@@ -14,11 +14,11 @@ use utoipa_axum::routes;
 
 use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached};
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state};
-use crate::api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry, ServerMode};
 use crate::runtime::actor::find_actor_certificate;
 use crate::runtime::driver::commit_commands;
 use crate::runtime::revocation::{publish_revocations, record_certificates};
 use crate::{ClusterState, Command};
+use tervol_api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry, ServerMode};
 
 /// A revocation is permanent, so one far in the future would block its name.
 const MAX_SERIAL_LEAD: std::time::Duration = std::time::Duration::from_secs(3600);

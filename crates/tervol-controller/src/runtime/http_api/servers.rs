@@ -7,7 +7,7 @@ use utoipa_axum::routes;
 use super::idempotency::bind_token;
 use super::{ApiResult, PageQuery, Routes, SharedContext, execute_request, read_status};
 use crate::AdminRequest;
-use crate::api::{IdempotencyQuery, RebalanceStatus, ServerDetails, ServerPage, SetModeRequest};
+use tervol_api::{IdempotencyQuery, RebalanceStatus, ServerDetails, ServerPage, SetModeRequest};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()

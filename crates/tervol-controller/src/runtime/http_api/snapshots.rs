@@ -6,8 +6,8 @@ use utoipa_axum::routes;
 
 use super::idempotency::bind_token;
 use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
-use crate::api::{CloneRequest, RollbackQuery, SnapshotRequest, SnapshotStatus, TokenQuery, VolumeStatus};
 use crate::{AdminRequest, SnapshotCommandKind};
+use tervol_api::{CloneRequest, RollbackQuery, SnapshotRequest, SnapshotStatus, TokenQuery, VolumeStatus};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -26,7 +26,7 @@ async fn change_snapshots(
 ) -> ApiResult {
     request.idempotency_token = bind_token(request.idempotency_token, (kind, &request));
     if kind == SnapshotCommandKind::Create {
-        request.content_id.get_or_insert_with(|| rand::random_range(0..crate::api::EXACT_INTEGER_LIMIT));
+        request.content_id.get_or_insert_with(|| rand::random_range(0..tervol_api::EXACT_INTEGER_LIMIT));
     }
     execute_request(&context, AdminRequest::ChangeSnapshots { name, kind, request }).await
 }

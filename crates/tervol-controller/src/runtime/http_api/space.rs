@@ -8,7 +8,7 @@ use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, read_status};
 use crate::AdminRequest;
-use crate::api::{IdempotencyQuery, SpaceLimits};
+use tervol_api::{IdempotencyQuery, SpaceLimits};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_space_limits)).routes(routes!(set_space_limits))

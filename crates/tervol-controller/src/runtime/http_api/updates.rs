@@ -11,11 +11,11 @@ use super::enforcement::AffectedVolumes;
 use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
-use crate::api::{
+use crate::{AdminRequest, VolumeRecord, VolumeUpdate};
+use tervol_api::{
     ApiError, AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest,
     RecoverRequest, RecoveryStatus, ResizeRequest, ResolveRequest, TokenQuery, VolumeStatus, WritersRequest,
 };
-use crate::{AdminRequest, VolumeRecord, VolumeUpdate};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -159,7 +159,7 @@ async fn discard_retained_replicas(
     context: SharedContext,
     name: Path<String>,
     Query(query): Query<TokenQuery>,
-    Json(request): Json<crate::api::DiscardRequest>,
+    Json(request): Json<tervol_api::DiscardRequest>,
 ) -> ApiResult {
     update_volume(context, name, VolumeUpdate::DiscardReplicas(request.replica_ids), query).await
 }

@@ -8,7 +8,7 @@ use super::enforcement::{AffectedVolumes, DeletedVolume};
 use super::idempotency::bind_token;
 use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
 use crate::AdminRequest;
-use crate::api::{
+use tervol_api::{
     CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, TokenQuery, VerifyStatus, VolumePage, VolumeQuery,
     VolumeStatus,
 };

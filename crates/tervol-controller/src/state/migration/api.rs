@@ -3,7 +3,7 @@
 use tervol_legacy_state as legacy;
 
 use super::convert::*;
-use crate::api::*;
+use tervol_api::*;
 
 convert_structs! {
     Event { sequence, revision, unix_milliseconds, volume, kind, server, detail, proof, actor, is_administrative };

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{TimelinePosition, VolumeId};
 
-use crate::api::{ApiError, EventKind};
 use crate::state::{ClusterState, Transaction, VolumeRecord, validate_name};
+use tervol_api::{ApiError, EventKind};
 
 /// The unresolved volumes that may have been the last to have each name.
 pub(super) type NameClaims = BTreeMap<String, BTreeSet<VolumeId>>;

@@ -15,8 +15,8 @@ use tervol_protocol::{
 use super::history::History;
 use super::names::NameClaims;
 use super::{Reconstruction, ReportedReplica, ResolvedVolume};
-use crate::api::EventKind;
 use crate::state::{ClusterState, Transaction, VolumeRecord};
+use tervol_api::EventKind;
 
 /// All that is known about a volume from before the recovery.
 pub(super) struct Evidence<'a> {

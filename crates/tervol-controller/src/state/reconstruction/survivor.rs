@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{Revision, TimelineId};
 
 use super::RecoveryCommand;
-use crate::api::{RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
 use crate::state::access::AccessState;
 use crate::state::{ClusterState, Transaction, VolumeRecord};
+use tervol_api::{RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
 
 /// Keeps a log entry near 1 MB.
 const VOLUMES_PER_COMMAND: usize = 512;

@@ -1,6 +1,6 @@
 //! The holder and the fences of a volume. Each handoff is from gateway 1 to gateway 2.
 
-use tervol_controller::api::ApiError;
+use tervol_api::ApiError;
 use tervol_controller::{AdminRequest, Command, VolumeUpdate};
 use tervol_protocol::*;
 

@@ -1,6 +1,6 @@
 //! A request with a token takes effect once, even if its leader fails before the response.
 
-use tervol_controller::api::RetentionSettings;
+use tervol_api::RetentionSettings;
 use tervol_controller::{AdminReply, AdminRequest};
 use tervol_protocol::*;
 

@@ -1,6 +1,6 @@
 //! Controllers that continue from an old copy of their state.
 
-use tervol_controller::api::{ApiError, Health, ServerMode};
+use tervol_api::{ApiError, Health, ServerMode};
 use tervol_controller::{
     AuthorityReport, ClusterState, ControllerCore, ControllerOptions, SnapshotCommand, SnapshotCommandKind,
 };

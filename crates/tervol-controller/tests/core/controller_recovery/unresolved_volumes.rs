@@ -1,6 +1,6 @@
 //! Admin requests while a volume awaits its servers or the operator's decision.
 
-use tervol_controller::api::{ApiError, ServerMode};
+use tervol_api::{ApiError, ServerMode};
 
 use super::*;
 use crate::operations::{get_details, set_mode};

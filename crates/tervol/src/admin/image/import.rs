@@ -3,8 +3,8 @@
 
 use anyhow::{Result, anyhow};
 use indicatif::ProgressBar;
-use tervol_controller::api::{AbortImportQuery, ApiError, FinishImportRequest, ImportedSnapshot, SnapshotStatus};
-use tervol_controller::client::ClientError;
+use tervol_api::client::ClientError;
+use tervol_api::{AbortImportQuery, ApiError, FinishImportRequest, ImportedSnapshot, SnapshotStatus};
 
 use super::lock::VolumeLock;
 use super::progress::run_transfer;

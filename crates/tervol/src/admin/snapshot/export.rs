@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use tervol_controller::api::SnapshotStatus;
+use tervol_api::SnapshotStatus;
 use tervol_nbd::client::{AllocationClient, Command, NbdClient};
 use tervol_protocol::{BLOCK_BYTES, MAX_RANGE_BYTES, format_snapshot_name};
 

@@ -9,9 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use tervol_controller::api::{
-    AbortImportQuery, ApiError, ImportedSnapshot, SnapshotStatus, StartImportRequest, VolumeStatus,
-};
+use tervol_api::{AbortImportQuery, ApiError, ImportedSnapshot, SnapshotStatus, StartImportRequest, VolumeStatus};
 use tervol_nbd::client::{AllocationClient, Command, NbdClient};
 use tervol_protocol::{MAX_RANGE_BYTES, MAX_SNAPSHOT_COUNT, format_snapshot_name};
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use tervol_controller::api::Event;
+use tervol_api::Event;
 
 use crate::cluster::STEP_TIMEOUT;
 use crate::{CheckedVolume, wait_until};

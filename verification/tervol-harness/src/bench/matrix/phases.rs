@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tervol_controller::api::Event;
+use tervol_api::Event;
 use tervol_matrix::{
     Estimate, FalseFailures, LoadPattern, Phases, RebuiltReplica, RunResult, TimeLimit, WriteLatencies,
     compute_estimate_error, group_volumes,

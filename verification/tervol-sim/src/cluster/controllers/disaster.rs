@@ -1,7 +1,7 @@
 //! The loss of the controllers' directories, and the operator's steps of a controller recovery.
 
 use rand::Rng;
-use tervol_controller::api::ControllerRecoveryStatus;
+use tervol_api::ControllerRecoveryStatus;
 use tervol_controller::{ClusterState, Command, RecoveryCommand, StatusReader};
 use tervol_protocol::ClusterId;
 

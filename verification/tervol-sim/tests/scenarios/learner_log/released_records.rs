@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_controller::api::ServerMode;
+use tervol_api::ServerMode;
 use tervol_protocol::MAX_HISTORY_EPOCH_COUNT;
 use tervol_sim::{
     Address, Client, CrashKind, LinkFault, MessageKind, RuleAction, Simulation, SimulationConfig, Violation, WriteId,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_controller::api::ServerMode;
+use tervol_api::ServerMode;
 use tervol_sim::{Address, Client, CrashKind, LinkFault, Simulation, SimulationConfig, WriteId};
 
 use crate::support::*;
