@@ -4,6 +4,7 @@ One file per design decision: the problem, the options with their figures, and t
 its time; the [manual](../docs/README.md) describes the present one.
 
 - [Grants, rotation and revocation](access-control.md)
+- [Running the tests concurrently](test-runner.md)
 - [Revocation by generation](revocation-generations.md)
 - [Backup streams](backup-streams.md)
 - [Baseline](baseline.md)

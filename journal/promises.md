@@ -8,7 +8,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | **Weaker** | The manual promises less. The earlier promise follows the mark |
 | **Unstated** | The manual no longer states what follows the mark. The code may still do it |
 | *New* | Added since |
-| † | A [known issue](../README.md#known-issues) with an expected-failure test breaks it |
+| † | A [known issue](../docs/known-issues.md) with an expected-failure test breaks it |
 
 ## The brief
 

@@ -8,6 +8,10 @@ Model testers and model fixers noted these. None has a test.
 - `refuse_old_session_after_primary_failover` failed once under heavy load, and its message was not kept. It then passed 24 of 24 runs under load.
 - `lose_volatile_device_caches_under_load` and `change_shard_count_under_load_and_fail_over_on_every_shard` each failed once on two cores, and
   `rebuild_sparse_volume_of_16_tib` once exceeded its space bound in release 0.1.0. All four tests run unchanged.
+- Beside several builds and other clusters, at a load of 130 to 160 on 32 cores, four fault tests failed once each. In `lose_volatile_device_caches_under_load`, servers were silent for
+  seconds and an election refused `volume verify`. `resume_rebuild_after_learner_crashes` resent over 5%. The messages of `jump_wall_clocks_in_both_directions` and
+  `kill_leader_at_each_step_of_promotion` were not kept; both assert that no election occurs, and each passed five further runs, four of them under CPU contention.
+- A run of 240 servers stopped once with "a volume has two replicas in one rack".
 - In release 0.1.0: requests of 11 s and 24 s under faults, and a small rebuild that was unfinished after 170 s.
 - In recorded histories, requests took up to 16 s under faults, and one took 6.9 s without a fault on a loaded machine.
 - In one random run, a snapshot vanished that no recovery plan had named. The tester's checker may have been wrong.
@@ -27,7 +31,7 @@ Model testers and model fixers noted these. None has a test.
 
 ## By reading
 
-These are the cases that fixes have left open, beyond the [known issues](../../README.md#known-issues) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).
+These are the cases that fixes have left open, beyond the [known issues](../../docs/known-issues.md) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).
 
 ### Stalls
 

@@ -1,4 +1,4 @@
-//! Expected failures: the tests of the bugs under "Known issues" in the README.
+//! Expected failures: the tests of the bugs in `docs/known-issues.md`.
 
 use std::panic::{self, AssertUnwindSafe};
 
