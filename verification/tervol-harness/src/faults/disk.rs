@@ -155,9 +155,10 @@ impl FaultyDisk {
 
     /// The node must have exited. Returns, by file name, the number of pages that were lost or torn.
     pub fn lose_unflushed_writes(&self, seed: u64) -> Result<BTreeMap<String, u64>> {
-        let mut device = self.lock_device();
-        device.fault = None;
-        Ok(device.state.lose_unflushed_writes(&mut SmallRng::seed_from_u64(seed))?)
+        self.lock_device().fault = None;
+        // An asynchronous request can arrive after its process has exited, and holds that process's file lock until it completes.
+        self.abort_requests();
+        Ok(self.lock_device().state.lose_unflushed_writes(&mut SmallRng::seed_from_u64(seed))?)
     }
 
     pub(super) fn close_files(&self) {
