@@ -221,7 +221,7 @@ impl Repair {
     }
 
     /// With one in-sync member, guest I/O waits, so a rejected learner first gets a chance to catch up.
-    fn remove_rejected_learner(&self, view: &VolumeView) -> Option<RepairStep> {
+    fn remove_rejected_learner(&mut self, view: &VolumeView) -> Option<RepairStep> {
         view.config
             .primary
             .filter(|primary| view.config.is_replica_chosen(primary.replica_id) && view.is_primary_online())?;
@@ -232,7 +232,14 @@ impl Repair {
                 && (view.count_in_sync() >= 2
                     || self.failures.get(&replica_id).is_some_and(|failures| failures.failed_proof_count > 0))
         };
-        view.config.learners.iter().find(is_removable).map(|learner| build_removal(view, learner))
+        let learner = view.config.learners.iter().find(is_removable)?;
+        // The divergence caused this learner's mismatches, so they must not delay a new replica on its server.
+        if let Some(mismatches) = &mut self.mismatches
+            && mismatches.server_id == learner.location.server_id
+        {
+            mismatches.count = 0;
+        }
+        Some(build_removal(view, learner))
     }
 
     /// An expired learner no longer counts toward the three replicas. It stays, in case it recovers first.

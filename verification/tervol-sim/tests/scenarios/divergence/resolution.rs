@@ -9,6 +9,7 @@ define_tests!(
     replace_rejected_members_while_guest_writes,
     cancel_resolution_without_chosen_member,
     remove_rejected_former_member,
+    replace_rejected_former_member_without_backoff,
     resolve_during_blocked_move,
     serve_former_member_after_forced_recovery,
 );
@@ -77,6 +78,18 @@ fn remove_rejected_former_member(seed: u64) -> Outcome {
     resolve_divergence(&mut simulation, 0, a)?;
     simulation.read_block(client, 0)?;
     wait_for_held_regions(&mut simulation, 0, &[])?;
+    simulation.finish().map(drop)
+}
+
+/// B's sessions fail for five minutes, and no other server can take the new replica.
+fn replace_rejected_former_member_without_backoff(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, _]) = start_without_audits(seed, 3)?;
+    simulation.inject_divergence(b, 0, 0)?;
+    evict_server(&mut simulation, b)?;
+    simulation.start_server(b);
+    simulation.run_for(Duration::from_mins(5))?;
+    resolve_divergence(&mut simulation, 0, a)?;
+    simulation.wait_until_healthy(Duration::from_secs(10))?;
     simulation.finish().map(drop)
 }
 
