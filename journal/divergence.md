@@ -32,6 +32,9 @@ guest for a whole rebuild. Rewriting the region through the log would be cheaper
 **Reports are unions, and releases name an exact range.** The earlier list belonged to the primary and replaced the controller's. With a union, any replica can repeat what is
 in its header, in any order. A stale report can only hold a region again.
 
+**The stored membership includes the held regions.** At first only configs listed a reported hold, so a controller recovery after a restart of all members lost it. A recovery now takes the
+union of the newest config and the newest header.
+
 **Clones are held in the same commit.** The leader used to keep pending holds in memory. A related volume releases the range once at least two of its members agree.
 It still serves a shared wrong block if it has lost both right copies before any comparison. Holding every clone for as long as its origin would let one clone's private
 divergence fail a region of all its siblings.

@@ -162,6 +162,7 @@ impl From<&VolumeConfig> for StoredMembership {
             primary_id: config.primary.map(|primary| primary.replica_id),
             member_ids: config.members.iter().map(|member| member.location.replica_id).collect(),
             learner_ids: config.learners.iter().map(|learner| learner.location.replica_id).collect(),
+            held_regions: config.held_regions.clone(),
         }
     }
 }

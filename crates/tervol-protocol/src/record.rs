@@ -165,7 +165,7 @@ pub struct ReplicaHeader {
     pub unreported_regions: crate::HeldRegions,
 }
 
-/// The part of a config from which a controller recovery learns which replicas it must wait for.
+/// The part of a config from which a controller recovery learns which replicas it must wait for, and which regions stay held.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct StoredMembership {
     #[n(0)]
@@ -176,6 +176,8 @@ pub struct StoredMembership {
     pub member_ids: Vec<ReplicaId>,
     #[n(3)]
     pub learner_ids: Vec<ReplicaId>,
+    #[n(4)]
+    pub held_regions: crate::HeldRegions,
 }
 
 /// Regions before `end_region`, from the end of the previous entry on, hold every block whose stamp on the

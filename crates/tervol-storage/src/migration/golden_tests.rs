@@ -87,6 +87,7 @@ fn create_header() -> ReplicaHeader {
         primary_id: Some(ReplicaId(11)),
         member_ids: vec![ReplicaId(11), ReplicaId(12)],
         learner_ids: vec![ReplicaId(13)],
+        held_regions: HeldRegions::from_iter([HeldRange { regions: 8..9, cause: HoldCause::RelatedVolume }]),
     };
     let mut unreported_regions = HeldRegions::default();
     let replica_groups = vec![vec![ReplicaId(11)], vec![ReplicaId(12)]];

@@ -109,7 +109,7 @@ struct StoredMembership {
 
 impl From<StoredMembership> for current::StoredMembership {
     fn from(StoredMembership { epoch, primary_id, member_ids, learner_ids }: StoredMembership) -> Self {
-        Self { epoch, primary_id, member_ids, learner_ids }
+        Self { epoch, primary_id, member_ids, learner_ids, held_regions: current::HeldRegions::default() }
     }
 }
 

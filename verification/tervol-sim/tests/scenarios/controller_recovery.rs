@@ -26,7 +26,7 @@ pub fn recover_from_servers(simulation: &mut Simulation, server_count: usize) ->
     simulation.finish_controller_recovery()
 }
 
-fn admit_gateway(simulation: &mut Simulation) {
+pub fn admit_gateway(simulation: &mut Simulation) {
     simulation.commit_recovery_command(RecoveryCommand::AdmitGateway { gateway: "gateway-0".into() });
 }
 

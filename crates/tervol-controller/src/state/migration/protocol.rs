@@ -57,7 +57,7 @@ convert_structs! {
 
     SnapshotOperation { id, action };
 
-    StoredMembership { epoch, primary_id, member_ids, learner_ids };
+    StoredMembership { epoch, primary_id, member_ids, learner_ids } added { held_regions: HeldRegions::default() };
 
     Takeover { standby_generation, generation };
 

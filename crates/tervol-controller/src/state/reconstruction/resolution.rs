@@ -221,6 +221,10 @@ impl<'a> Evidence<'a> {
             config.ancestor_ids = previous.ancestor_ids.clone();
             config.sharing = if best.has_image { previous.sharing } else { previous.sharing.max(Sharing::NoImage) };
         }
+        // A restarted server has no config, and the surviving config may predate a hold.
+        if let Some((_, stored)) = self.find_stored_membership() {
+            stored.held_regions.iter_ranges().for_each(|range| _ = config.held_regions.insert_range(range.clone()));
+        }
         if let Some(previous) = self.find_attached_config().filter(|_| is_confirmed) {
             config.attachment = previous.attachment;
             config.takeover = previous.takeover;

@@ -73,7 +73,13 @@ fn confirm_no_stale_volume_without_known_config() {
 fn add_membership(entry: InventoryEntry, revision: u64, member_ids: &[u64], learner_ids: &[u64]) -> InventoryEntry {
     let [member_ids, learner_ids] =
         [member_ids, learner_ids].map(|ids| Vec::from_iter(ids.iter().copied().map(ReplicaId)));
-    let membership = StoredMembership { epoch: Epoch(1), primary_id: Some(member_ids[0]), member_ids, learner_ids };
+    let membership = StoredMembership {
+        epoch: Epoch(1),
+        primary_id: Some(member_ids[0]),
+        member_ids,
+        learner_ids,
+        ..Default::default()
+    };
     InventoryEntry { config_revision: Revision(revision), membership: Some(membership.into()), ..entry }
 }
 

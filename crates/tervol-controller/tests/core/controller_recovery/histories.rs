@@ -10,7 +10,7 @@ use super::*;
 fn build_replica(id: u64, revision: u64, epoch: u64, member_ids: &[u64]) -> InventoryEntry {
     let member_ids = Vec::from_iter(member_ids.iter().copied().map(ReplicaId));
     let membership =
-        StoredMembership { epoch: Epoch(epoch), primary_id: Some(member_ids[0]), member_ids, learner_ids: Vec::new() };
+        StoredMembership { epoch: Epoch(epoch), primary_id: Some(member_ids[0]), member_ids, ..Default::default() };
     InventoryEntry {
         replica_id: ReplicaId(id),
         config_revision: Revision(revision),

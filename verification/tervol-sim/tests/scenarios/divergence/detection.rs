@@ -14,6 +14,8 @@ define_tests!(
     hold_unreported_region_after_power_loss,
     hold_unreported_region_after_failover,
     report_verification_only_after_divergence_is_stored,
+    hold_region_after_controller_recovery,
+    hold_region_despite_detectable_damage_on_other_member,
 );
 
 pub fn hold_region_of_any_member_despite_majority(seed: u64) -> Outcome {
@@ -120,5 +122,62 @@ fn report_verification_only_after_divergence_is_stored(seed: u64) -> Outcome {
     simulation.disable_rule(drop_rule);
     simulation.wait_for_held_message(outcome_rule)?;
     assert_eq!(list_held_regions(&simulation, 0), [0]);
+    Ok(())
+}
+
+/// The servers run on or restart, and no controller state survives, or one from before the hold.
+fn hold_region_after_controller_recovery(seed: u64) -> Outcome {
+    for (is_restarted, has_survivor) in [(false, false), (true, false), (true, true)] {
+        let (mut simulation, client, members @ [a, b, _]) = start_without_audits(seed, 3)?;
+        let survivor = has_survivor.then(|| simulation.get_cluster_state().clone());
+        simulation.release_client(client);
+        start_divergence(&mut simulation, a)?;
+        wait_for_held_regions(&mut simulation, 0, &[0])?;
+        simulation.run_for(SETTLE_DURATION)?;
+        let expected = simulation.get_volume_config(0).held_regions.clone();
+        simulation.destroy_controllers(&[]);
+        if is_restarted {
+            members.into_iter().for_each(|server| simulation.restart_server(server, CrashKind::PowerLoss));
+        }
+        simulation.replace_controllers(Vec::new())?;
+        simulation.start_controller_recovery(survivor.as_ref(), members.len())?;
+        simulation.finish_controller_recovery()?;
+        assert_eq!(
+            simulation.get_volume_config(0).held_regions,
+            expected,
+            "is_restarted={is_restarted} has_survivor={has_survivor}"
+        );
+        simulation.wait_until_healthy(TIMEOUT)?;
+        crate::controller_recovery::admit_gateway(&mut simulation);
+        let client = simulation.attach_volume(0, 0, true)?;
+        assert_region_held(&mut simulation, client)?;
+        resolution::resolve_divergence(&mut simulation, 0, b)?;
+        wait_for_held_regions(&mut simulation, 0, &[])?;
+        simulation.read_block(client, 0)?;
+    }
+    Ok(())
+}
+
+/// Block 0 diverges on one member, and block 1 fails its checksum on the member that is `index_offset` after it.
+fn start_divergence_with_damage(seed: u64, index_offset: usize) -> Outcome<(Simulation, Client)> {
+    let (mut simulation, client, mut members) = start_without_audits(seed, 3)?;
+    members.rotate_left(seed as usize % 3);
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.inject_divergence(members[0], 0, 0)?;
+    assert!(simulation.corrupt_block(members[index_offset], 0, 1));
+    verify_volume(&mut simulation)?;
+    Ok((simulation, client))
+}
+
+fn hold_region_despite_detectable_damage_on_other_member(seed: u64) -> Outcome {
+    for index_offset in [1, 2] {
+        let (mut simulation, client) = start_divergence_with_damage(seed, index_offset)?;
+        // After the repair, a second range of the same region names all three members.
+        let mut regions = list_held_regions(&simulation, 0);
+        regions.dedup();
+        assert_eq!(regions, [0]);
+        assert_region_held(&mut simulation, client)?;
+    }
     Ok(())
 }
