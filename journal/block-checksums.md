@@ -87,3 +87,9 @@ its region.
 `keep_the_memory_and_the_start_independent_of_the_regions_per_group` failed with 96 KiB read at the start, against its limit of 32 KiB. The first guess was
 that the larger deltas caused it. A dump of the index showed one frame of 66 KB: the last rewrite now happened to capture 16 unapplied writes with their
 data. The test now ends with a rewrite that has none, and keeps its limit.
+
+## Cost in the main job
+
+Commit dbb7904, which has these checksums among other changes, ran alternately with ca7fcc2 ([figures](../docs/performance.md#the-main-job)). The write p99 without a fault
+did not change. During the rebuild its median rose from 6.4 to 7.2 ms, and each run was above every old one. No run isolates the checksums. They are the likeliest cause,
+because they lengthen the bulk work that guests wait behind on a shard's thread.
