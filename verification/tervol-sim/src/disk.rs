@@ -1,6 +1,6 @@
 //! The files of one shard: requests in flight, injected errors, and which log records are flushed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -78,6 +78,11 @@ pub(crate) struct SimulatedDisk {
     pub damage_log: crate::damage_log::DamageLog,
     /// The files of the failed reads that `damage_log` lacks.
     pub failed_read_files: Vec<FileName>,
+    /// The manifest copies whose last write was dropped by `write_fault`.
+    stale_manifests: BTreeSet<FileName>,
+    /// Table and data bytes that were written or punched while both manifest copies were stale, and that `damage_log`
+    /// lacks. A recovery starts from the earlier checkpoint, which may still refer to them.
+    pub overwritten_ranges: Vec<DamagedRange>,
     /// The replicas whose deletion was flushed since the last check.
     pub deleted_replica_ids: Vec<ReplicaId>,
     wal_writes: VecDeque<WalWrite>,
@@ -105,6 +110,8 @@ impl SimulatedDisk {
             flipped_offsets: Vec::new(),
             damage_log: Default::default(),
             failed_read_files: Vec::new(),
+            stale_manifests: BTreeSet::new(),
+            overwritten_ranges: Vec::new(),
             deleted_replica_ids: Vec::new(),
             wal_writes: VecDeque::new(),
             wrapped_part: None,
@@ -211,6 +218,10 @@ impl SimulatedDisk {
             }
             _ => {}
         }
+        let written_manifest = match request.operation {
+            DiskOperation::Write { file: file @ FileName::Manifest { .. }, .. } => Some(file),
+            _ => None,
+        };
         if let Some(ranges) =
             self.write_fault.as_mut().and_then(|fault| fault.execute_request(&mut self.content, &request))
         {
@@ -220,6 +231,7 @@ impl SimulatedDisk {
                 self.flipped_offsets.extend(byte_range.clone().step_by(PAGE_SIZE).map(|offset| (*file, offset)));
             }
             self.new_damage.extend(ranges);
+            self.stale_manifests.extend(written_manifest);
             self.record_completed_write(id);
             return DiskCompletion { id, result: Ok(DiskOutput::Done) };
         }
@@ -231,6 +243,15 @@ impl SimulatedDisk {
         };
         self.flipped_offsets
             .retain(|(file, offset)| Some(*file) != request.operation.get_file() || !replaced_bytes.contains(offset));
+        self.stale_manifests.retain(|file| Some(*file) != written_manifest);
+        if self.stale_manifests.len() == 2
+            && let DiskOperation::Write { file, .. } | DiskOperation::PunchHole { file, .. } = request.operation
+            && matches!(file, FileName::Table { .. } | FileName::Data { .. })
+        {
+            let offsets = self.content.list_pages(file).into_iter().filter(|offset| replaced_bytes.contains(offset));
+            self.overwritten_ranges
+                .extend(offsets.map(|offset| DamagedRange { file, byte_range: offset..offset + PAGE_SIZE as u64 }));
+        }
         let completion = self.content.execute(request);
         if let Ok(DiskOutput::Done) = completion.result {
             self.record_completed_write(id);

@@ -404,6 +404,9 @@ impl Simulation {
             );
             let disk = &mut state.disks[shard];
             disk.failed_read_files.drain(..).for_each(|file| disk.damage_log.record_read_error(self.now, file));
+            for DamagedRange { file, byte_range } in disk.overwritten_ranges.drain(..) {
+                disk.damage_log.record_damage(self.now, file, byte_range);
+            }
             state.core.as_mut().expect("a crash ends the boot").complete_disk_request(shard, completion);
             self.record_write_damage(server, shard);
             self.schedule_batch(Address::Server(server));
