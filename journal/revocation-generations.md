@@ -19,10 +19,12 @@ happens when it is lost. It used to pass the other way, and its loss accepted re
 The generation is the top 11 bits of the serial, so nodes still compare one number, and no stored list changes. Existing certificates have generation 0,
 because Linux cannot set its clock to the year 2255.
 
-## Remaining assumption
+## A generation that no revocation has started
 
-A revocation starts the generation after the highest that the controllers or the log know. Unused credentials that an operator has issued with a still
-higher `--generation` survive it.
+A revocation starts the generation after the highest that the controllers or the log know, so unused credentials of a still higher one would survive it.
+`--generation` first took a number. A guess produced such credentials, and so did `credentials rotate --generation 1 *.pem` for every name but the revoked one.
+It now takes a code with a checksum over the name, the role and the generation, which only `revoke` and `list-revoked` print. That is no secret:
+whoever issues credentials has the authority's key, and needs no generation to get access.
 
 ## One commit per change
 

@@ -13,9 +13,9 @@ pub use network::{
     ShardAcceptor, StandbyNodes,
 };
 pub use pki::{
-    CertificateAuthority, CertificateInfo, Credentials, CredentialsError, Identity, IssueRequest, MAX_GENERATION,
-    MAX_VALIDITY, PemParts, RevocationStore, Role, SerialFields, TrustError, compute_generation_end,
-    find_authority_name, get_current_serial,
+    CertificateAuthority, CertificateInfo, Credentials, CredentialsError, Identity, IssueRequest, MAX_VALIDITY,
+    PemParts, RevocationStore, Role, SerialFields, TrustError, compute_generation_end, find_authority_name,
+    get_current_serial,
 };
 pub use resolver::resolve_address;
 pub use rustls;

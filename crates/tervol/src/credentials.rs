@@ -10,12 +10,13 @@ use serde::Serialize;
 use tervol_api::client::ClientError;
 use tervol_api::{ApiError, RevocationEntry};
 use tervol_transport::{
-    CertificateAuthority, Credentials, Identity, IssueRequest, MAX_GENERATION, Role, SerialFields, find_authority_name,
+    CertificateAuthority, Credentials, Identity, IssueRequest, Role, SerialFields, find_authority_name,
     get_current_serial,
 };
 
 use crate::admin::Client;
 use crate::files::replace_file;
+use crate::generation_code::{format_generation_code, parse_generation_code};
 use crate::output::{Format, format_table, print_line};
 
 #[derive(clap::Subcommand)]
@@ -101,15 +102,22 @@ pub struct IssuerArguments {
     #[arg(long, value_name = "DURATION", default_value = "2y", value_parser = crate::duration::parse_duration)]
     valid_for: Duration,
     /// For a revoked name: the generation that `credentials list-revoked` shows [default: from the authority's serial log]
-    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u16).range(..=i64::from(MAX_GENERATION)))]
-    generation: Option<u16>,
+    #[arg(long, value_name = "CODE")]
+    generation: Option<String>,
 }
 
 impl IssuerArguments {
-    fn load_authority(&self) -> Result<CertificateAuthority> {
+    fn load_authority(&self, identity: &Identity) -> Result<CertificateAuthority> {
         let mut authority = CertificateAuthority::load_with_serial_log(&self.authority)?;
-        authority.set_min_generation(self.generation.unwrap_or(0));
+        self.apply_generation(&mut authority, identity)?;
         Ok(authority)
+    }
+
+    fn apply_generation(&self, authority: &mut CertificateAuthority, identity: &Identity) -> Result<()> {
+        if let Some(code) = &self.generation {
+            authority.set_min_generation(parse_generation_code(identity, code)?);
+        }
+        Ok(())
     }
 }
 
@@ -134,16 +142,17 @@ impl CredentialsCommand {
                 let identity = Identity { name, role };
                 let validity = issuer.valid_for;
                 let request = IssueRequest { identity, hosts, validity, is_replacement: replace };
-                Ok(issuer.load_authority()?.execute_request(&request)?.save(&output)?)
+                Ok(issuer.load_authority(&request.identity)?.execute_request(&request)?.save(&output)?)
             }
             Self::Rotate { files, issuer } => {
-                let authority = issuer.load_authority()?;
+                let mut authority = CertificateAuthority::load_with_serial_log(&issuer.authority)?;
                 rewrite_files(&files, |previous| {
                     anyhow::ensure!(
                         previous.list_authorities().contains(authority.get_certificate()),
                         "it does not trust {:?}; run `tervol credentials trust` on all files first",
                         issuer.authority
                     );
+                    issuer.apply_generation(&mut authority, &previous.get_certificate().identity)?;
                     Ok(authority.rotate_credentials(previous, issuer.valid_for)?)
                 })
             }
@@ -186,14 +195,17 @@ impl CredentialsCommand {
                     print_line(format_args!("That was its last generation. Issue new credentials under another name"))?;
                 } else if !authority.map_or(Ok(false), record_revocation)? {
                     let generation = SerialFields::decode_serial(min_serial).generation;
-                    print_line(format_args!("Issue its next credentials with --generation {generation}"))?;
+                    let code = format_generation_code(&identity, generation);
+                    print_line(format_args!("Issue its next credentials with --generation {code}"))?;
                 }
                 Ok(())
             }
             Self::ListRevoked(format) => format.print_value(&load_client()?.api.list_revocations().await?, |entries| {
                 let format_row = |entry: &RevocationEntry| {
                     let generation = SerialFields::decode_serial(entry.min_serial).generation;
-                    format!("{}\t{}\t{}\t{generation}", entry.name, entry.role, format_issue_time(entry.min_serial))
+                    let format_code = |role| format_generation_code(&Identity::new(&entry.name, role), generation);
+                    let code = entry.role.parse().map(format_code).unwrap_or_default();
+                    format!("{}\t{}\t{}\t{code}", entry.name, entry.role, format_issue_time(entry.min_serial))
                 };
                 format_table("NAME\tROLE\tISSUED BEFORE\tGENERATION", entries.iter().map(format_row))
             }),
@@ -233,7 +245,7 @@ fn find_authority<'a>(authority: Option<&'a Path>, client: &Credentials) -> Resu
 }
 
 /// Changes no file unless `convert` accepts all of them.
-fn rewrite_files(files: &[PathBuf], convert: impl Fn(&Credentials) -> Result<Credentials>) -> Result<()> {
+fn rewrite_files(files: &[PathBuf], mut convert: impl FnMut(&Credentials) -> Result<Credentials>) -> Result<()> {
     let convert_file = |path: &PathBuf| {
         convert(&Credentials::load(path)?).with_context(|| format!("cannot update {}", path.display()))
     };

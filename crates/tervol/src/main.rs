@@ -8,6 +8,7 @@ mod credentials;
 mod demo;
 mod duration;
 mod files;
+mod generation_code;
 mod local;
 mod logging;
 mod node;

@@ -20,4 +20,4 @@ pub use self::error::{CredentialsError, TrustError};
 pub use self::identity::{Identity, Role};
 pub use self::revocation_store::RevocationStore;
 pub(crate) use self::verifier::get_server_name;
-pub use serial::{MAX_GENERATION, SerialFields, compute_generation_end, get_current_serial};
+pub use serial::{SerialFields, compute_generation_end, get_current_serial};

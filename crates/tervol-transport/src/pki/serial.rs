@@ -5,7 +5,6 @@ use std::time::SystemTime;
 /// Holds the microseconds until 2255. Linux refuses to set its clock beyond 2232.
 const TIME_BIT_COUNT: u32 = 53;
 const MAX_MICROSECONDS: u64 = (1 << TIME_BIT_COUNT) - 1;
-pub const MAX_GENERATION: u16 = (u64::MAX >> TIME_BIT_COUNT) as u16;
 
 /// The fields of a serial number, in the order of their significance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +20,7 @@ impl SerialFields {
         Self { generation: (serial >> TIME_BIT_COUNT) as u16, issued_at_microseconds: serial & MAX_MICROSECONDS }
     }
 
-    /// Returns `u64::MAX`, which is above every issued serial, if `generation` exceeds [`MAX_GENERATION`].
+    /// Returns `u64::MAX`, which is above every issued serial, if `generation` exceeds its 11 bits.
     pub fn encode_serial(self) -> u64 {
         u64::from(self.generation).saturating_mul(1 << TIME_BIT_COUNT)
             | self.issued_at_microseconds.min(MAX_MICROSECONDS)
@@ -49,6 +48,8 @@ pub(super) fn compute_next_serial(previous_serial: u64, proposed_serial: u64) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const MAX_GENERATION: u16 = (u64::MAX >> TIME_BIT_COUNT) as u16;
 
     fn encode_serial(generation: u16, issued_at_microseconds: u64) -> u64 {
         SerialFields { generation, issued_at_microseconds }.encode_serial()

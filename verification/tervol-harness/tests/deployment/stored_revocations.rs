@@ -134,15 +134,21 @@ fn revoke_future_credentials_without_serial_log() -> Result<()> {
     std::fs::remove_file(issue_future_credentials(&cluster)?)?;
     // This working directory has no authority.
     let output = cluster.run_tervol(&["credentials", "revoke", "alice", "--role", "admin", "--force"])?;
-    ensure!(output.contains("--generation 1"), "output={output}");
+    ensure!(output.contains("--generation 1-"), "output={output}");
+    let code = output.split_whitespace().last().unwrap_or_default();
+    ensure!(run_line(&cluster, "credentials list-revoked")?.contains(code), "code={code} is not listed");
     let result = run_with_credentials(&cluster, &locate_credentials(&cluster, "alice"), "status");
     ensure!(result.is_err(), "the revoked credentials are accepted");
-    for generation in [0, 1] {
-        let options = format!("--authority authority.pem --generation {generation} --output alice-{generation}.pem");
+    for (index, option) in [String::new(), format!(" --generation {code}")].iter().enumerate() {
+        let options = format!("--authority authority.pem{option} --output alice-{index}.pem");
         run_line(&cluster, &format!("credentials issue alice --role admin {options}"))?;
-        let result =
-            run_with_credentials(&cluster, &locate_credentials(&cluster, &format!("alice-{generation}")), "status");
-        ensure!(result.is_ok() == (generation == 1), "generation={generation} result={result:?}");
+        let result = run_with_credentials(&cluster, &locate_credentials(&cluster, &format!("alice-{index}")), "status");
+        ensure!(result.is_ok() == (index == 1), "option={option:?} result={result:?}");
+    }
+    // Each would have a generation that the next revocation of its name does not end.
+    for (name, code) in [("alice", "2"), ("bob", code)] {
+        let options = format!("--role admin --authority authority.pem --generation {code} --output early.pem");
+        assert_error(run_line(&cluster, &format!("credentials issue {name} {options}")), "is not a code of");
     }
     cluster.close();
     Ok(())
