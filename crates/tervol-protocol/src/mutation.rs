@@ -62,7 +62,7 @@ compile_error!("the `mutations` feature must not be enabled in a release build")
 
 #[cfg(feature = "mutations")]
 thread_local! {
-    static ENABLED_MASK: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+    static ENABLED_MASK: std::cell::Cell<u128> = const { std::cell::Cell::new(0) };
 }
 
 /// Enables exactly `mutations` on the calling thread.
