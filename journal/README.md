@@ -281,6 +281,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A second client of 0.1.0 overwrote the first one's write](bugs/second-client-of-first-release.md)
 - [A second process wrote on the source of a finished migration](bugs/second-writer-on-migration-source.md)
 - [A session's first difference hid all further ones](bugs/session-found-only-first-difference.md)
+- [A damaged block hid a divergent one](bugs/damage-hid-divergence.md)
 - [Many shards exceeded the memory limit](bugs/shards-exceed-memory-limit.md)
 - [Full servers kept replicas that share their data with a clone](bugs/shared-data-stayed-on-full-servers.md)
 - [The simulator accepted three kinds of failure](bugs/simulator-excuses.md)

@@ -41,6 +41,7 @@ pub enum Mutation {
     OrderHistoriesByRevision,
     SkipLearnerRepair,
     SkipDigestComparison,
+    SkipComparisonAfterRepair,
     ServeHeldRegions,
     SkipHoldInHeader,
     SkipHoldOfRelatedVolumes,

@@ -14,6 +14,7 @@ const MAX_PENDING_DIGESTS: usize = 16;
 /// Beyond this, the last range of each replica grows to cover its further differences.
 const MAX_DIFFERENCE_COUNT: usize = 1024;
 
+#[derive(Clone, PartialEq)]
 pub(super) enum ComparisonScope {
     /// The stamp and the checksum of every version. If they differ, the comparison continues with `AllData` to locate that.
     Metadata {
@@ -30,6 +31,7 @@ pub(super) struct MemberComparison {
     first_difference_lsn: Option<Lsn>,
     /// A member could not read some region, which therefore was not compared.
     pub has_found_damage: bool,
+    damaged_scopes: Vec<ComparisonScope>,
 }
 
 impl MemberComparison {
@@ -44,11 +46,23 @@ impl MemberComparison {
             ComparisonScope::Regions(regions) => regions.start,
             ComparisonScope::AllData => 0,
         });
-        Self { prover, scope, differences: Vec::new(), first_difference_lsn: None, has_found_damage: false }
+        Self {
+            prover,
+            scope,
+            differences: Vec::new(),
+            first_difference_lsn: None,
+            has_found_damage: false,
+            damaged_scopes: Vec::new(),
+        }
     }
 
     pub fn has_difference(&self) -> bool {
         self.first_difference_lsn.is_some()
+    }
+
+    /// Returns what some member could not read since the last call.
+    pub fn take_damaged_scopes(&mut self) -> Vec<ComparisonScope> {
+        std::mem::take(&mut self.damaged_scopes)
     }
 
     /// Must not be called again once it has returned the outcome.
@@ -119,8 +133,12 @@ impl MemberComparison {
         context.server.counters.digest_mismatches += u64::from(is_divergence);
         local.hold_ranges(context, mismatch.find_divergent_range());
         self.first_difference_lsn.get_or_insert(mismatch.lsn);
-        for &(replica_id, digest) in mismatch.answers.iter().filter(|(_, digest)| is_divergence || digest.is_none()) {
-            self.has_found_damage |= digest.is_none();
+        if mismatch.answers.iter().any(|(_, digest)| digest.is_none()) {
+            self.has_found_damage = true;
+            let table_scan = ComparisonScope::Metadata { is_table_scanned: true };
+            self.damaged_scopes.push(mismatch.regions.clone().map_or(table_scan, ComparisonScope::Regions));
+        }
+        for &(replica_id, _) in mismatch.answers.iter().filter(|(_, digest)| is_divergence || digest.is_none()) {
             let regions = mismatch.get_regions();
             let is_full = self.differences.len() >= MAX_DIFFERENCE_COUNT;
             match self.differences.iter_mut().rfind(|last| last.replica_id == replica_id) {

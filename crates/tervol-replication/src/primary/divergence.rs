@@ -9,9 +9,10 @@ use tervol_protocol::{
 
 use super::Peer;
 use super::comparison::{ComparisonScope, MemberComparison};
-use crate::Context;
+use super::comparison_retries::ComparisonRetries;
 use crate::local_state::LocalState;
 use crate::rebuild::proof::Prover;
+use crate::{Context, ServerState};
 
 /// The first comparison of an epoch starts one to three times this long after its election, depending on the volume. The
 /// failovers of one server therefore cause no burst, and none during the rebuilds that follow them.
@@ -24,10 +25,12 @@ const INTERVAL_FACTOR: u32 = 1000;
 enum Purpose {
     Metadata { start_time: Timestamp },
     Release(HeldRange),
+    Retry(ComparisonScope),
 }
 
 pub(super) struct DivergenceMonitor {
     running: Option<(Box<MemberComparison>, Purpose)>,
+    pub retries: ComparisonRetries,
     next_metadata_time: Timestamp,
     had_failed_proof: bool,
     /// The members whose metadata was compared since the set has had a retiring member.
@@ -46,6 +49,7 @@ impl DivergenceMonitor {
             Duration::from_millis(local.config.compute_fingerprint() % (2 * ELECTION_DELAY.as_millis() as u64));
         Self {
             running: None,
+            retries: ComparisonRetries::default(),
             next_metadata_time: now + ELECTION_DELAY + jitter,
             had_failed_proof: false,
             compared_ids: Vec::new(),
@@ -61,8 +65,11 @@ impl DivergenceMonitor {
     }
 
     /// The controller deletes a retired member, so it must not be the only one with some content.
-    pub fn allows_retirement(&self, local: &LocalState) -> bool {
-        self.are_members_compared(local) && !local.has_held_regions()
+    pub fn allows_retirement(&self, local: &LocalState, server: &ServerState) -> bool {
+        let is_retry_running = matches!(self.running, Some((_, Purpose::Retry(_))));
+        self.are_members_compared(local)
+            && !local.has_held_regions()
+            && !self.retries.is_waiting_for_repair(server, is_retry_running)
             || mutation::is_enabled(Mutation::RetireWithoutComparison)
     }
 
@@ -89,7 +96,10 @@ impl DivergenceMonitor {
         }
         // Guest reads wait for the comparison of such a range.
         if local.config.held_regions.iter_ranges().any(|range| !range.is_divergence()) {
-            self.running.take_if(|(_, purpose)| matches!(purpose, Purpose::Metadata { .. }));
+            let cancelled = self.running.take_if(|(_, purpose)| !matches!(purpose, Purpose::Release(_)));
+            if let Some((_, Purpose::Retry(scope))) = cancelled {
+                self.retries.insert_scope(context.server.now, scope, true);
+            }
         }
         if self.running.is_none() {
             self.running = self
@@ -99,6 +109,10 @@ impl DivergenceMonitor {
         let Some((comparison, purpose)) = &mut self.running else { return };
         let outcome = comparison.advance_comparison(local, context, peers);
         let now = context.server.now;
+        // A held range is compared again until it is released.
+        for scope in comparison.take_damaged_scopes().into_iter().filter(|_| !matches!(purpose, Purpose::Release(_))) {
+            self.retries.insert_scope(now, scope, matches!(purpose, Purpose::Retry(_)));
+        }
         match (&*purpose, outcome) {
             // A member that stays healthy without answering has a stalled disk, which must not prevent its retirement.
             (Purpose::Metadata { start_time }, Some(_)) if are_backups_healthy(context, peers) => {
@@ -112,6 +126,9 @@ impl DivergenceMonitor {
                 context.send_to_controller(ControlRequest::ReleaseHeldRange { volume_id, epoch, range: range.clone() });
             }
             (Purpose::Release(range), None) if range.is_divergence() && comparison.has_difference() => {}
+            (Purpose::Retry(scope), Some(VerifyOutcome::Interrupted)) => {
+                self.retries.insert_scope(now, scope.clone(), true)
+            }
             (_, Some(_)) => {}
             (_, None) => return,
         }
@@ -130,7 +147,10 @@ impl DivergenceMonitor {
         if !is_retiring {
             self.compared_ids.clear();
         }
-        let has_work = is_retiring || now >= self.next_metadata_time || !config.held_regions.is_empty();
+        let has_work = is_retiring
+            || now >= self.next_metadata_time
+            || !config.held_regions.is_empty()
+            || !self.retries.is_empty();
         if !has_work || config.members.len() < 2 || !are_backups_healthy(context, peers) {
             return None;
         }
@@ -144,8 +164,11 @@ impl DivergenceMonitor {
         if let Some(range) = self.queued_ranges.pop().filter(|range| has_all_copies(local, range)) {
             return Some((ComparisonScope::Regions(range.regions.clone()), Purpose::Release(range)));
         }
-        let is_busy =
-            context.server.is_disk_full || peers.iter().any(|peer| peer.rebuild.is_some() || peer.link.is_disk_full);
+        let is_disk_full = context.server.is_disk_full || peers.iter().any(|peer| peer.link.is_disk_full);
+        if !is_disk_full && let Some(scope) = self.retries.take_due_scope(now) {
+            return Some((scope.clone(), Purpose::Retry(scope)));
+        }
+        let is_busy = is_disk_full || peers.iter().any(|peer| peer.rebuild.is_some());
         let is_due = is_retiring && !self.are_members_compared(local) || now >= self.next_metadata_time && !is_busy;
         is_due.then_some((ComparisonScope::Metadata { is_table_scanned: false }, Purpose::Metadata { start_time: now }))
     }

@@ -4,6 +4,7 @@ mod admission;
 pub(crate) mod authorization;
 mod bypass;
 mod comparison;
+mod comparison_retries;
 mod conversion;
 mod divergence;
 mod frontend;
@@ -326,7 +327,7 @@ impl Primary {
     pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
         self.update_bypass(context.server);
-        self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local);
+        self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local, context.server);
         self.membership.propose_due_change(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
         self.commit_records(local, context);
         let confirmed_probe_sequence = match self.membership.is_redundant() {
@@ -429,6 +430,9 @@ impl Primary {
     fn advance_proofs(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         if let Some(verification) = self.verification.as_mut().filter(|_| self.handover.is_none()) {
             verification.continue_comparison(local, context, &self.peers);
+            for scope in verification.comparison.take_damaged_scopes() {
+                self.divergence_monitor.retries.insert_scope(context.server.now, scope, false);
+            }
         }
         if self.peers.iter().all(|peer| peer.rebuild.is_none()) {
             return false;

@@ -181,6 +181,9 @@ define_mutation_tests! {
     remove_hold: ServeHeldRegions {
         (detection::hold_region_of_any_member_despite_majority, CorruptRead { .. });
     }
+    remove_comparison_after_repair: SkipComparisonAfterRepair {
+        (detection::hold_region_of_member_with_detectable_damage, Timeout { .. });
+    }
     remove_hold_in_header: SkipHoldInHeader {
         (detection::hold_unreported_region_after_power_loss, CorruptRead { .. });
     }

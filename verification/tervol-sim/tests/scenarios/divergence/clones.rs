@@ -1,11 +1,15 @@
 //! Snapshots and clones may share the divergent block.
 
+use tervol_protocol::{FollowerMessage, Message};
+use tervol_sim::RuleAction;
+
 use super::resolution::resolve_divergence;
 use super::*;
 
 define_tests!(
     hold_region_of_snapshot_and_refuse_its_clone,
     hold_shared_region_of_nested_clones,
+    repeat_interrupted_comparison_of_clone,
     serve_region_in_which_members_of_clone_agree,
     resolve_origin_and_clone_separately,
 );
@@ -44,6 +48,28 @@ pub fn hold_shared_region_of_nested_clones(seed: u64) -> Outcome {
         assert_eq!(list_held_regions(&simulation, volume), [0]);
     }
     Ok(())
+}
+
+/// The comparisons of the clone time out, and then its primary restarts. The shared region stays held until one has an outcome.
+fn repeat_interrupted_comparison_of_clone(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, ..]) = start_without_audits(seed, 3)?;
+    let clone = create_clone(&mut simulation, 0)?;
+    simulation.run_for(TIMEOUT / 6)?;
+    let clone_id = simulation.get_volume_config(clone).volume_id;
+    let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        let Message::Follower(fenced) = &envelope.message else { return false };
+        fenced.volume_id == clone_id && matches!(fenced.body, FollowerMessage::Digest { .. })
+    });
+    start_divergence(&mut simulation, a)?;
+    simulation.run_for(TIMEOUT)?;
+    simulation.restart_server(simulation.find_primary(clone).unwrap(), CrashKind::Process);
+    simulation.run_for(TIMEOUT / 2)?;
+    let has_divergence = |simulation: &Simulation| simulation.get_volume_config(clone).held_regions.has_divergence();
+    assert_eq!((list_held_regions(&simulation, clone), has_divergence(&simulation)), (vec![0], false));
+    simulation.disable_rule(rule);
+    simulation.wait_until(TIMEOUT, "the clone has found its divergence", |simulation| has_divergence(simulation))?;
+    let client = simulation.attach_volume(0, clone, false)?;
+    assert_region_held(&mut simulation, client)
 }
 
 /// The origin has overwritten the block, so its wrong version is not shared.

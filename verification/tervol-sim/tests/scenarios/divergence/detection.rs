@@ -16,6 +16,8 @@ define_tests!(
     report_verification_only_after_divergence_is_stored,
     hold_region_after_controller_recovery,
     hold_region_despite_detectable_damage_on_other_member,
+    hold_region_of_member_with_detectable_damage,
+    hold_damaged_region_after_late_repair,
 );
 
 pub fn hold_region_of_any_member_despite_majority(seed: u64) -> Outcome {
@@ -180,4 +182,26 @@ fn hold_region_despite_detectable_damage_on_other_member(seed: u64) -> Outcome {
         assert_region_held(&mut simulation, client)?;
     }
     Ok(())
+}
+
+pub fn hold_region_of_member_with_detectable_damage(seed: u64) -> Outcome {
+    let (mut simulation, client) = start_divergence_with_damage(seed, 0)?;
+    simulation.wait_until(SETTLE_DURATION, "region 0 is held", |simulation| list_held_regions(simulation, 0) == [0])?;
+    assert_region_held(&mut simulation, client)
+}
+
+/// The repair succeeds only long after the comparison that has found the damage.
+fn hold_damaged_region_after_late_repair(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_without_audits(seed, 3)?;
+    let wrong_server = members[seed as usize % 3];
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    let rule = simulation.add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::Repair(_)));
+    simulation.inject_divergence(wrong_server, 0, 0)?;
+    assert!(simulation.corrupt_block(wrong_server, 0, 1));
+    verify_volume(&mut simulation)?;
+    simulation.run_for(TIMEOUT / 3)?;
+    simulation.disable_rule(rule);
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    assert_region_held(&mut simulation, client)
 }

@@ -8,6 +8,7 @@ define_tests!(
     copy_nothing_over_divergent_replica_with_damaged_index,
     keep_replaced_member_despite_drain,
     retire_no_member_with_undetected_divergence,
+    retire_no_member_with_divergence_in_damaged_region,
     hold_region_after_loss_of_the_right_copy,
 );
 
@@ -78,6 +79,17 @@ pub fn retire_no_member_with_undetected_divergence(seed: u64) -> Outcome {
     assert!(simulation.request_server_mode(b, ServerMode::Draining));
     expect_kept_replica(&mut simulation, b, TIMEOUT)?;
     assert_eq!(simulation.list_members(0).len(), 4);
+    assert_region_held(&mut simulation, client)
+}
+
+fn retire_no_member_with_divergence_in_damaged_region(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_without_audits(2 * seed + 1, 4)?;
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.inject_divergence(b, 0, 0)?;
+    assert!(simulation.corrupt_block(b, 0, 1));
+    assert!(simulation.request_server_mode(b, ServerMode::Draining));
+    expect_kept_replica(&mut simulation, b, TIMEOUT)?;
     assert_region_held(&mut simulation, client)
 }
 
