@@ -37,7 +37,9 @@ Rewrites of an index could already refer to the frames of earlier files, so the 
 **Failed attempt.** Deleting the wait as well broke two store tests and a scenario, in which all reads fail for minutes. The likely cause is that every rewrite
 then adds one more unreadable frame to recover.
 
-A clone that two other members have replaced loses its page at the limit on dead deltas. A full server repairs no learner, so refusing writes for it would never end.
+A clone that two other members had replaced first lost its page at the limit on dead deltas, because a full server repairs no learner. That was a wrong
+exception: a former member or a retained replica may have the last copy. The store now refuses writes for it too, until the volume has three voters elsewhere or an operator acts.
+Dropping only the dead deltas would need no refusal, but was rejected: the unreadable page may refer to the same slots and chunks, so their space could never be freed.
 
 ## What is still deleted without a command
 

@@ -32,8 +32,6 @@ Model testers and model fixers noted these. None has a test.
   The simulator's `start_divergence_with_damage` with `seed=0` and `index_offset=0` holds nothing within 60 s.
 - Two pending 1 MiB reads of a held region block I/O to the volume's other regions until they fail with EIO. One write and read then took 29 s in a debug build, and 20 of them took 0.07 s with one such read.
 - A restored controller and one that was down elect a locked leader. If the third then starts, it loses its later entries, so a recovery from its directory lacks their revocations and snapshot names.
-- A start panics if WAL replay needs a slot in a replica that has used all 16 TiB of its slots. A running store then takes a chunk, but replay has no chunks yet.
-  Only a fuzzed index log has reached that state: `TERVOL_FIRST_SEED=126 TERVOL_SEED_COUNT=1` with the store test `survive_old_frames_with_valid_checksums_and_arbitrary_content`.
 
 ## By reading
 

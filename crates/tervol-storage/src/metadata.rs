@@ -53,10 +53,4 @@ impl ReplicaMetadata {
     pub(crate) fn is_well_formed(&self) -> bool {
         self.volume_state.catalog.is_well_formed()
     }
-
-    /// Returns whether two other members have replaced this replica, so that it is not the last copy of any block.
-    pub(crate) fn is_replaced_by_two_members(&self) -> bool {
-        let member_ids = self.header.membership.as_ref().map(|membership| &membership.member_ids);
-        member_ids.is_some_and(|ids| ids.len() >= 2 && !ids.contains(&self.replica_id))
-    }
 }

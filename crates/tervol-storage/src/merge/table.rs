@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use tervol_protocol::{DiskId, END_REGION, Lsn, ReplicaId, Timestamp};
 
-use super::page_demand::compute_page_demand;
+use super::page_demand::is_page_needed_by_clones;
 use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::file_name::FileName;
@@ -21,7 +21,7 @@ use crate::map::{END_GROUP, Group, GroupIndex, MapBudget, MapChange, REGIONS_PER
 use crate::memory::{MemoryBudget, MemoryKind};
 use crate::options::StoreOptions;
 use crate::read::BlockReader;
-use crate::replica::{DiskReplica, GroupPin, MAX_STEP_GROUP_COUNT, PageDemand, ReplicaRegistry, ReplicaState};
+use crate::replica::{DiskReplica, GroupPin, MAX_STEP_GROUP_COUNT, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
 use crate::space::{CompactionPlan, Pressure, SpaceAccount, UnitKind};
 use crate::table::{
@@ -393,15 +393,15 @@ impl TableMerger {
     /// Returns whether the page of `content` stays, because clones need it.
     async fn postpone_merge(&self, replica: &DiskReplica, content: &StoredRegion) -> bool {
         let now = self.runtime.get_time();
-        let demand = match replica.read_state(|state| state.kept_pages.find_recent_demand(content.region, now)) {
-            _ if !content.may_hide_cloned_versions() || !replica.has_clones() => PageDemand::None,
-            Some(PageDemand::Required) => PageDemand::Required,
-            _ => compute_page_demand(&self.replicas, &self.reader, replica, content).await,
-        };
-        replica.modify_state(|state| {
-            let is_at_delta_limit = demand > PageDemand::None && state.is_at_dead_delta_limit(content);
-            state.kept_pages.update_page(content.region, now, demand, is_at_delta_limit)
-        })
+        let is_needed = content.may_hide_cloned_versions()
+            && replica.has_clones()
+            && (replica.read_state(|state| state.kept_pages.is_recently_kept(content.region, now))
+                || is_page_needed_by_clones(&self.replicas, &self.reader, replica, content).await);
+        replica.modify_state(|state| match is_needed {
+            true => state.kept_pages.keep_page(content.region, now, state.is_at_dead_delta_limit(content)),
+            false => state.kept_pages.release_page(content.region),
+        });
+        is_needed
     }
 
     /// `converted_versions` is empty unless there is only one region.

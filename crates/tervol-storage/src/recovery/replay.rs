@@ -17,10 +17,18 @@ use crate::map::get_group;
 use crate::metadata::{CloneSource, ReplicaCondition};
 use crate::migration::decode_wal_batch;
 use crate::replica::{DiskReplica, PendingRecord, Redirect, ReplicaRegistry, ReplicaState};
+use crate::space::UnitKind;
 use crate::wal::{EntryId, Wal, WalEntry, WalReader, WalTicket};
 
 /// Replay loads this many groups, which are likely to include the busy ones. Its writes to other groups take slots.
 const MAX_REPLAY_LOAD_COUNT: usize = 64;
+/// More slots than the records of the largest WAL need.
+const MAX_REPLAY_SLOT_COUNT: u32 = 1 << 22;
+
+/// Without slots, a record takes a chunk. The free chunks are known only at the end of the WAL.
+fn may_run_out_of_slots(state: &ReplicaState) -> bool {
+    state.map.allocator.get_end_unit(UnitKind::Slot) > u32::MAX - MAX_REPLAY_SLOT_COUNT
+}
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Damage {
@@ -46,12 +54,14 @@ pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Re
         manifest,
         resets: BTreeMap::new(),
         creations: BTreeMap::new(),
+        deferred_commits: BTreeMap::new(),
         damaged_ids: BTreeSet::new(),
         damage: Vec::new(),
         load_count: 0,
     };
     replay.load_checkpoints().await?;
     replay.replay_wal().await?;
+    replay.apply_deferred_commits();
     replay.check_log_continuity();
     replay.check_clones();
     replay.repeat_retirements();
@@ -74,6 +84,8 @@ struct Replay<'a> {
     resets: BTreeMap<ReplicaId, u64>,
     /// For each replica that the WAL has created, the manifest entry that is equivalent to its creation.
     creations: BTreeMap<ReplicaId, ManifestEntry>,
+    /// The last commit marker of each replica that may run out of slots.
+    deferred_commits: BTreeMap<ReplicaId, Lsn>,
     /// Replicas whose content may differ from what the last boot read, so that their clones are affected too.
     damaged_ids: BTreeSet<ReplicaId>,
     damage: Vec<Damage>,
@@ -219,6 +231,7 @@ impl Replay<'_> {
         };
         if let WalEntry::Delete = entry {
             self.resets.remove(&replica_id);
+            self.deferred_commits.remove(&replica_id);
             self.damaged_ids.remove(&replica_id);
             return self.engine.lifecycle.remove_replica(replica, entry_id);
         }
@@ -233,9 +246,21 @@ impl Replay<'_> {
             WalEntry::Append(record) => state.unapplied.push_back(PendingRecord { record, redirect: None }),
             WalEntry::AppendRedirected(write) => state.unapplied.push_back(PendingRecord::from_recovered_write(write)),
             WalEntry::Truncate { last_lsn } => state.truncate_log(last_lsn),
+            WalEntry::Commit { lsn } if may_run_out_of_slots(state) => {
+                self.deferred_commits.insert(replica_id, lsn);
+            }
             WalEntry::Commit { lsn } => state.replay_commit_marker(lsn),
             WalEntry::Create(_) | WalEntry::Delete | WalEntry::Retire | WalEntry::ControllerPosition(_) => {}
         });
+    }
+
+    fn apply_deferred_commits(&self) {
+        for replica in self.replicas.list_all().iter().filter(|replica| replica.read_state(may_run_out_of_slots)) {
+            replica.modify_state(ReplicaState::initialize_chunks);
+            if let Some(&lsn) = self.deferred_commits.get(&replica.id) {
+                self.replicas.change_replica(replica, |state| state.replay_commit_marker(lsn));
+            }
+        }
     }
 
     fn check_log_continuity(&mut self) {

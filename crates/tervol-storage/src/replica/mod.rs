@@ -31,7 +31,7 @@ use self::dirty_blocks::DirtyBlocks;
 use self::group_locks::GroupLocks;
 pub(crate) use self::group_locks::GroupPin;
 pub(crate) use self::index_extent::IndexExtent;
-pub(crate) use self::kept_pages::{KeptPages, PageDemand};
+pub(crate) use self::kept_pages::KeptPages;
 use self::operations::Operations;
 pub(crate) use self::operations::{Reader, ReaderGuard};
 pub(crate) use self::pending_record::{PendingRecord, Redirect};

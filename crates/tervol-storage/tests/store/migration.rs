@@ -293,15 +293,23 @@ fn refuse_frames_of_an_unreleased_version_without_a_write() {
 
 #[test]
 fn survive_old_frames_with_valid_checksums_and_arbitrary_content() {
-    crate::check_seeds(2, |seed| {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let disks = load_fixture(["stored-data-0.1.0", "stored-data-ca7fcc2"][seed as usize % 2]).disks;
-        let images: Vec<_> = disks.into_iter().map(find_frames).collect();
-        let magics = [WAL_MAGICS, METADATA_MAGICS].concat();
-        let check_input = |_| check_edited_image(images.choose(&mut rng)?, &magics, &rng.random::<[u8; 18]>());
-        let recoveries: Vec<_> = (0..200).filter_map(check_input).collect();
-        let has_suspect = |recovery: &&Recovery| recovery.replicas.iter().any(|replica| replica.header.is_suspect);
-        let suspect_count = recoveries.iter().filter(has_suspect).count();
-        assert!((1..recoveries.len()).contains(&suspect_count), "suspect_count={suspect_count}");
-    });
+    crate::check_seeds(2, check_edited_old_frames);
+}
+
+/// One edit of this seed makes an index log claim that all slots are used.
+#[test]
+fn replay_the_wal_of_a_replica_without_free_slots() {
+    check_edited_old_frames(126);
+}
+
+fn check_edited_old_frames(seed: u64) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let disks = load_fixture(["stored-data-0.1.0", "stored-data-ca7fcc2"][seed as usize % 2]).disks;
+    let images: Vec<_> = disks.into_iter().map(find_frames).collect();
+    let magics = [WAL_MAGICS, METADATA_MAGICS].concat();
+    let check_input = |_| check_edited_image(images.choose(&mut rng)?, &magics, &rng.random::<[u8; 18]>());
+    let recoveries: Vec<_> = (0..200).filter_map(check_input).collect();
+    let has_suspect = |recovery: &&Recovery| recovery.replicas.iter().any(|replica| replica.header.is_suspect);
+    let suspect_count = recoveries.iter().filter(has_suspect).count();
+    assert!((1..recoveries.len()).contains(&suspect_count), "suspect_count={suspect_count}");
 }

@@ -292,21 +292,27 @@ fn refuse_writes_instead_of_discarding_the_table_page_of_a_member() {
 }
 
 #[test]
-fn accept_writes_once_no_member_needs_an_unreadable_table_page() {
-    for is_deleted in [false, true] {
-        let (mut fixture, _) = start_with_dead_deltas();
-        if is_deleted {
-            fixture.driver.store.delete_replica(CLONE);
-        } else {
-            let member_ids = vec![ReplicaId(100), ReplicaId(200)];
-            let membership = Some(Box::new(StoredMembership { member_ids, ..StoredMembership::default() }));
-            fixture.driver.store.write_header(CLONE, ReplicaHeader { membership, ..create_header(0) });
-        }
-        fixture.driver.run_for(8 * SECOND);
-        assert!(!fixture.driver.store.get_status().is_disk_full, "is_deleted={is_deleted}");
-        fixture.end_read_errors();
-        verify_content(&mut fixture.driver, REPLICA, &fixture.content);
-    }
+fn refuse_writes_instead_of_discarding_the_table_page_of_a_former_member() {
+    let (mut fixture, clone_content) = start_with_dead_deltas();
+    let member_ids = vec![ReplicaId(100), ReplicaId(200)];
+    let membership = Some(Box::new(StoredMembership { member_ids, ..StoredMembership::default() }));
+    fixture.driver.store.write_header(CLONE, ReplicaHeader { membership, ..create_header(0) });
+    fixture.driver.run_for(8 * SECOND);
+    let was_disk_full = fixture.driver.store.get_status().is_disk_full;
+    fixture.end_read_errors();
+    verify_content(&mut fixture.driver, CLONE, &clone_content);
+    verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+    assert!(was_disk_full && !fixture.driver.store.get_status().is_disk_full);
+}
+
+#[test]
+fn accept_writes_once_the_clone_that_needs_an_unreadable_table_page_is_deleted() {
+    let (mut fixture, _) = start_with_dead_deltas();
+    fixture.driver.store.delete_replica(CLONE);
+    fixture.driver.run_for(8 * SECOND);
+    assert!(!fixture.driver.store.get_status().is_disk_full);
+    fixture.end_read_errors();
+    verify_content(&mut fixture.driver, REPLICA, &fixture.content);
 }
 
 #[test]

@@ -42,6 +42,7 @@ impl UnitPool {
         unavailable.extend(reserved);
         self.end = unavailable.max().map_or(0, |unit| unit.saturating_add(1)).min(limit);
         self.limit = limit;
+        self.backed.clear();
         self.backed.insert_range(0..self.end);
         self.backed -= unavailable;
         // WAL replay frees only reservations.
