@@ -14,6 +14,10 @@ impl Figures {
         self.0.iter().find(|figure| figure.0 == name).map(|figure| figure.1)
     }
 
+    pub fn into_pairs(self) -> Vec<(String, f64)> {
+        self.0
+    }
+
     pub fn append_figures(&mut self, prefix: &str, other: Self) {
         self.0.extend(other.0.into_iter().map(|(name, value)| (format!("{prefix}{name}"), value)));
     }

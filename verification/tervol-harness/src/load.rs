@@ -20,8 +20,12 @@ use crate::sector::SECTOR_SIZE;
 use crate::volume::{CheckedVolume, Operation, PendingRequest, Request};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Multiplying by a prime permutes the ranks, so that hot blocks are spread over the volume.
-const RANK_MULTIPLIER: u128 = (1 << 61) - 1;
+pub(crate) fn permute_rank(rank: u64, rank_count: u64) -> u64 {
+    const MULTIPLIER: u128 = (1 << 61) - 1;
+    (u128::from(rank) * MULTIPLIER % u128::from(rank_count)) as u64
+}
 
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
@@ -211,8 +215,7 @@ impl Schedule {
         };
         let (length, _) =
             *options.request_sizes.choose_weighted(&mut self.random, |size| size.1).expect("valid weights");
-        let rank = self.random.sample(self.ranks) as u128;
-        let index = (rank * RANK_MULTIPLIER % u128::from(self.size_bytes / options.alignment)) as u64;
+        let index = permute_rank(self.random.sample(self.ranks) as u64, self.size_bytes / options.alignment);
         let last_index = (self.size_bytes - u64::from(length)) / options.alignment;
         Request { operation, offset: index.min(last_index) * options.alignment, length }
     }

@@ -4,6 +4,7 @@ use anyhow::Result;
 use clap::Parser;
 use tervol_harness::acceptance::{self, AcceptanceArguments};
 use tervol_harness::bench::cpu_cost::{self, CpuCostArguments};
+use tervol_harness::bench::data_path::{self, DataPathArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::failover::{self, FailoverArguments};
 use tervol_harness::bench::matrix::storm::{self, StormArguments};
@@ -35,6 +36,8 @@ enum Arguments {
     Noise(NoiseArguments),
     /// Measure the CPU time and the wake-ups per request of busy volumes, with their latency
     CpuCost(CpuCostArguments),
+    /// Compare the latency, throughput and CPU cost of builds, with every read checked
+    DataPath(DataPathArguments),
     /// Measure how much a saturating volume raises the latency of a light one
     Neighbor(NeighborArguments),
     /// Offer several times what links or disks carry, and measure throughput, fairness, memory and false failures
@@ -74,6 +77,7 @@ fn main() -> Result<()> {
         Arguments::SlowServer(arguments) => slow_server::run_benchmark(&arguments),
         Arguments::Noise(arguments) => noise::run_benchmark(&arguments),
         Arguments::CpuCost(arguments) => cpu_cost::run_benchmark(&arguments),
+        Arguments::DataPath(arguments) => data_path::run_benchmark(arguments),
         Arguments::Neighbor(arguments) => neighbor::run_benchmark(&arguments),
         Arguments::Overload(arguments) => overload::run_benchmark(&arguments),
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),

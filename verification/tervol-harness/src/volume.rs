@@ -208,7 +208,7 @@ impl CheckedVolume {
         }
     }
 
-    fn check_violations(&self, violations: &[Violation]) -> Result<()> {
+    pub(crate) fn check_violations(&self, violations: &[Violation]) -> Result<()> {
         let Some(first) = violations.first() else { return Ok(()) };
         bail!("volume={} has wrong_block_count={}; the first: {}", self.name, violations.len(), first.description)
     }

@@ -3,6 +3,7 @@
 mod analysis;
 pub mod control_group;
 pub mod cpu_cost;
+pub mod data_path;
 pub mod external;
 pub mod failover;
 mod link_limit;

@@ -1,7 +1,7 @@
 //! Runs the same fio workloads on Tervol, Ceph RBD and the roofline targets in turn, each on a new cluster.
 
 mod ceph;
-mod report;
+pub(crate) mod report;
 mod roofline;
 pub(crate) mod system;
 pub(crate) mod usage;

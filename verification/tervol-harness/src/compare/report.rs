@@ -69,7 +69,7 @@ impl fmt::Display for Report {
     }
 }
 
-fn compute_median(values: &[f64]) -> f64 {
+pub fn compute_median(values: &[f64]) -> f64 {
     let mut values = values.to_vec();
     values.sort_by(f64::total_cmp);
     values[(values.len() - 1) / 2].midpoint(values[values.len() / 2])

@@ -1,0 +1,173 @@
+//! The workloads of the data path benchmark, and their figures.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use super::closed_loop::{AccessPattern, Client};
+use crate::compare::usage::read_cpu_time;
+use crate::figures::Figures;
+use crate::process::map_in_parallel;
+use crate::report::Latencies;
+use crate::volume::Operation;
+use crate::{CheckedVolume, Load, LoadOptions};
+
+/// The requests in flight over all volumes of a skewed workload.
+const SKEWED_DEPTH: f64 = 1024.0;
+
+/// In execution order. Reads come first, so that they find no recent write in memory, and saturating small writes come last,
+/// because they leave deferred work.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub(super) enum Workload {
+    /// 4 KiB random reads at depth 1
+    ReadLatency,
+    /// An attached volume without requests
+    Idle,
+    /// 4 KiB random reads at depth 128, over four connections
+    RandomRead,
+    /// 1 MiB reads at depth 8, over two connections
+    LargeRead,
+    /// 1 MiB sequential writes at depth 8
+    LargeWrite,
+    /// 4 KiB random writes at depth 1
+    WriteLatency,
+    /// 5,000 skewed 4 KiB writes per second, with Poisson arrivals
+    SteadyWrite,
+    /// 5,000 skewed requests per second of 4 to 64 KiB, of which 30% are reads
+    SteadyMixed,
+    /// 4 KiB random writes at depth 128, over four connections
+    RandomWrite,
+    /// 4 KiB reads on 16 volumes and four shards, skewed over volumes and blocks
+    SkewedRead,
+    /// The same with writes
+    SkewedWrite,
+    /// `skewed-read` on one shard
+    OneShardRead,
+    /// `skewed-write` on one shard
+    OneShardWrite,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) struct Layout {
+    pub volume_count: u64,
+    /// Of each server. `None` is the default.
+    pub shard_count: Option<usize>,
+}
+
+impl Workload {
+    pub fn get_name(self) -> String {
+        self.to_possible_value().expect("no variant is hidden").get_name().to_owned()
+    }
+
+    pub fn get_layout(self) -> Layout {
+        match self {
+            Self::SkewedRead | Self::SkewedWrite => Layout { volume_count: 16, shard_count: Some(4) },
+            Self::OneShardRead | Self::OneShardWrite => Layout { volume_count: 16, shard_count: Some(1) },
+            _ => Layout { volume_count: 1, shard_count: None },
+        }
+    }
+
+    /// `pids` are those of all nodes.
+    pub fn measure_figures(
+        self,
+        volumes: &[CheckedVolume],
+        pids: &[i32],
+        duration: Duration,
+        seed: u64,
+    ) -> Result<Figures> {
+        let start_time = Instant::now() + duration / 2;
+        let interval = start_time..start_time + duration;
+        let (latencies, cpu_times) = std::thread::scope(|scope| {
+            let sampler = scope.spawn(|| measure_cpu_times(pids, &interval));
+            (self.run_load(volumes, &interval, seed), sampler.join().expect("the CPU sampler panicked"))
+        });
+        let (latencies, cpu_times) = (latencies?, cpu_times?);
+        let request_count = latencies.get_count() as f64;
+        let mut figures = Figures::default();
+        match self {
+            Self::Idle => {
+                let max_cpu_time = cpu_times.into_iter().max().unwrap_or_default();
+                figures.add_figure("max_cpu_ms_per_s", max_cpu_time.div_duration_f64(duration) * 1e3);
+                return Ok(figures);
+            }
+            Self::ReadLatency | Self::WriteLatency | Self::SteadyWrite | Self::SteadyMixed => {
+                figures.add_figure("p50_us", latencies.get_quantile_ms(0.5) * 1e3);
+                figures.add_figure("p99_us", latencies.get_quantile_ms(0.99) * 1e3);
+            }
+            _ => figures.add_figure("iops", request_count / duration.as_secs_f64()),
+        }
+        figures.add_figure("cpu_us", cpu_times.iter().sum::<Duration>().as_secs_f64() * 1e6 / request_count);
+        Ok(figures)
+    }
+
+    /// Runs until the end of `interval`, and returns the latencies within it.
+    fn run_load(self, volumes: &[CheckedVolume], interval: &Range<Instant>, seed: u64) -> Result<Latencies> {
+        let is_reading = matches!(
+            self,
+            Self::ReadLatency | Self::RandomRead | Self::LargeRead | Self::SkewedRead | Self::OneShardRead
+        );
+        let operation = if is_reading { Operation::Read } else { Operation::Write };
+        let pattern = AccessPattern::Random { exponent: 0.0 };
+        let client = Client { volume: &volumes[0], operation, length: 4096, pattern, depth: 1 };
+        let options = LoadOptions {
+            requests_per_second: Some(5000.0),
+            read_fraction: 0.0,
+            volume_skew: 1.0,
+            block_skew: 0.9,
+            seed,
+            ..LoadOptions::default()
+        };
+        let clients = match self {
+            Self::Idle => {
+                let _connection = volumes[0].connect()?;
+                sleep_until(interval.end);
+                Vec::new()
+            }
+            Self::SteadyWrite => return run_open_loop(volumes, options, interval),
+            Self::SteadyMixed => {
+                let request_sizes = vec![(4 << 10, 90.0), (16 << 10, 8.0), (64 << 10, 2.0)];
+                return run_open_loop(volumes, LoadOptions { read_fraction: 0.3, request_sizes, ..options }, interval);
+            }
+            Self::ReadLatency | Self::WriteLatency => vec![client],
+            Self::RandomRead | Self::RandomWrite => vec![Client { depth: 32, ..client }; 4],
+            // One thread cannot check the data as fast as it arrives.
+            Self::LargeRead => vec![Client { length: 1 << 20, depth: 4, ..client }; 2],
+            Self::LargeWrite => {
+                vec![Client { length: 1 << 20, pattern: AccessPattern::Sequential, depth: 8, ..client }]
+            }
+            Self::SkewedRead | Self::SkewedWrite | Self::OneShardRead | Self::OneShardWrite => {
+                let pattern = AccessPattern::Random { exponent: options.block_skew };
+                let shares = options.compute_volume_shares(volumes.len());
+                let depths = shares.iter().map(|share| (share * SKEWED_DEPTH).round() as usize);
+                volumes.iter().zip(depths).map(|(volume, depth)| Client { volume, pattern, depth, ..client }).collect()
+            }
+        };
+        Ok(map_in_parallel(&clients, |client| client.run_requests(interval))?.into_iter().flatten().collect())
+    }
+}
+
+fn run_open_loop(volumes: &[CheckedVolume], options: LoadOptions, interval: &Range<Instant>) -> Result<Latencies> {
+    let load = Load::start(volumes, options)?;
+    let origin = load.get_start_time();
+    sleep_until(interval.end);
+    let report = load.stop();
+    report.check_no_errors()?;
+    let samples = report.iter_samples().filter(|sample| interval.contains(&(origin + sample.intended_time)));
+    Ok(samples.map(|sample| sample.get_latency()).collect())
+}
+
+/// Returns the CPU time that each of `pids` uses in `interval`.
+fn measure_cpu_times(pids: &[i32], interval: &Range<Instant>) -> Result<Vec<Duration>> {
+    let read_cpu_times = |time| {
+        sleep_until(time);
+        pids.iter().map(|pid| read_cpu_time(&[*pid])).collect::<Result<Vec<_>>>()
+    };
+    let initial_times = read_cpu_times(interval.start)?;
+    Ok(read_cpu_times(interval.end)?.into_iter().zip(initial_times).map(|(time, initial)| time - initial).collect())
+}
+
+fn sleep_until(time: Instant) {
+    std::thread::sleep(time.saturating_duration_since(Instant::now()));
+}
