@@ -321,6 +321,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Space that nothing reads stays allocated (open)](bugs/unread-space-stays-allocated.md)
 - [Two space leaks and the limit on rollbacks stay](bugs/unreclaimed-space-and-rollback-limit.md)
 - [`cluster down` left a node running](bugs/unrecorded-local-node.md)
+- [An unsaved write blocked the repair of a sole member's table page](bugs/unsaved-write-blocked-repair-of-sole-member.md)
 - [An upgraded follower reconstructed other volumes than its leader](bugs/upgraded-follower-lost-timeline-ends.md)
 - [`volume verify` succeeded during an undecided dispute](bugs/verification-passed-during-dispute.md)
 - [vhost-user-blk repeated and reordered writes](bugs/vhost-user-reordered-writes.md)

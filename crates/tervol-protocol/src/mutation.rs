@@ -40,6 +40,7 @@ pub enum Mutation {
     PromoteWithoutWitnesses,
     OrderHistoriesByRevision,
     SkipLearnerRepair,
+    RestorePageFromOlderPeer,
     SkipDigestComparison,
     SkipComparisonAfterRepair,
     ServeHeldRegions,

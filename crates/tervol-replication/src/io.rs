@@ -81,8 +81,12 @@ pub enum Job {
     MergeVersions(BlockVersions),
     /// Has no effect on a region whose digest has started in this session.
     MergeBaseChunk(BlockVersions),
-    /// Merges versions that may be outdated, so it skips each block whose stored stamp is unreadable.
-    RestoreVersions(BlockVersions),
+    /// Merges versions that may be outdated, so it skips each block whose stored stamp is unreadable and may exceed
+    /// `watermark`. Up to that stamp, `versions` are complete.
+    RestoreVersions {
+        versions: BlockVersions,
+        watermark: Option<Lsn>,
+    },
     Checkpoint,
 }
 

@@ -226,7 +226,7 @@ impl Repairer {
             if !is_complete {
                 // A snapshot may still read the old versions of the overwritten blocks. If their stamps are lost, this job
                 // skips them, and the read-back starts another repair.
-                let job = build_restoration(&versions, applied_lsn, |block| !is_current(block));
+                let job = build_restoration(&versions, applied_lsn, None, |block| !is_current(block));
                 start_write(context, &mut self.write_count, None, job);
             }
             let versions = versions::filter_blocks(&versions, |block, stamp| stamp <= applied_lsn && is_current(block));
@@ -301,13 +301,13 @@ impl Repairer {
                 let Some(repair) = self.repairs.iter_mut().find(|repair| is_usable && repair.blocks == blocks) else {
                     return;
                 };
-                // A peer that is behind has the current versions of a region that has not changed since its watermark.
+                // A peer that is behind has all versions up to its watermark, and they are current if the region has no later one.
+                let watermark = known_lsns
+                    .filter(|lsns| local.is_readable() && *lsns.end() <= applied_lsn)
+                    .map(|lsns| *lsns.start());
                 let region = blocks.start / BLOCKS_PER_REGION;
-                let is_unchanged = known_lsns.is_some_and(|lsns| {
-                    local.is_readable()
-                        && *lsns.end() <= applied_lsn
-                        && context.io.find_changed_region(region..region + 1, *lsns.start()).0.is_none()
-                });
+                let is_unchanged =
+                    watermark.is_some_and(|lsn| context.io.find_changed_region(region..region + 1, lsn).0.is_none());
                 let current_lsn = if is_unchanged { Some(applied_lsn) } else { current_lsn };
                 repair.is_refused |= current_lsn.is_none();
                 let current_lsn = current_lsn.filter(|lsn| *lsn >= repair.minimum_lsn);
@@ -316,7 +316,7 @@ impl Repairer {
                         context,
                         &mut self.write_count,
                         None,
-                        build_restoration(&versions, applied_lsn, |_| true),
+                        build_restoration(&versions, applied_lsn, watermark, |_| true),
                     );
                 }
                 if let Some(lsn) = current_lsn.filter(|lsn| repair.reply.as_ref().is_none_or(|reply| *lsn < reply.lsn))
@@ -389,7 +389,13 @@ fn start_write(context: &mut Context, write_count: &mut usize, read_back: Option
 }
 
 /// The job writes `versions`, which may be outdated, wherever the stored stamps show that they are live.
-fn build_restoration(versions: &BlockVersions, applied_lsn: Lsn, is_selected: impl Fn(u64) -> bool) -> Job {
+fn build_restoration(
+    versions: &BlockVersions,
+    applied_lsn: Lsn,
+    watermark: Option<Lsn>,
+    is_selected: impl Fn(u64) -> bool,
+) -> Job {
     // A later version arrives through the log; merging it now would put the disk ahead of it.
-    Job::RestoreVersions(versions::filter_blocks(versions, |block, stamp| stamp <= applied_lsn && is_selected(block)))
+    let versions = versions::filter_blocks(versions, |block, stamp| stamp <= applied_lsn && is_selected(block));
+    Job::RestoreVersions { versions, watermark }
 }

@@ -160,8 +160,8 @@ impl ReplicaIo for ReplicaEffects<'_> {
             Job::MergeBaseChunk(versions) => {
                 self.spawn_job(tag, store.merge_base_chunk(id, versions), |()| JobOutput::Done)
             }
-            Job::RestoreVersions(versions) => {
-                self.spawn_job(tag, store.restore_versions(id, versions), |()| JobOutput::Done)
+            Job::RestoreVersions { versions, watermark } => {
+                self.spawn_job(tag, store.restore_versions(id, versions, watermark), |()| JobOutput::Done)
             }
             Job::Checkpoint => {
                 self.spawn_job(tag, futures::FutureExt::map(store.checkpoint(id), Ok), |()| JobOutput::Done)

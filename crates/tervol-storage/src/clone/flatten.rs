@@ -47,7 +47,7 @@ impl Cloner {
                 return Ok(());
             }
             self.version_merger
-                .start_merge(replica.clone(), versions, MergeKind::Restoration)?
+                .start_merge(replica.clone(), versions, MergeKind::Restoration { watermark: None })?
                 .await
                 .map_err(|_| ReadError::Deleted)?;
         }

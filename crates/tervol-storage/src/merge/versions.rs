@@ -37,8 +37,8 @@ struct IncomingVersion {
 pub(crate) enum MergeKind {
     /// All live versions of their blocks.
     Repair,
-    /// Versions that may be outdated.
-    Restoration,
+    /// Versions that may be outdated. They include all live versions that are stamped at most `watermark`.
+    Restoration { watermark: Option<Lsn> },
     /// Some of the versions between the watermark of their region and the base LSN.
     BaseChunk,
 }
@@ -121,7 +121,7 @@ impl VersionMerger {
         start: &MergeStart,
         kind: MergeKind,
     ) -> Vec<Address> {
-        let replaces_lost = kind != MergeKind::Restoration;
+        let replaces_lost = !matches!(kind, MergeKind::Restoration { .. });
         let mut addresses = Vec::new();
         for (region, versions) in group_by_region(versions) {
             // Replacing an unreadable frame loses its stamps, which only a merge with `replaces_lost` can restore.
@@ -135,8 +135,17 @@ impl VersionMerger {
                     if kind == MergeKind::BaseChunk && start.has_missed_digest(state, region) {
                         return Vec::new();
                     }
-                    let kind =
-                        if start.may_have_lost_later_write(state, region) { MergeKind::Restoration } else { kind };
+                    let kind = match kind {
+                        _ if start.may_have_lost_later_write(state, region) => {
+                            MergeKind::Restoration { watermark: None }
+                        }
+                        MergeKind::Restoration { watermark: Some(lsn) }
+                            if state.are_later_versions_deltas(region, lsn) =>
+                        {
+                            MergeKind::Repair
+                        }
+                        _ => kind,
+                    };
                     state.merge_region(region, content, versions, kind)
                 }));
             }
@@ -170,6 +179,13 @@ impl VersionMerger {
 }
 
 impl ReplicaState {
+    /// Returns whether no table page that `region` reads, lost or not, has a version stamped after `watermark`.
+    fn are_later_versions_deltas(&self, region: Region, watermark: Lsn) -> bool {
+        let is_page_older = self.map.find_entry(region).is_some_and(|entry| { entry.page_stamp } <= watermark);
+        (is_page_older || mutation::is_enabled(Mutation::RestorePageFromOlderPeer))
+            && self.metadata.source.as_ref().is_none_or(|source| source.stamps.get_last_stamp() <= watermark)
+    }
+
     /// Returns the addresses that got dirty blocks.
     fn merge_region(
         &mut self,
@@ -190,7 +206,7 @@ impl ReplicaState {
         let watermark = self.metadata.coverage.verified_watermarks.iter().find(|step| step.end_region > region.into());
         // The chunks of a catch-up omit the versions up to the watermark, so their lost blocks still need a repair.
         let is_catch_up = kind == MergeKind::BaseChunk && watermark.is_some_and(|step| step.lsn > Lsn(0));
-        if kind == MergeKind::Restoration {
+        if matches!(kind, MergeKind::Restoration { .. }) {
             versions.retain(|version| !stored.is_lost[version.index]);
         } else if !is_catch_up {
             let lost_indexes: BTreeSet<_> =

@@ -159,13 +159,15 @@ impl Store {
         self.start_merge(id, versions, MergeKind::BaseChunk)
     }
 
-    /// Like [`Self::merge_versions`] for versions that may be outdated: a block whose stamp is lost stays damaged.
+    /// Like [`Self::merge_versions`] for versions that may be outdated: a block whose stamp is lost stays damaged, unless
+    /// all lost stamps are at most `watermark`. `versions` must include every live version up to that stamp.
     pub fn restore_versions(
         &self,
         id: ReplicaId,
         versions: BlockVersions,
+        watermark: Option<Lsn>,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
-        self.start_merge(id, versions, MergeKind::Restoration)
+        self.start_merge(id, versions, MergeKind::Restoration { watermark })
     }
 
     fn start_merge(

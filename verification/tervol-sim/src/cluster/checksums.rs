@@ -42,7 +42,7 @@ impl Simulation {
             let mut data = versions.payload.data.to_vec();
             *data.iter_mut().nth_back(100)? ^= 1;
             store
-                .restore_versions(replica_id, BlockVersions::new(versions.runs, data.into(), lineage_id))
+                .restore_versions(replica_id, BlockVersions::new(versions.runs, data.into(), lineage_id), None)
                 .await
                 .ok()?;
             store.checkpoint(replica_id).await;

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
 use tervol_protocol::{BLOCKS_PER_REGION, FollowerMessage, Message, ShardOptions};
-use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
+use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, SnapshotQuery};
 use tervol_storage::{DiskOperation, FileName};
 
 use crate::support::*;
 
 define_tests!(
     repair_lost_stamps_of_sole_member_from_learners,
+    repair_lost_stamps_of_sole_member_after_unsaved_write,
     keep_silent_member_while_primary_is_damaged,
     apply_saved_writes_before_a_reset,
     resign_only_once_a_successor_has_returned,
@@ -47,6 +48,40 @@ fn repair_lost_stamps_of_sole_member_from_learners(seed: u64) -> Outcome {
     simulation.resume_node(Address::Server(b));
     simulation.wait_until_healthy(TIMEOUT)?;
     assert_eq!(simulation.read_block(client, 0)?, expected);
+    simulation.finish().map(drop)
+}
+
+/// A commits the pending write alone, so no learner has the current region. B has all that A's lost page held, and C has not.
+pub fn repair_lost_stamps_of_sole_member_after_unsaved_write(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_with_uncached_tables(seed)?;
+    simulation.pause_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    simulation.run_for(SETTLE_DURATION)?;
+    let expected = simulation.write_block(client, INITIAL_BLOCKS[2])?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.crash_server(b, CrashKind::Process);
+    let write = simulation.submit_write(client, get_block_bytes(INITIAL_BLOCKS[2] + 1));
+    simulation.run_for(SETTLE_DURATION)?;
+    let outdated_disk = simulation.snapshot_disk(c);
+    let proposal_rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::EvictionProposal);
+    simulation.resume_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "A proposes to evict B", |simulation| {
+        simulation.get_server_counters(a).single_member_sets_proposed > 0
+    })?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.restore_disk(c, &outdated_disk);
+    assert!(simulation.corrupt_table(a, 0));
+    simulation.disable_rule(proposal_rule);
+    simulation.wait_until(TIMEOUT, "A is the only member", |simulation| simulation.list_members(0) == [a])?;
+    simulation.start_server(c);
+    simulation.start_reader(0, 0, "base", vec![SnapshotQuery::Read(INITIAL_BLOCKS[2]..INITIAL_BLOCKS[2] + 1)]);
+    simulation.run_for(Duration::from_secs(15))?;
+    assert_eq!(simulation.list_members(0), [a]);
+    simulation.start_server(b);
+    simulation.read_back_snapshots(0)?;
+    simulation.wait_for_success(TIMEOUT, write)?;
+    assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[2])?, [expected]);
     simulation.finish().map(drop)
 }
 

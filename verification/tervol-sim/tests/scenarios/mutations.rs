@@ -7,8 +7,8 @@ use crate::divergence::{clones, detection, kept_copies};
 use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
-    checksums, conversion, elections, fencing, old_disks, proof, read_probes, repairs, restored_controllers, snapshots,
-    stale_sessions, writers, writes,
+    checksums, conversion, damaged_survivors, elections, fencing, old_disks, proof, read_probes, repairs,
+    restored_controllers, snapshots, stale_sessions, writers, writes,
 };
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
@@ -72,6 +72,9 @@ define_mutation_tests! {
         (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "in its proof", .. });
         besides SkipDigestComparison:
         (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    restore_page_from_older_peer: RestorePageFromOlderPeer {
+        (damaged_survivors::repair_lost_stamps_of_sole_member_after_unsaved_write, SnapshotDiffers { .. });
     }
     remove_full_checksum: StoreOnlyCrc {
         (checksums::repair_block_that_keeps_its_crc, CorruptRead { .. });
