@@ -41,6 +41,13 @@ unsafe: a forced recovery makes a replica complete before it deletes the snapsho
 
 Both seeds fail at 23510e7, and pass there with this rule and a list that survives restarts. With the list only in memory, both still failed.
 
+Removing the snapshot from the list was too coarse. In seed 60004706 (e38897c), a clone passed its proof through earlier marks. Its source then restored
+other blocks, which made 128 of the clone's blocks unreadable before its promotion. Now a mark excludes only its own blocks, in a bitmap per listed snapshot.
+A generation number in each mark would do the same, but changes the layout of table pages and index frames.
+
+Seed 60001638 had the same symptom and another cause. Faults dropped every write to both manifest copies during the session, so the audit recovered an earlier
+checkpoint, whose table page was already punched. The checker counted that punch as damage, but expected the proof to find it, which had read the new page. With a stale checkpoint, damage now counts from the start of the session.
+
 ## A timeout that the rate limit made impossible
 
 In seed 5209300552, base lanes ran at the configured limit of 256 KiB/s throughout the 60 s that the check allows. Redundancy was

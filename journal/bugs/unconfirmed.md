@@ -26,9 +26,6 @@ Model testers and model fixers noted these. None has a test.
 
 ## Reproduced, without a test
 
-- A clone is promoted with 128 unreadable blocks (simulator seed 60004706 at commit e38897c). Its proof was right. Its source then repaired the other half of a lost table page, and by reading,
-  `register_restoration` cleared `covered_snapshot_lsns`, which invalidates the earlier restoration marks. A fix probably needs that coverage per mark.
-- Seed 60001638 at that commit also promotes a replica with an unreadable block, after damage to its table. It is not analyzed, and may be a gap of the checker.
   The simulator's `start_divergence_with_damage` with `seed=0` and `index_offset=0` holds nothing within 60 s.
 - Two pending 1 MiB reads of a held region block I/O to the volume's other regions until they fail with EIO. One write and read then took 29 s in a debug build, and 20 of them took 0.07 s with one such read.
 - A restored controller and one that was down elect a locked leader. If the third then starts, it loses its later entries, so a recovery from its directory lacks their revocations and snapshot names.

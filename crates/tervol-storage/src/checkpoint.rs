@@ -161,7 +161,7 @@ impl Checkpointer {
                 (state.reset_count, state.operations.get_end_sequence()),
             )
         });
-        let covered_snapshot_lsns = replica.read_state(|state| state.covered_snapshot_lsns.clone());
+        let covered_snapshots = replica.read_state(|state| state.covered_snapshots.clone());
         let cloned_snapshot_lsns =
             replica.read_state(|state| state.clones.iter_stamps().map(|stamps| stamps.get_last_stamp()).collect());
         let freed_units = update.find_freed_units();
@@ -178,8 +178,13 @@ impl Checkpointer {
         };
         let ((), index) = futures::join!(write_data, self.index_writer.write_index_update(replica, update));
         let (extent, referenced_generations) = (index.extent, index.list_referenced_generations());
-        let checkpoint =
-            StoredCheckpoint { metadata, index_extent: extent, covered_snapshot_lsns, cloned_snapshot_lsns };
+        let checkpoint = StoredCheckpoint {
+            metadata,
+            index_extent: extent,
+            covered_snapshot_lsns: covered_snapshots.iter_lsns().collect(),
+            cloned_snapshot_lsns,
+            excluded_blocks: covered_snapshots.encode_exclusions(),
+        };
         let entry = ManifestEntry { last_entry, content: ManifestContent::Checkpoint(Box::new(checkpoint)) };
         self.manifest.reserve_entry(replica, &entry).await;
         if replica.is_deleted() {

@@ -111,7 +111,7 @@ impl Cloner {
             let stamps = holder.get_catalog().compute_visible_stamps(LayerId(snapshot.lsn));
             CloneSource { id: holder.id, stamps: Arc::new(stamps) }
         });
-        if source.id == holder.id && !holder.read_state(|state| state.is_snapshot_covered(&source.stamps)) {
+        if source.id == holder.id && !holder.read_state(|state| state.is_snapshot_fully_covered(&source.stamps)) {
             self.replicas.change_replica(holder, |state| state.cover_snapshot(&source.stamps));
             drop(self.checkpointer.request_checkpoint(holder));
         }

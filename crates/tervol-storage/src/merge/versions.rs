@@ -212,7 +212,9 @@ impl ReplicaState {
             let lost_indexes: BTreeSet<_> =
                 versions.iter().map(|version| version.index).filter(|index| stored.is_lost[*index]).collect();
             if !lost_indexes.is_empty() {
-                let covers_clones = self.register_restoration();
+                let first_block = get_blocks(region).start as u32;
+                let blocks = lost_indexes.iter().map(|index| first_block + *index as u32).collect();
+                let covers_clones = self.register_restoration(&blocks);
                 self.insert_tombstones(region, Lsn(0), covers_clones, lost_indexes);
             }
         }

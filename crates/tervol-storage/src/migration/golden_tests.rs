@@ -173,6 +173,7 @@ fn keep_manifest_bytes() {
             format_version: FormatVersion::V5,
         },
         covered_snapshot_lsns: [Lsn(100)].into(),
+        excluded_blocks: None,
         cloned_snapshot_lsns: [Lsn(209)].into(),
     };
     let last_entry = EntryId { boot_generation: 2, ticket: WalTicket(61) };

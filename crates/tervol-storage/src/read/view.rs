@@ -101,8 +101,8 @@ impl View {
         });
         // A source never overwrites what its clones read.
         let capture_source = |(source, stamps): (Rc<DiskReplica>, Arc<_>)| {
-            let is_covered = source.read_state(|state| state.is_snapshot_covered(&stamps));
-            (FileView::capture(&source, &blocks, false), ClonedSnapshot { stamps, is_covered })
+            let snapshot = source.read_state(|state| state.describe_cloned_snapshot(stamps));
+            (FileView::capture(&source, &blocks, false), snapshot)
         };
         let sources = chain.map(capture_source).collect();
         let VolumeState { catalog, lineage_id, checksum_phase, .. } =

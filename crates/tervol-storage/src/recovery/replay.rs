@@ -16,7 +16,7 @@ use crate::manifest::{ControllerRecord, Manifest, ManifestContent, ManifestEntry
 use crate::map::get_group;
 use crate::metadata::{CloneSource, ReplicaCondition};
 use crate::migration::decode_wal_batch;
-use crate::replica::{DiskReplica, PendingRecord, Redirect, ReplicaRegistry, ReplicaState};
+use crate::replica::{CoveredSnapshots, DiskReplica, PendingRecord, Redirect, ReplicaRegistry, ReplicaState};
 use crate::space::UnitKind;
 use crate::wal::{EntryId, Wal, WalEntry, WalReader, WalTicket};
 
@@ -98,7 +98,8 @@ impl Replay<'_> {
             let ManifestContent::Checkpoint(checkpoint) = &entry.content else { continue };
             let mut state = ReplicaState::new(checkpoint.metadata.clone());
             state.index_extent = checkpoint.index_extent;
-            state.covered_snapshot_lsns = checkpoint.covered_snapshot_lsns.clone();
+            let covered_lsns = checkpoint.covered_snapshot_lsns.iter().copied();
+            state.covered_snapshots = CoveredSnapshots::decode(covered_lsns, checkpoint.excluded_blocks.as_ref());
             if let Err(cause) = self.engine.index_reader.read_index_log(replica_id, &mut state).await {
                 let file = checkpoint.index_extent.get_file(replica_id);
                 if let FormatError::Version { format_version } = cause {

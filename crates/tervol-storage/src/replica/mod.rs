@@ -16,7 +16,7 @@ mod set;
 mod streams;
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tervol_protocol::{
@@ -27,6 +27,7 @@ use tervol_protocol::{
 pub(crate) use self::apply::NewVersion;
 use self::checkpoint_state::CheckpointState;
 use self::clone_links::CloneLinks;
+pub(crate) use self::covered_snapshots::{CoveredSnapshots, StoredExclusions};
 use self::dirty_blocks::DirtyBlocks;
 use self::group_locks::GroupLocks;
 pub(crate) use self::group_locks::GroupPin;
@@ -80,7 +81,7 @@ pub(crate) struct ReplicaState {
     pub durable_reset_count: u64,
     pub clones: CloneLinks,
     /// See [`covered_snapshots`].
-    pub covered_snapshot_lsns: BTreeSet<Lsn>,
+    pub covered_snapshots: CoveredSnapshots,
     pub shadowed_blocks: ShadowedBlocks,
     /// The replica's own files durably hold all its live versions, so only its clones may need its source.
     pub is_flattened: bool,

@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use roaring::RoaringBitmap;
 use tervol_protocol::{LayerId, Lsn, SnapshotCatalog, StampSet};
 
 use super::checksum::StoredChecksum;
 use super::shadowed_blocks::ShadowedBlocks;
 use super::version_set::{DataVersion, Tombstone, VersionSet};
-use crate::geometry::{Address, REGION_BLOCK_COUNT, Region};
+use crate::geometry::{Address, REGION_BLOCK_COUNT, Region, get_blocks};
 
 pub(crate) const ALL_INDEXES: Range<usize> = 0..REGION_BLOCK_COUNT;
 
@@ -82,8 +83,8 @@ pub(crate) struct RegionContent {
 #[derive(Clone)]
 pub(crate) struct ClonedSnapshot {
     pub stamps: Arc<StampSet>,
-    /// All restoration marks of the source are valid for this snapshot.
-    pub is_covered: bool,
+    /// All restoration marks of the source's other blocks are valid for this snapshot. `None` stands for all blocks.
+    pub excluded_blocks: Option<Arc<RoaringBitmap>>,
 }
 
 /// Whose versions a lost table page may have held.
@@ -187,7 +188,14 @@ impl StoredRegion {
 
     /// Returns the blocks of which these files hold every version that a clone of `snapshot` reads.
     fn find_blocks_restored_for_clones(&self, snapshot: &ClonedSnapshot) -> [bool; REGION_BLOCK_COUNT] {
-        find_marked_blocks(self.iter_restoration_marks().filter(|mark| mark.is_logged || snapshot.is_covered))
+        let mut is_restored = find_marked_blocks(self.iter_restoration_marks().filter(|mark| mark.is_logged));
+        if let Some(excluded_blocks) = &snapshot.excluded_blocks {
+            let first_block = get_blocks(self.region).start as u32;
+            for index in self.iter_restoration_marks().flat_map(|mark| mark.intersect_indexes(&ALL_INDEXES)) {
+                is_restored[index] |= !excluded_blocks.contains(first_block + index as u32);
+            }
+        }
+        is_restored
     }
 
     /// Returns the newest stored version in `stamps` of each block, whether or not the page is lost.

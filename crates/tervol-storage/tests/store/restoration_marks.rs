@@ -73,3 +73,57 @@ fn refuse_a_clone_read_through_a_partly_restored_source() {
         driver.run_for(8 * SECOND);
     }
 }
+
+/// A rebuild restores region 0 of the source, and a clone relies on its marks. After `prepare_repair`, the source restores
+/// region 1 with marks that may lack the versions of the cloned snapshot.
+fn read_a_clone_after_a_second_restoration(prepare_repair: impl FnOnce(&mut Driver, Content) -> Content) {
+    let records = [
+        create_write(1, 0..40),
+        create_write(2, 256..296),
+        create_record(3, RecordBody::CreateSnapshot { id: SNAPSHOT }),
+        create_write(4, 256..296),
+    ];
+    let content = Content::from_records(&records);
+    let mut driver = start_with_records(&records);
+    driver.run_for(8 * SECOND);
+    let expected_data = read_blocks(&mut driver, 0..40).unwrap().data;
+    damage_table(&mut driver);
+    let mut driver = restart_driver(driver);
+    driver.store.reset_replica(REPLICA, content.applied, content.state.clone(), Coverage::default());
+    driver.resolve_future(driver.store.merge_versions(REPLICA, content.read_versions(0..256, ALL_STAMPS))).unwrap();
+    driver.store.reset_replica(REPLICA, content.applied, content.state.clone(), Coverage::new_complete());
+    write_checkpoint(&mut driver);
+    driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT.into(), Coverage::new_complete()).unwrap();
+    assert!(driver.resolve_future(driver.store.read_blocks(CLONE, 0..40)).is_ok());
+
+    let content = prepare_repair(&mut driver, content);
+    driver.resolve_future(driver.store.merge_versions(REPLICA, content.read_versions(256..512, ALL_STAMPS))).unwrap();
+    // The second iteration follows a restart and a table merge.
+    for _ in 0..2 {
+        let result = driver.resolve_future(driver.store.read_blocks(CLONE, 0..40));
+        assert_eq!(result.map(|payload| payload.data == expected_data), Ok(true));
+        let result = driver.resolve_future(driver.store.read_blocks(CLONE, 256..257));
+        assert_eq!(result.err(), Some(ReadError::Damaged { blocks: 256..257 }));
+        write_checkpoint(&mut driver);
+        driver = restart_driver(driver);
+        driver.run_for(8 * SECOND);
+    }
+}
+
+#[test]
+fn keep_a_clone_readable_while_a_rebuild_restores_other_blocks_of_its_source() {
+    read_a_clone_after_a_second_restoration(|driver, content| {
+        driver.store.reset_replica(REPLICA, content.applied, content.state.clone(), Coverage::default());
+        content
+    });
+}
+
+#[test]
+fn keep_a_clone_of_a_deleted_snapshot_readable_after_a_repair_of_other_blocks() {
+    read_a_clone_after_a_second_restoration(|driver, content| {
+        let deletion = create_record(5, RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
+        driver.wait_for_ticket(driver.store.append(REPLICA, deletion.clone()));
+        driver.store.apply_through(REPLICA, Lsn(5));
+        content.apply_records(&[deletion])
+    });
+}

@@ -33,8 +33,13 @@ impl ProofHistory {
         digest.map_or(self.first_session_time, |(_, time)| *time)
     }
 
-    fn is_hit_after_proof(&self, damage_log: &DamageLog, block: u64, dependency: &BlockDependency) -> bool {
-        let proof_time = self.get_proof_time(block);
+    /// Returns whether faults have hit both manifest copies during the last session.
+    fn has_lost_manifests(&self, damage_log: &DamageLog) -> bool {
+        (0..2)
+            .all(|copy| damage_log.has_file_damage(self.last_session_time, |file| file == FileName::Manifest { copy }))
+    }
+
+    fn is_hit_after_proof(&self, damage_log: &DamageLog, proof_time: Duration, dependency: &BlockDependency) -> bool {
         match *dependency {
             BlockDependency::Bytes(file, ref bytes) => damage_log.has_byte_damage(proof_time, file, bytes.clone()),
             BlockDependency::ReplacedTablePage(file) => damage_log.has_file_damage(proof_time, |other| other == file),
@@ -93,12 +98,20 @@ impl Simulation {
                 Err(difference) => return Err(difference),
             };
         let Some(history) = history else { return Err(Difference::Detected(difference)) };
+        let has_target = || {
+            let last = open_audit().and_then(|audit| audit.find_last_position(replica_id));
+            last.is_ok_and(|last| ledger.is_in_log(target, last))
+        };
         let is_accepted = match open_audit().and_then(|mut audit| audit.list_damaged_blocks(replica_id)) {
             _ if server.replacement_time >= Some(history.last_session_time) => true,
             _ if !server.is_corrupted => false,
             Ok(blocks) if !is_log_short => {
+                // Recovery then loads a checkpoint from before the session. The proof has read the successors of its pages.
+                let is_checkpoint_stale = history.has_lost_manifests(&disk.damage_log) && !has_target();
                 for (block, dependencies) in &blocks {
-                    let is_hit = |dependency| history.is_hit_after_proof(&disk.damage_log, *block, dependency);
+                    let proof_time =
+                        if is_checkpoint_stale { history.first_session_time } else { history.get_proof_time(*block) };
+                    let is_hit = |dependency| history.is_hit_after_proof(&disk.damage_log, proof_time, dependency);
                     if !dependencies.iter().any(is_hit) {
                         return Err(Difference::Detected(format!(
                             "block={block} is unreadable, but no fault has hit dependencies={dependencies:?} since its proof"
