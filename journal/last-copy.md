@@ -10,6 +10,7 @@ after the faults went to the backup at 20, and a forced recovery from it deleted
 |---|---|
 | A forced recovery drops replicas, online or not | Retained until `volume discard-replicas` |
 | A former member leaves the config: its disk is absent, it has failed proofs, or there are four learners | Retained until the volume has three voters |
+| The files of a replica with a damaged index log, when its rebuild started | It refuses the session and leaves the config, so the previous row applies |
 | The 250th snapshot purged a retained rollback, also for an import that was then refused | The request is refused |
 | An unreadable index frame, after 10 minutes | Kept until no region of it is lost |
 | An unreadable table page that clones read, after 10 minutes or 4,096 dead deltas | Kept until those clones are durably repaired, which the store requests. At the limit it refuses writes |
@@ -28,6 +29,9 @@ report the lowest watermark. The simulated operator had the same wrong guess, th
 
 Former members take turns while sessions end with `SourceDamaged`, since the one that has missed less may not need the damaged data. New learners do not: they
 need all of it. The cost is that each turn starts a catch-up, after which that replica's blocks have different ages until it ends.
+
+For a damaged index, the first design kept the old files inside the store, hidden behind their successor until that was complete. It was dropped on paper: a forced
+recovery also marks a successor complete, and the hidden files would have needed their own listing, export and discard command. A retained replica has all three.
 
 ## Metadata
 
@@ -48,7 +52,6 @@ Dropping only the dead deltas would need no refusal, but was rejected: the unrea
 | A deleted volume or a rollback, early, when space is short | The operator has ordered that deletion. Refusing instead would fail the writes of live volumes, and leave degraded ones without a rebuild |
 | A learner that has never been a member; a clone that has never had a primary | Nothing was acknowledged on it |
 | A former member of a volume with three voters | A voter that is offline counts until it is evicted, but the controller removes learners only with three replicas in sync |
-| The files of a replica with a damaged index log, when its rebuild starts | Open. Its blocks have unknown ages, and matter only if all members fail during that rebuild. Keeping them doubles its space |
 
 **Tests.** The simulator reports `LastCopyDeleted` in every run, from its own model of the rule. The scenarios in `last_copies`, three mutations, the store's
 `transient_read_errors`, and the fault test `recover_from_evicted_replica_and_retain_returning_ones`, which exports a lost write.

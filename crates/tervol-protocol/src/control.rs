@@ -649,6 +649,9 @@ pub enum SessionEndReason {
         #[n(0)]
         position: Position,
     },
+    /// The learner has a damaged index. It is removed unchanged, and a new one is placed.
+    #[n(30)]
+    LearnerQuarantined,
     /// The learner has applied the record at `position`, and the primary's log lacks it. All members lose their votes.
     #[n(11)]
     CommittedRecordLost {

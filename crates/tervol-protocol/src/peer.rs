@@ -110,6 +110,8 @@ pub enum FollowerMessage {
     CommittedRecordMissing(Position),
     /// Refuses `StartRebuild`: for any other reason, the history does not confirm the learner's log, which ends here.
     LogUnconfirmed(Position),
+    /// Refuses `StartRebuild`: the reset would discard the files of a quarantined replica.
+    Quarantined,
     /// The follower has no state for this rebuild session.
     SessionUnknown,
     /// With the watermarks of its [`crate::Coverage`].

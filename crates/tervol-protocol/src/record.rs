@@ -227,4 +227,6 @@ pub struct StoredReplica {
     pub applied: Position,
     pub state: VolumeState,
     pub unapplied: Vec<Arc<Record>>,
+    /// Its block map was recovered only in part, so a reset would discard all its files.
+    pub is_quarantined: bool,
 }

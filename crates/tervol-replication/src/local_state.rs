@@ -13,6 +13,8 @@ pub(crate) struct LocalState {
     pub replica_id: ReplicaId,
     pub header: ReplicaHeader,
     pub coverage: Coverage,
+    /// See `StoredReplica::is_quarantined`. Only a forced recovery clears it.
+    pub is_quarantined: bool,
     pub config: VolumeConfig,
     pub log: Log,
     /// The last epoch in which this boot was the primary.
@@ -63,6 +65,7 @@ impl LocalState {
         self.header.is_suspect &= self.header.sealed_epoch >= recovery.epoch;
         if !self.coverage.is_complete && self.log.get_position(self.log.get_last_lsn()) == recovery.position {
             self.coverage = Coverage { session: self.coverage.session, ..Coverage::new_complete() };
+            self.is_quarantined = false;
             context.io.set_coverage(self.coverage.clone());
             context.io.start_job(JobTag::RepairCheckpoint, Job::Checkpoint);
         }

@@ -47,6 +47,7 @@ impl Replica {
             replica_id: stored.replica_id,
             header: stored.header,
             coverage: stored.coverage,
+            is_quarantined: stored.is_quarantined,
             config,
             log,
             led_epoch: None,

@@ -339,7 +339,15 @@ fn create_stored_replica(set: &mut ReplicaSet, replica_id: ReplicaId, config: &V
         ..VolumeState::default()
     };
     set.effects.store.create_replica(replica_id, header.clone(), state.clone(), coverage.clone());
-    Some(StoredReplica { replica_id, header, coverage, applied: Position::default(), state, unapplied: Vec::new() })
+    Some(StoredReplica {
+        replica_id,
+        header,
+        coverage,
+        applied: Position::default(),
+        state,
+        unapplied: Vec::new(),
+        is_quarantined: false,
+    })
 }
 
 /// Replica, session, snapshot and retention IDs and attachment generations are all drawn from the revision counter.

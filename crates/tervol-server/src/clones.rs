@@ -40,7 +40,7 @@ pub(crate) fn clone_stored_replica(
     let (_, applied, state) = iter_origin_holders(set, config).find_map(|holder| {
         set.effects.store.clone_replica(replica_id, header.clone(), holder.get_id(), snapshot_id, coverage.clone()).ok()
     })?;
-    Some(StoredReplica { replica_id, header, coverage, applied, state, unapplied: Vec::new() })
+    Some(StoredReplica { replica_id, header, coverage, applied, state, unapplied: Vec::new(), is_quarantined: false })
 }
 
 /// Runs one storage task at a time, in turn for each clone that needs one.

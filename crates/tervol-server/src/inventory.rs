@@ -90,6 +90,7 @@ mod tests {
                 applied: Position::default(),
                 state: VolumeState::default(),
                 unapplied: Vec::new(),
+                is_quarantined: false,
             };
             remove_invalid_seal(&mut stored);
             assert_eq!(stored.header.sealed_epoch, Epoch(5).with_generation(expected));

@@ -238,6 +238,10 @@ impl Transaction<'_> {
         if let SessionEndReason::LogUnconfirmed { position } = reason {
             return self.retain_unconfirmed_learner(record, replica_id, *position);
         }
+        // A former member is then retained until the volume has three voters.
+        if *reason == SessionEndReason::LearnerQuarantined && !record.is_kept_for_operator(replica_id) {
+            return self.remove_learner(record, replica_id, "its index is damaged, so a new replica replaces it");
+        }
         // Both histories may hold saved writes, so only a forced recovery can choose one.
         if let SessionEndReason::CommittedRecordLost { position } = reason {
             let server = self.state.get_server_name(record.find_server(replica_id)?);

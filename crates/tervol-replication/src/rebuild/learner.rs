@@ -81,6 +81,10 @@ impl Learner {
             upstream.send(local, context, FollowerMessage::SessionUnknown);
             return None;
         }
+        if local.is_quarantined && !mutation::is_enabled(Mutation::ResetUnconfirmedLog) {
+            upstream.send(local, context, FollowerMessage::Quarantined);
+            return None;
+        }
         let copied_watermarks = if is_copy_trusted { local.coverage.copied_watermarks.clone() } else { Vec::new() };
         let is_resumed = !local.coverage.is_complete
             && watermarks.iter().chain(&copied_watermarks).any(|watermark| watermark.lsn.0 > 0);

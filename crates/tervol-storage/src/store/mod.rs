@@ -89,6 +89,7 @@ impl Store {
             applied: state.metadata.applied,
             state: state.metadata.volume_state.clone(),
             unapplied: state.unapplied.iter().map(|pending| pending.record.clone()).collect(),
+            is_quarantined: state.is_quarantined(),
         };
         let StoreContext { disk_id, wal, replicas, .. } = &engine.context;
         let recovery = Recovery {
@@ -209,6 +210,7 @@ impl Store {
 
     /// Drops the unapplied log and continues it after `base`. The reset, and the records appended after it, survive a
     /// crash only once a later checkpoint has completed. `volume_state` must be a later state of the same volume.
+    /// A quarantined replica loses all its files, so it refuses rebuild sessions.
     pub fn reset_replica(&self, id: ReplicaId, base: Position, volume_state: VolumeState, coverage: Coverage) {
         let Some(replica) = self.find_replica(id) else { return };
         let replica = self.engine.lifecycle.discard_quarantined_content(replica);

@@ -53,15 +53,22 @@ impl Simulation {
         }
     }
 
-    /// Returns the applied position and the unapplied records that a start would find. Empty if the replica is gone.
-    pub fn list_stored_positions(&self, server: usize, replica_id: ReplicaId) -> Vec<tervol_protocol::Position> {
+    fn find_stored_replica(&self, server: usize, replica_id: ReplicaId) -> Option<tervol_protocol::StoredReplica> {
         let audits = self
             .snapshot_disk(server)
             .contents
             .into_iter()
             .flat_map(|disk| crate::audit::Audit::open(disk, &self.config.store));
-        let replica = audits.flat_map(|audit| audit.recovery.replicas).find(|replica| replica.replica_id == replica_id);
-        let Some(replica) = replica else { return Vec::new() };
+        audits.flat_map(|audit| audit.recovery.replicas).find(|replica| replica.replica_id == replica_id)
+    }
+
+    pub fn has_quarantined_replica(&self, server: usize, replica_id: ReplicaId) -> bool {
+        self.find_stored_replica(server, replica_id).is_some_and(|replica| replica.is_quarantined)
+    }
+
+    /// Returns the applied position and the unapplied records that a start would find. Empty if the replica is gone.
+    pub fn list_stored_positions(&self, server: usize, replica_id: ReplicaId) -> Vec<tervol_protocol::Position> {
+        let Some(replica) = self.find_stored_replica(server, replica_id) else { return Vec::new() };
         std::iter::once(replica.applied).chain(replica.unapplied.iter().map(|record| record.position)).collect()
     }
 

@@ -1,6 +1,9 @@
 //! Former members that hold the last copy of a saved write.
 
-use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, WriteId};
+use tervol_protocol::ReplicaId;
+use tervol_sim::{
+    Address, CrashKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, Violation, WriteId,
+};
 
 use crate::support::*;
 
@@ -8,7 +11,9 @@ define_tests!(
     name_and_retain_former_member_that_is_ahead,
     recover_from_former_member_that_is_ahead,
     promote_former_member_that_needs_no_damaged_block,
-    keep_replica_on_returning_disk_while_degraded
+    keep_replica_on_returning_disk_while_degraded,
+    keep_quarantined_replica_until_its_replacement_votes,
+    keep_quarantined_replica_after_forced_recovery
 );
 
 /// Both backups are evicted in one step and stopped, and only the one that is listed first has the saved write of block 1.
@@ -107,5 +112,50 @@ pub fn keep_replica_on_returning_disk_while_degraded(seed: u64) -> Outcome {
     simulation.start_server(b);
     simulation.run_for(TIMEOUT / 6)?;
     simulation.disable_rule(rule);
+    simulation.finish().map(drop)
+}
+
+/// B's index is damaged, and B loses power during a rebuild whose proof the returned rule blocks. Also returns the ID of the
+/// quarantined replica, which must be unchanged.
+fn interrupt_rebuild_of_quarantined_replica(seed: u64) -> Outcome<(Simulation, ReplicaId, RuleId, [usize; 3])> {
+    let (mut simulation, _, [a, b, c]) =
+        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
+    let replica_id = simulation.find_replica_id(b, 0).expect("B is a member");
+    simulation.run_for(TIMEOUT)?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Digest);
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.corrupt_indexes(b);
+    assert!(simulation.has_quarantined_replica(b, replica_id), "seed={seed}");
+    simulation.start_server(b);
+    simulation.wait_for_kind(MessageKind::BaseChunk)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.restart_server(b, CrashKind::PowerLoss);
+    simulation.run_for(TIMEOUT / 10)?;
+    if !simulation.has_quarantined_replica(b, replica_id) {
+        return Err(Violation::LastCopyDeleted { server: b, replica_id });
+    }
+    Ok((simulation, replica_id, rule, [a, b, c]))
+}
+
+pub fn keep_quarantined_replica_until_its_replacement_votes(seed: u64) -> Outcome {
+    let (mut simulation, replica_id, rule, [_, b, _]) = interrupt_rebuild_of_quarantined_replica(seed)?;
+    simulation.disable_rule(rule);
+    simulation.wait_for_promotion(b)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    assert_eq!(simulation.list_stored_positions(b, replica_id), [], "seed={seed}");
+    simulation.finish().map(drop)
+}
+
+/// The half-rebuilt replica becomes the volume, so the quarantined one may have the last copy of a block.
+fn keep_quarantined_replica_after_forced_recovery(seed: u64) -> Outcome {
+    let (mut simulation, replica_id, rule, [a, b, c]) = interrupt_rebuild_of_quarantined_replica(seed)?;
+    [a, c].into_iter().for_each(|server| simulation.wipe_disk(server));
+    simulation.disable_rule(rule);
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.recover_volume_from("volume-0", Some(b))?.expect("both members are lost");
+    simulation.end_faults();
+    simulation.wait_until_healthy(TIMEOUT)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    assert!(simulation.has_quarantined_replica(b, replica_id), "seed={seed}");
     simulation.finish().map(drop)
 }

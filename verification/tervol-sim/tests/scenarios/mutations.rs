@@ -67,6 +67,7 @@ define_mutation_tests! {
         (released_records::retain_saved_write_that_precedes_the_history, LastCopyDeleted { .. });
         (released_records::retain_lost_write_that_precedes_the_history, FalseDifference { .. });
         (released_records::retain_lost_write_of_a_quarantined_replica, LastCopyDeleted { .. });
+        (crate::last_copies::keep_quarantined_replica_until_its_replacement_votes, LastCopyDeleted { .. });
     }
     remove_merge_rule: SkipMergeRule {
         (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "in its proof", .. });
