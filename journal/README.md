@@ -326,6 +326,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`volume verify` succeeded during an undecided dispute](bugs/verification-passed-during-dispute.md)
 - [vhost-user-blk repeated and reordered writes](bugs/vhost-user-reordered-writes.md)
 - [A partitioned gateway read the snapshots of a deleted volume](bugs/volume-deletion-acknowledged-before-enforcement.md)
+- [Replay joined the WAL batches of two boots](bugs/wal-of-two-boots-was-joined.md)
 - [A dead connection's write overwrote its successor's](bugs/write-of-dead-connection.md)
 - [A gateway's crash lost a writer that the controllers had not recorded](bugs/writer-lost-in-gateway-crash.md)
 - [A gateway that restarted in its own PID namespace released running writers](bugs/writer-released-after-pid-namespace-change.md)

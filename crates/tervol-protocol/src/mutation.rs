@@ -30,6 +30,7 @@ pub enum Mutation {
     AdmitWriterOnHandoffSource,
     SkipVoterWait,
     SkipOldDiskCheck,
+    SkipBootIdInWalSalt,
     DeleteReplicasAtRecovery,
     DeleteReplicaOfDegradedVolume,
     SkipLearnerRotation,

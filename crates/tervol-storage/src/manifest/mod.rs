@@ -86,6 +86,9 @@ pub(crate) struct WalSegment {
     /// The boot found the WAL damaged, which made every replica suspect.
     #[n(2)]
     pub follows_damage: bool,
+    /// Part of the salt of its batches. Before version 6, that part is 0.
+    #[n(3)]
+    pub boot_id: Option<BootId>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -133,7 +136,8 @@ impl StoredCheckpoint {
 
 impl Manifest {
     pub fn new(disk_id: DiskId, wal_bytes: u64) -> Self {
-        let wal_segments = vec![WalSegment { boot_generation: 0, positions: 0..0, follows_damage: false }];
+        let wal_segments =
+            vec![WalSegment { boot_generation: 0, positions: 0..0, follows_damage: false, boot_id: None }];
         Self {
             sequence: 0,
             disk_id,
@@ -153,6 +157,7 @@ impl Manifest {
     }
 
     pub fn record_boot(&mut self, boot_id: BootId) {
+        self.wal_segments.last_mut().expect("a manifest has a WAL segment").boot_id = Some(boot_id);
         self.recent_boot_ids.insert(0, boot_id);
         self.recent_boot_ids.truncate(MAX_BOOT_ID_COUNT);
     }

@@ -118,6 +118,7 @@ impl ManifestWriter {
         disk.execute(DiskOperation::Flush { file: current_copy }).await?;
         disk.create_file(other_copy).await?;
         self.modify_manifest(|manifest| manifest.record_boot(boot_id));
+        self.wal.set_boot_id(boot_id);
         let frame = self.encode_next_version();
         for file in [other_copy, current_copy] {
             disk.write_durably(file, 0, frame.clone()).await?;

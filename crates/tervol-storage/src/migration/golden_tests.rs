@@ -185,7 +185,12 @@ fn keep_manifest_bytes() {
         recent_boot_ids: vec![BootId(65), BootId(66)],
         wal_bytes: 1 << 20,
         wal_tail: 1 << 13,
-        wal_segments: vec![WalSegment { boot_generation: 2, positions: 1 << 12..1 << 14, follows_damage: true }],
+        wal_segments: vec![WalSegment {
+            boot_generation: 2,
+            positions: 1 << 12..1 << 14,
+            follows_damage: true,
+            boot_id: Some(BootId(65)),
+        }],
         replicas: (13..).map(ReplicaId).zip(contents.map(|content| ManifestEntry { last_entry, content })).collect(),
         retired_ids: [ReplicaId(13)].into(),
         scrub_position: ScrubPosition { volume_id: VolumeId(67), region: 68 },

@@ -43,7 +43,7 @@ struct WalSegment {
 
 impl From<WalSegment> for current::WalSegment {
     fn from(WalSegment { boot_generation, positions, follows_damage }: WalSegment) -> Self {
-        Self { boot_generation, positions, follows_damage }
+        Self { boot_generation, positions, follows_damage, boot_id: None }
     }
 }
 

@@ -18,7 +18,7 @@ use crate::metadata::{CloneSource, ReplicaCondition};
 use crate::migration::decode_wal_batch;
 use crate::replica::{CoveredSnapshots, DiskReplica, PendingRecord, Redirect, ReplicaRegistry, ReplicaState};
 use crate::space::UnitKind;
-use crate::wal::{EntryId, Wal, WalEntry, WalReader, WalTicket};
+use crate::wal::{BatchSalt, EntryId, Wal, WalEntry, WalReader, WalTicket};
 
 /// Replay loads this many groups, which are likely to include the busy ones. Its writes to other groups take slots.
 const MAX_REPLAY_LOAD_COUNT: usize = 64;
@@ -135,19 +135,21 @@ impl Replay<'_> {
     async fn replay_wal(&mut self) -> Result<(), StoreError> {
         let manifest = self.manifest;
         let tail = manifest.wal_tail;
-        let mut reader = WalReader::new(self.disk, manifest.disk_id, manifest.wal_bytes, tail, decode_wal_batch);
+        let mut reader = WalReader::new(self.disk, manifest.wal_bytes, tail, decode_wal_batch);
         let mut is_damaged = false;
         let mut segments = Vec::new();
         let mut position = tail;
         for (index, segment) in manifest.wal_segments.iter().enumerate() {
             let boot_generation = segment.boot_generation;
+            let salt =
+                BatchSalt { disk_id: manifest.disk_id, boot_generation, boot_id: segment.boot_id.unwrap_or_default() };
             let is_last = index + 1 == manifest.wal_segments.len();
             if segment.follows_damage {
                 self.mark_suspect(boot_generation);
             }
             position = segment.positions.start.max(tail);
             while (is_last || position < segment.positions.end)
-                && let Some((batch, frame_size)) = reader.read_batch(boot_generation, position).await
+                && let Some((batch, frame_size)) = reader.read_batch(salt, position).await
             {
                 for (ticket, (replica_id, entry)) in (batch.first_ticket.0..u64::MAX).zip(batch.entries) {
                     self.load_written_group(replica_id, &entry).await;
@@ -158,7 +160,7 @@ impl Replay<'_> {
             if position > segment.positions.start || segment.follows_damage {
                 segments.push(WalSegment { positions: segment.positions.start..position, ..segment.clone() });
             }
-            if position < segment.positions.end || is_last && reader.find_witness(boot_generation, position).await {
+            if position < segment.positions.end || is_last && reader.find_witness(salt, position).await {
                 is_damaged = true;
                 break;
             }
@@ -174,7 +176,7 @@ impl Replay<'_> {
             self.mark_suspect(boot_generation);
         }
         let head = position.max(manifest.get_last_segment().positions.end);
-        segments.push(WalSegment { boot_generation, positions: head..head, follows_damage: is_damaged });
+        segments.push(WalSegment { boot_generation, positions: head..head, follows_damage: is_damaged, boot_id: None });
         self.engine.manifest.modify_manifest(|manifest| manifest.wal_segments = segments);
         self.wal.finish_replay(head);
         Ok(())

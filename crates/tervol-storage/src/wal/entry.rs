@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{ControllerPosition, DiskId, Lsn, Record, ReplicaHeader, ReplicaId};
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{BootId, ControllerPosition, DiskId, Lsn, Record, ReplicaHeader, ReplicaId};
 
 use super::redirected_write::RedirectedWrite;
 use crate::frame::FrameKey;
@@ -84,6 +85,19 @@ impl WalBatch {
     }
 }
 
-pub(crate) fn get_batch_key(disk_id: DiskId, boot_generation: u64, position: u64) -> FrameKey {
-    FrameKey { magic: *b"TVWL", salt: [disk_id.0, boot_generation, position, 0] }
+/// Identifies the process that wrote a batch.
+#[derive(Clone, Copy)]
+pub(crate) struct BatchSalt {
+    pub disk_id: DiskId,
+    pub boot_generation: u64,
+    /// A boot that reads a stale manifest repeats the `boot_generation` and the positions of an earlier boot, whose
+    /// batches must not extend its log.
+    pub boot_id: BootId,
+}
+
+impl BatchSalt {
+    pub fn get_frame_key(self, position: u64) -> FrameKey {
+        let boot_id = if mutation::is_enabled(Mutation::SkipBootIdInWalSalt) { 0 } else { self.boot_id.0 };
+        FrameKey { magic: *b"TVWL", salt: [self.disk_id.0, self.boot_generation, position, boot_id] }
+    }
 }

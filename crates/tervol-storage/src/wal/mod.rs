@@ -9,7 +9,7 @@ mod ring;
 mod round;
 
 pub use self::entry::WalEntry;
-pub(crate) use self::entry::{EntryId, WalBatch, WalTicket};
+pub(crate) use self::entry::{BatchSalt, EntryId, WalBatch, WalTicket};
 pub(crate) use self::reader::WalReader;
 pub(crate) use self::redirected_write::{Piece, RedirectedWrite, locate_piece};
 pub(crate) use self::ring::{MAX_BATCH_BYTES, Wal, WalStatus};

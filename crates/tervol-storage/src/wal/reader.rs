@@ -1,8 +1,6 @@
 //! Reads the WAL during recovery, through a window, so that the start needs no memory for the whole ring.
 
-use tervol_protocol::DiskId;
-
-use super::entry::{WalBatch, get_batch_key};
+use super::entry::{BatchSalt, WalBatch};
 use crate::disk::{DiskQueue, PAGE_SIZE};
 use crate::error::FormatError;
 use crate::file_name::FileName;
@@ -12,7 +10,6 @@ const READ_AHEAD_BYTES: u64 = 1 << 20;
 
 pub(crate) struct WalReader<'a> {
     disk: &'a DiskQueue,
-    disk_id: DiskId,
     capacity_bytes: u64,
     /// One ring after the tail.
     end_position: u64,
@@ -25,16 +22,9 @@ pub(crate) struct WalReader<'a> {
 }
 
 impl<'a> WalReader<'a> {
-    pub fn new(
-        disk: &'a DiskQueue,
-        disk_id: DiskId,
-        capacity_bytes: u64,
-        tail: u64,
-        decode_batch: BodyDecoder<WalBatch>,
-    ) -> Self {
+    pub fn new(disk: &'a DiskQueue, capacity_bytes: u64, tail: u64, decode_batch: BodyDecoder<WalBatch>) -> Self {
         Self {
             disk,
-            disk_id,
             capacity_bytes,
             end_position: tail + capacity_bytes,
             window: Vec::new(),
@@ -46,7 +36,7 @@ impl<'a> WalReader<'a> {
     }
 
     /// Returns the valid batch at `position`, if there is one, and its size.
-    pub async fn read_batch(&mut self, boot_generation: u64, position: u64) -> Option<(WalBatch, usize)> {
+    pub async fn read_batch(&mut self, salt: BatchSalt, position: u64) -> Option<(WalBatch, usize)> {
         loop {
             if !(self.window_position..=self.window_position + self.window.len() as u64).contains(&position) {
                 self.window.clear();
@@ -54,7 +44,7 @@ impl<'a> WalReader<'a> {
             }
             let start = (position - self.window_position) as usize;
             let read_position = self.window_position + self.window.len() as u64;
-            let key = get_batch_key(self.disk_id, boot_generation, position);
+            let key = salt.get_frame_key(position);
             match key.decode(&self.window[start..], self.decode_batch) {
                 Err(FormatError::Truncated) if read_position < self.end_position => {
                     self.window.drain(..start);
@@ -76,22 +66,22 @@ impl<'a> WalReader<'a> {
 
     /// Returns whether the page of `position`, which was just read, starts a batch of a later turn of the ring. The
     /// manifest that named the tail is then stale.
-    fn is_overwritten(&self, boot_generation: u64, position: u64) -> bool {
+    fn is_overwritten(&self, salt: BatchSalt, position: u64) -> bool {
         let page = &self.window[(position - self.window_position) as usize..];
         // The first field is `durable_position`, from which the position of the batch is less than one ring away.
         let Some(Ok(durable_position)) = page.get(HEADER_SIZE..).map(postcard::from_bytes::<u64>) else { return false };
         let distance = durable_position.saturating_sub(position).checked_next_multiple_of(self.capacity_bytes);
-        distance.filter(|distance| *distance > 0).is_some_and(|distance| {
-            get_batch_key(self.disk_id, boot_generation, position.wrapping_add(distance)).parse_header(page).is_ok()
-        })
+        distance
+            .filter(|distance| *distance > 0)
+            .is_some_and(|distance| salt.get_frame_key(position.wrapping_add(distance)).parse_header(page).is_ok())
     }
 
     /// Returns whether a later batch shows that the one at `position` was durable, so that it cannot be a torn write.
-    pub async fn find_witness(&mut self, boot_generation: u64, position: u64) -> bool {
+    pub async fn find_witness(&mut self, salt: BatchSalt, position: u64) -> bool {
         for later_position in (position..self.end_position).step_by(PAGE_SIZE) {
-            let batch = self.read_batch(boot_generation, later_position).await;
+            let batch = self.read_batch(salt, later_position).await;
             if batch.is_some_and(|(batch, _)| batch.durable_position > position)
-                || self.is_overwritten(boot_generation, later_position)
+                || self.is_overwritten(salt, later_position)
             {
                 return true;
             }

@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tervol_protocol::{DiskId, ReplicaId, Timestamp};
+use tervol_protocol::{BootId, DiskId, ReplicaId, Timestamp};
 
-use super::entry::{EntryId, WalBatch, WalEntry, WalTicket, get_batch_key};
+use super::entry::{BatchSalt, EntryId, WalBatch, WalEntry, WalTicket};
 use super::round::{CheckpointRound, ROUND_START_FILL, RingExtent};
 use crate::frame::{compute_encoded_size, get_padded_size};
 
@@ -42,6 +42,11 @@ impl Wal {
         let mut ring = self.ring.borrow_mut();
         ring.head = head;
         ring.durable_position = head;
+    }
+
+    /// Must precede the first batch of this boot.
+    pub fn set_boot_id(&self, boot_id: BootId) {
+        self.ring.borrow_mut().boot_id = boot_id;
     }
 
     pub fn get_status(&self) -> WalStatus {
@@ -225,6 +230,7 @@ struct Ring {
     /// The size by which rounds are scheduled. It is lower while other stores need the memory for dirty blocks.
     round_capacity_bytes: u64,
     boot_generation: u64,
+    boot_id: BootId,
     /// The tail in the durable manifest.
     tail: u64,
     durable_position: u64,
@@ -295,8 +301,8 @@ impl Ring {
         self.needs_witness |= entries.iter().any(|(_, entry)| !matches!(entry, WalEntry::Commit { .. }));
         let batch = WalBatch { durable_position: self.durable_position, first_ticket, entries };
         let position = self.head;
-        let frame = get_batch_key(self.disk_id, self.boot_generation, position)
-            .encode_pooled(&batch, get_batch_bytes(entry_bytes) as usize);
+        let salt = BatchSalt { disk_id: self.disk_id, boot_generation: self.boot_generation, boot_id: self.boot_id };
+        let frame = salt.get_frame_key(position).encode_pooled(&batch, get_batch_bytes(entry_bytes) as usize);
         self.head += frame.len() as u64;
         self.queued_bytes -= entry_bytes;
         self.has_urgent_entry &= !self.queue.is_empty();

@@ -86,3 +86,21 @@ fn lose_no_record_silently_with_two_stale_manifest_copies() {
         assert!(replica.header.is_suspect || last_lsn == Lsn(record_count), "record_count={record_count}");
     }
 }
+
+/// The third boot reads the manifest of the first, so it has the generation and the WAL positions of the second.
+#[test]
+fn ignore_the_wal_batches_of_a_boot_whose_manifest_writes_were_lost() {
+    let mut disk = start_with_records(&[]).cut_power();
+    let stale_page = read_page(&mut disk, MANIFEST_FILES[0], 0);
+    let mut driver = Driver::open(disk, 2).unwrap();
+    (1..=3).for_each(|lsn| commit_record(&mut driver, &create_write(lsn, 0..1)));
+    let mut disk = driver.cut_power();
+    MANIFEST_FILES.into_iter().for_each(|file| write_page(&mut disk, file, 0, &stale_page));
+
+    let mut driver = Driver::open(disk, 3).unwrap();
+    assert_eq!(driver.recovery.boot_generation, 2);
+    commit_record(&mut driver, &create_write(1, 5..6));
+    let replica = &Driver::open(driver.cut_power(), 4).unwrap().recovery.replicas[0];
+    let last_lsn = replica.unapplied.last().map_or(replica.applied, |record| record.position).lsn;
+    assert_eq!((last_lsn, replica.header.is_suspect), (Lsn(1), false));
+}

@@ -285,7 +285,8 @@ impl Simulation {
         );
         for disk in &mut self.servers[server].disks {
             let random = SmallRng::from_rng(&mut self.random);
-            disk.write_fault = Some(WriteFault { kind, file_kind, remaining_write_count: write_count, random });
+            disk.write_fault =
+                (write_count > 0).then_some(WriteFault { kind, file_kind, remaining_write_count: write_count, random });
         }
     }
 

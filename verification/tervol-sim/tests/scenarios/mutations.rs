@@ -128,6 +128,9 @@ define_mutation_tests! {
     admit_writer_on_handoff_source: AdmitWriterOnHandoffSource {
         (writers::refuse_new_writer_on_partitioned_handoff_source, SupersededWriter { .. });
     }
+    remove_boot_id_from_wal_salt: SkipBootIdInWalSalt {
+        (old_disks::rebuild_after_all_manifest_writes_of_a_boot_are_lost, ReplicaDiffers { .. });
+    }
     remove_old_disk_check: SkipOldDiskCheck {
         besides SkipVoterWait:
         (old_disks::wait_for_holder_after_rollback, SavedWriteLost { .. });

@@ -4,7 +4,7 @@ pub mod lost_tails;
 
 use std::time::Duration;
 
-use tervol_sim::{Address, Client, CrashKind, Simulation, SimulationConfig};
+use tervol_sim::{Address, Client, CrashKind, FileKind, Simulation, SimulationConfig, WriteFaultKind};
 
 use crate::support::*;
 
@@ -14,6 +14,7 @@ define_tests!(
     wait_for_holder_after_rollback_of_one_shard,
     wait_for_holder_after_restoring_abandoned_timeline,
     keep_vote_after_unregistered_boots,
+    rebuild_after_all_manifest_writes_of_a_boot_are_lost,
     elect_holder_whose_absent_disk_returns,
     keep_removed_replica_until_its_volume_has_a_primary,
 );
@@ -114,6 +115,24 @@ fn keep_vote_after_unregistered_boots(seed: u64) -> Outcome {
     );
     assert_eq!(statistics.get_count("controller.vote_lost"), 0);
     Ok(())
+}
+
+/// B's third boot has the generation and the WAL positions of its second one, whose batches are still in the ring.
+pub fn rebuild_after_all_manifest_writes_of_a_boot_are_lost(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.inject_write_fault(b, WriteFaultKind::Lost, FileKind::Manifest, u32::MAX);
+    simulation.start_server(b);
+    for block in 0..15 {
+        simulation.write_block(client, block)?;
+        simulation.run_for(SETTLE_DURATION / 5)?;
+    }
+    simulation.crash_server(b, CrashKind::PowerLoss);
+    simulation.inject_write_fault(b, WriteFaultKind::Lost, FileKind::Manifest, 0);
+    simulation.start_server(b);
+    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
+    simulation.wait_for_promotion(b)?;
+    simulation.finish().map(drop)
 }
 
 /// Only A and B hold a write. A is destroyed, and B starts once without its disk.
