@@ -60,3 +60,20 @@ Such a name is now outside every admission, and its token excludes plain names.
 - Eleven tests on real processes restart all controllers with two or more of three to five servers absent or emptied, and now need `recovery resume`.
   Two more changed something with one server online. That is the rule's price in small clusters.
 - A model tester drained six of nine servers and stopped them together. They were still witnesses, so every change timed out. A drain or maintenance now ends that role.
+
+## A locked leader overwrote a current directory
+
+A restored controller and a lagging one elected a locked leader. Raft then truncated the log of the third, which had the only copy of later revocations and snapshot names.
+
+| Option | Result |
+|---|---|
+| No follower truncates for a locked leader | Rejected on paper. A leader unlocks only after it has committed an entry, so two controllers of which one has an uncommitted tail would never start |
+| The same, unless the leader needs that follower for its quorum | Rejected on paper. The loss returns as soon as the lagging controller stops |
+| Save the state in `truncate_after` and `install_snapshot` | Correct, but two hooks inside Raft's storage calls, each of which replays the log |
+| Retain the state of each start until the controller is unlocked | Chosen. The start computes that state anyway, and the rule does not depend on how Raft discards entries. It costs one write of the state per start |
+
+A follower cannot tell an overwritten commit from an uncommitted tail, and revisions do not order the two, because a timeline starts with a random gap. So the recovery
+gets all distinct states, and takes the one that contains the positions of the most servers.
+
+openraft takes every log ID at or below its committed index for a match. A controller whose snapshot is ahead of such a leader would have applied the leader's later entries
+to its own state, so it now refuses that leader.

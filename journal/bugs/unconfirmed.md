@@ -26,9 +26,7 @@ Model testers and model fixers noted these. None has a test.
 
 ## Reproduced, without a test
 
-  The simulator's `start_divergence_with_damage` with `seed=0` and `index_offset=0` holds nothing within 60 s.
 - Two pending 1 MiB reads of a held region block I/O to the volume's other regions until they fail with EIO. One write and read then took 29 s in a debug build, and 20 of them took 0.07 s with one such read.
-- A restored controller and one that was down elect a locked leader. If the third then starts, it loses its later entries, so a recovery from its directory lacks their revocations and snapshot names.
 
 ## By reading
 

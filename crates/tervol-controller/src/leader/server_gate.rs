@@ -249,6 +249,14 @@ impl ServerGate {
         server_counts.into_iter().max_by_key(|(_, server_count)| *server_count).map(|(cluster_id, _)| cluster_id)
     }
 
+    /// Returns the state that lacks the changes of the fewest servers.
+    pub(crate) fn select_surviving_state<'a>(&self, states: &'a [ClusterState]) -> Option<&'a ClusterState> {
+        states.iter().max_by_key(|state| {
+            let covered = self.refused_servers.iter().filter(|(id, holdings)| !state.is_behind_server(**id, holdings));
+            (covered.count(), state.get_revision())
+        })
+    }
+
     /// Guest I/O waits from the first inventory to the last, so all `server_count` servers must be connected before.
     pub(crate) fn build_start_command(
         &self,

@@ -109,6 +109,10 @@ impl<'a> StatusReader<'a> {
         self.leader.gate.build_start_command(self.state, surviving_state, server_count)
     }
 
+    pub(crate) fn select_surviving_state<'s>(&self, states: &'s [ClusterState]) -> Option<&'s ClusterState> {
+        self.leader.gate.select_surviving_state(states)
+    }
+
     pub fn list_servers(&self, after: &str, limit: usize) -> ServerPage {
         let mut records: Vec<_> = (self.state.get_servers().iter())
             .filter(|(_, record)| is_listed(record) && record.registration.name.as_str() > after)

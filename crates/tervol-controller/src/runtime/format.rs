@@ -132,6 +132,23 @@ pub(super) fn decode_state(bytes: &[u8]) -> io::Result<ClusterState> {
     decode_tagged_exact(body).map_err(wrap_error)
 }
 
+pub(super) fn encode_states(states: &[ClusterState]) -> Vec<u8> {
+    Vec::from_iter(states.iter().map(encode_state)).concat()
+}
+
+pub(super) fn decode_states(mut bytes: &[u8]) -> io::Result<Vec<ClusterState>> {
+    let mut states = Vec::new();
+    while !bytes.is_empty() {
+        let mut decoder = minicbor::Decoder::new(bytes);
+        decoder.set_position(STATE_PREFIX.len());
+        // `decode_state` names the cause of an error.
+        let length = decoder.skip().map_or(bytes.len(), |()| decoder.position());
+        states.push(decode_state(&bytes[..length])?);
+        bytes = &bytes[length..];
+    }
+    Ok(states)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

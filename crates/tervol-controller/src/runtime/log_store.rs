@@ -70,6 +70,10 @@ impl LogStore {
         cache.entries.last_key_value().map(|(_, entry)| entry.log_id).or(cache.last_purged)
     }
 
+    pub fn find_log_id(&self, index: u64) -> Option<LogIdOf<TypeConfig>> {
+        self.lock_cache().entries.get(&index).map(|entry| entry.log_id)
+    }
+
     pub fn list_entries(&self, range: impl RangeBounds<u64>) -> Vec<EntryOf<TypeConfig>> {
         // `BTreeMap::range` panics if the start is beyond the end.
         let cache = self.lock_cache();

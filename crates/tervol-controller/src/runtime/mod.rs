@@ -20,6 +20,7 @@ mod raft_rpc;
 mod recovery;
 mod revocation;
 mod snapshot_file;
+mod startup_states;
 mod state_machine;
 mod stored_state;
 mod survivor;
@@ -184,7 +185,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     enrollment.write_to(&database).await?;
     // Raft applies the log only once it has a quorum, which a revoked member must not complete.
     config.credentials.restore_revocations(stored.iter_revocations());
-    drop(stored);
+    startup_states::retain_startup_state(&database, stored).await.map_err(|error| database.wrap_error(error))?;
     let recovery = Recovery::load(&database, &name, config.members.len() - 1, timeouts.unconfirmed_quorum)?;
     let address = config.api_listen_address;
     let listener =
@@ -267,7 +268,11 @@ async fn run_raft(
         raft.runtime_config().elect(true);
         Ok(tokio::join!(leader_watch::watch_peers(context, raft), leader_transfer::watch_standby_nodes(context, raft)))
     };
-    tokio::try_join!(enable_elections, driver, trigger_snapshots(context, raft)).map(|_| ())
+    let release_startup_states = async {
+        _ = context.authority_report.subscribe().wait_for(Option::is_some).await;
+        startup_states::release_startup_states(database).await.map_err(|error| database.wrap_error(error))
+    };
+    tokio::try_join!(enable_elections, driver, release_startup_states, trigger_snapshots(context, raft)).map(|_| ())
 }
 
 async fn trigger_snapshots(context: &Context, raft: &Raft) -> Result<(), RuntimeError> {

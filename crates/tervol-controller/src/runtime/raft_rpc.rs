@@ -15,6 +15,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::network::v2::RaftNetworkV2;
@@ -267,6 +268,29 @@ fn get_voting_raft<'a>(context: &'a Context, request: &VoteRequest<TypeConfig>) 
     context.raft.get().filter(|_| may_vote).ok_or(UNAVAILABLE)
 }
 
+/// Refuses a leader whose log has other entries, at `log_ids`, than this member has applied. openraft assumes that none exists,
+/// and would apply that leader's later entries to this state.
+fn get_following_raft(
+    context: &Context,
+    vote: VoteOf<TypeConfig>,
+    mut log_ids: impl Iterator<Item = LogIdOf<TypeConfig>>,
+) -> Result<&Raft, StatusCode> {
+    static IS_REFUSAL_LOGGED: AtomicBool = AtomicBool::new(false);
+    let (raft, log_store) = context.raft.get().zip(context.log_store.get()).ok_or(UNAVAILABLE)?;
+    let applied = raft.metrics().borrow_watched().last_applied;
+    // Raft itself refuses a deposed leader.
+    let Some(applied) = applied.filter(|applied| applied.leader_id <= vote.leader_id) else { return Ok(raft) };
+    let is_conflicting = |log_id: &LogIdOf<TypeConfig>| {
+        log_id.index <= applied.index
+            && (*log_id > applied || log_store.find_log_id(log_id.index).is_some_and(|own_id| own_id != *log_id))
+    };
+    let Some(log_id) = log_ids.find(is_conflicting) else { return Ok(raft) };
+    if !IS_REFUSAL_LOGGED.swap(true, Ordering::Relaxed) {
+        tracing::error!(%log_id, %applied, "refusing a leader that lacks committed entries: see docs/controller-recovery.md");
+    }
+    Err(UNAVAILABLE)
+}
+
 async fn handle_append(
     State(context): State<Arc<Context>>,
     request: Result<Json<AppendEntriesRequest<TypeConfig>>, JsonRejection>,
@@ -279,7 +303,9 @@ async fn handle_append(
         }
         error.status()
     })?;
-    Ok(Json(match get_raft(&context)?.append_entries(request).await.map_err(|_| UNAVAILABLE)? {
+    let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+    let raft = get_following_raft(&context, request.vote, log_ids)?;
+    Ok(Json(match raft.append_entries(request).await.map_err(|_| UNAVAILABLE)? {
         Ok(log_id) => AppendResponse::Matched(log_id),
         Err(AppendError::Conflict { log_id, hint }) => {
             AppendResponse::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
@@ -307,11 +333,9 @@ async fn handle_snapshot(
     body: Bytes,
 ) -> HandlerResult<SnapshotResponse<TypeConfig>> {
     let ((vote, meta), snapshot) = decode_with_header(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
-    get_raft(&context)?
-        .install_full_snapshot(vote, Snapshot { meta, snapshot })
-        .await
-        .map(Json)
-        .map_err(|_| UNAVAILABLE)
+    let snapshot = Snapshot { meta, snapshot };
+    let raft = get_following_raft(&context, vote, snapshot.meta.last_log_id.into_iter())?;
+    raft.install_full_snapshot(vote, snapshot).await.map(Json).map_err(|_| UNAVAILABLE)
 }
 
 async fn handle_enrollment(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Enrollment> {

@@ -7,11 +7,12 @@ use std::path::Path;
 use tempfile::TempDir;
 
 use super::database::Database;
-use super::format::encode_state;
+use super::startup_states::encode_distinct_states;
 use super::stored_state::load_stored_state;
 use super::{RuntimeError, database, snapshot_file};
 
-/// Returns the encoded state after the directory's last log entry, which need not have been committed.
+/// Returns the encoded state after the directory's last log entry, which need not have been committed. The states that
+/// a locked leader has overwritten precede it.
 pub async fn read_surviving_state(directory: &Path) -> Result<Vec<u8>, RuntimeError> {
     let wrap_error = |error| RuntimeError::Storage { path: directory.join(database::FILE_NAME), error };
     let copy = copy_directory(directory).map_err(wrap_error)?;
@@ -19,7 +20,8 @@ pub async fn read_surviving_state(directory: &Path) -> Result<Vec<u8>, RuntimeEr
         RuntimeError::Storage { error, .. } => wrap_error(error),
         error => error,
     })?;
-    Ok(encode_state(&load_stored_state(copy.path(), &database).await.map_err(wrap_error)?))
+    let log_state = load_stored_state(copy.path(), &database).await.map_err(wrap_error)?;
+    encode_distinct_states(&database, log_state).map_err(wrap_error)
 }
 
 /// redb writes to a file that it opens, and `directory` may be a read-only backup.

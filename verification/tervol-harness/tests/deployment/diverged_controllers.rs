@@ -62,6 +62,54 @@ fn lock_restored_controllers_that_lack_a_grant_removal_and_a_purge() -> Result<(
     Ok(())
 }
 
+/// Has the effect of many elections on the stopped controller `name`.
+fn raise_raft_term(cluster: &LocalCluster, name: &str) -> Result<()> {
+    let database = redb::Database::open(cluster.get_node(name)?.data_directory.join("controller.redb"))?;
+    let transaction = database.begin_write()?;
+    let mut table = transaction.open_table(redb::TableDefinition::<&str, &[u8]>::new("values"))?;
+    table.insert("vote", br#"{"leader_id":{"term":100,"node_id":0},"committed":false}"#.as_slice())?;
+    drop(table);
+    Ok(transaction.commit()?)
+}
+
+#[test]
+fn recover_from_current_directory_that_a_locked_leader_has_overwritten() -> Result<()> {
+    let (cluster, ..) = create_saved_cluster()?;
+    let names @ [restored, current, lagging] = ["controller-1", "controller-2", "controller-3"];
+    [restored, current].into_iter().try_for_each(|name| cluster.start_node(name))?;
+    cluster.list_node_names("server")?.iter().try_for_each(|name| cluster.start_node(name))?;
+    cluster.wait_until_healthy("db", TIMEOUT)?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    run_line(&cluster, "credentials revoke alice --role admin --force")?;
+
+    [restored, current].into_iter().try_for_each(|name| cluster.kill_node(name))?;
+    cluster.restore_node_data(restored)?;
+    raise_raft_term(&cluster, restored)?;
+    [restored, lagging].into_iter().try_for_each(|name| cluster.start_node(name))?;
+    wait_for_refusal(&cluster, "volume list", "newer state")?;
+    // The second start finds the leader's log in the directory.
+    for _ in 0..2 {
+        cluster.start_node(current)?;
+        wait_for_controllers(&cluster)?;
+        cluster.kill_node(current)?;
+    }
+
+    let kept_directory = cluster.get_scratch_directory().join("controller.old");
+    std::fs::rename(cluster.get_node(current)?.data_directory, &kept_directory)?;
+    for name in [restored, lagging] {
+        cluster.kill_node(name)?;
+        cluster.wipe_node(name)?;
+    }
+    names.into_iter().try_for_each(|name| cluster.start_node(name))?;
+    run_line(&cluster, &format!("recovery start --server-count 6 --from-directory {}", kept_directory.display()))?;
+    for (line, expected) in [("snapshot list db", "nightly"), ("credentials list-revoked", "alice")] {
+        let output = wait_until(TIMEOUT, || run_line(&cluster, line))?;
+        ensure!(output.contains(expected), "line={line:?} has output={output:?}");
+    }
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn stay_unlocked_through_rolling_restart_while_half_of_the_servers_are_down() -> Result<()> {
     let cluster = LocalCluster::start(ClusterOptions { server_count: 4, ..Default::default() })?;

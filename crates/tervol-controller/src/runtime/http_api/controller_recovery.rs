@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state, read_status};
 use crate::runtime::driver::commit_commands;
-use crate::runtime::format::decode_state;
+use crate::runtime::format::decode_states;
 use crate::runtime::raft_rpc::MAX_BODY_BYTES;
 use crate::state::validate_grant;
 use crate::{Command, RecoveryCommand};
@@ -61,11 +61,12 @@ async fn start_controller_recovery(
     body: Bytes,
 ) -> ApiResult {
     confirm_leadership(&context).await?;
-    let surviving_state = (!body.is_empty()).then(|| decode_state(&body)).transpose();
-    let surviving_state = surviving_state.map_err(|error| ApiError::MalformedRequest { reason: error.to_string() })?;
-    let start_command = {
+    let states = decode_states(&body).map_err(|error| ApiError::MalformedRequest { reason: error.to_string() })?;
+    let (start_command, surviving_state) = {
         let (locked, now) = context.shared.lock();
-        locked.core.read_status(now)?.plan_controller_recovery(surviving_state.as_ref(), query.server_count)?
+        let reader = locked.core.read_status(now)?;
+        let surviving_state = reader.select_surviving_state(&states);
+        (reader.plan_controller_recovery(surviving_state, query.server_count)?, surviving_state)
     };
     let mut commands = surviving_state.map(|state| state.list_import_commands()).unwrap_or_default();
     commands.push(start_command);
