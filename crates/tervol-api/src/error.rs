@@ -109,6 +109,17 @@ pub enum ApiError {
     ControllerRecoveryRequired { reason: String },
     #[error("the controller recovery refuses this request: {reason}")]
     ControllerRecoveryRefused { reason: String },
+    #[error(
+        "{feature} need cluster_version={required_version}, but the cluster has {cluster_version}: upgrade all nodes, \
+         and run `tervol upgrade finalize`"
+    )]
+    ClusterVersionTooLow { feature: String, required_version: u32, cluster_version: u32 },
+    #[error("cannot finalize the upgrade: {reason}")]
+    FinalizationRefused { reason: String },
+    #[error("controller {name:?} is not a member")]
+    UnknownController { name: String },
+    #[error("cannot change the membership of controller {name:?}: {reason}")]
+    ControllerChangeRefused { name: String, reason: String },
     #[error("volume_id={volume_id} is not listed by `tervol recovery status`")]
     UnknownUnclaimedVolume { volume_id: tervol_protocol::VolumeId },
     #[error("the request is malformed: {reason}")]
@@ -135,6 +146,7 @@ impl ApiError {
             | Self::UnknownServer { .. }
             | Self::UnknownRetainedItem { .. }
             | Self::UnknownUnclaimedVolume { .. }
+            | Self::UnknownController { .. }
             | Self::UnknownGrant { .. }
             | Self::UnknownHolder { .. }
             | Self::UnknownRecoveryPlan { .. }
@@ -158,6 +170,9 @@ impl ApiError {
             | Self::GuestsAffected { .. }
             | Self::ControllerRecoveryRequired { .. }
             | Self::ControllerRecoveryRefused { .. }
+            | Self::ClusterVersionTooLow { .. }
+            | Self::FinalizationRefused { .. }
+            | Self::ControllerChangeRefused { .. }
             | Self::VolumeInUse { .. }
             | Self::VolumeIncomplete { .. }
             | Self::ImportSuperseded { .. }

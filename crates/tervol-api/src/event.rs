@@ -136,6 +136,12 @@ pub enum EventKind {
     GuestThrottled,
     #[n(38)]
     ControllerRecovery,
+    #[n(80)]
+    UpgradeFinalized,
+    #[n(81)]
+    ControllerAdded,
+    #[n(82)]
+    ControllerRemoved,
     #[n(39)]
     BlocksRepaired,
     #[n(40)]

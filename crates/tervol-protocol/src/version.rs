@@ -1,10 +1,12 @@
 //! The versions of the node protocol that a build supports.
 
+use std::sync::OnceLock;
+
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-/// Names one set of messages, Raft commands and stored formats. The controllers' state holds the cluster's version, and
-/// each connection uses the highest version that both of its ends support.
+/// Names one set of messages, Raft commands and stored formats. The controllers' state holds the cluster's version, and no
+/// node uses anything of a later one. A feature adds a constant here, and calls `ClusterState::require_version`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, derive_more::Display,
 )]
@@ -14,6 +16,8 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// The first version that the controllers store. A migrated state has it.
     pub const FIRST: Self = Self(5);
+    pub const SNAPSHOT_GROUPS: Self = Self(6);
+    const LATEST: Self = Self::SNAPSHOT_GROUPS;
 }
 
 impl Default for ClusterVersion {
@@ -23,7 +27,7 @@ impl Default for ClusterVersion {
 }
 
 /// Both bounds are inclusive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, derive_more::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, derive_more::Display)]
 #[display("{min}..={max}")]
 pub struct VersionRange {
     #[n(0)]
@@ -32,8 +36,41 @@ pub struct VersionRange {
     pub max: ClusterVersion,
 }
 
+static RESTRICTED_RANGE: OnceLock<VersionRange> = OnceLock::new();
+
+impl From<ClusterVersion> for VersionRange {
+    fn from(version: ClusterVersion) -> Self {
+        Self { min: version, max: version }
+    }
+}
+
+/// A node cannot run in its cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
+#[display(
+    "cluster_version={cluster_version} is outside supported_versions={supported_versions}: {}",
+    if supported_versions.max < *cluster_version { "install a newer release" } else { "upgrade to an earlier release first" }
+)]
+pub struct UnsupportedVersion {
+    pub cluster_version: ClusterVersion,
+    pub supported_versions: VersionRange,
+}
+
+impl std::error::Error for UnsupportedVersion {}
+
 impl VersionRange {
-    pub const SUPPORTED: Self = Self { min: ClusterVersion::FIRST, max: ClusterVersion::FIRST };
+    pub fn get_supported() -> Self {
+        RESTRICTED_RANGE.get().copied().unwrap_or(Self { min: ClusterVersion::FIRST, max: ClusterVersion::LATEST })
+    }
+
+    /// Makes this process act as a release that supports only `version`, so that one build can test mixed versions.
+    pub fn restrict_supported(version: ClusterVersion) -> Result<(), UnsupportedVersion> {
+        Self::get_supported().validate_version(version).map(|()| _ = RESTRICTED_RANGE.set(version.into()))
+    }
+
+    pub fn validate_version(self, cluster_version: ClusterVersion) -> Result<(), UnsupportedVersion> {
+        let error = UnsupportedVersion { cluster_version, supported_versions: self };
+        self.contains_version(cluster_version).then_some(()).ok_or(error)
+    }
 
     pub fn contains_version(self, version: ClusterVersion) -> bool {
         (self.min..=self.max).contains(&version)

@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 
 use tervol_metrics::MetricsEndpoint;
-use tervol_protocol::{ClusterId, Node, TimelineId};
+use tervol_protocol::{ClusterId, Node, TimelineId, VersionRange};
 use tervol_transport::NetworkEvent;
 
 use super::duplicates::DuplicateFilter;
@@ -82,10 +82,7 @@ pub(super) async fn drive_core(
                 waiting_hashes = Vec::new();
                 duplicates = DuplicateFilter::default();
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
-                let command = Command::InitializeCluster { cluster_id: ClusterId(rand::random()) };
-                let timeline_id = TimelineId(rand::random());
-                let batch = Arc::new(Batch::Commands(vec![command, Command::StartTimeline { timeline_id }]));
-                writes.extend(term.map(|_| write_batch(batch, Vec::new())));
+                writes.extend(term.map(|_| write_batch(build_first_batch(context), Vec::new())));
             } else if let Some(Ok((index, _))) = write_result
                 && !core.is_leading()
             {
@@ -210,6 +207,16 @@ fn requires_authority(command: &Command) -> bool {
         Command::Recover(command) => !command.is_part_of_start(),
         _ => true,
     }
+}
+
+/// A new cluster starts at the newest version. The log shows whether it is new, because the state may not be applied yet.
+fn build_first_batch(context: &Context) -> Arc<Batch> {
+    let is_new = context.log_store.get().is_some_and(|log_store| !log_store.has_commands());
+    let mut commands =
+        Vec::from_iter(is_new.then(|| Command::FinalizeUpgrade { version: VersionRange::get_supported().max }));
+    commands.push(Command::InitializeCluster { cluster_id: ClusterId(rand::random()) });
+    commands.push(Command::StartTimeline { timeline_id: TimelineId(rand::random()) });
+    Arc::new(Batch::Commands(commands))
 }
 
 fn build_batch(commands: &[Command]) -> Arc<Batch> {

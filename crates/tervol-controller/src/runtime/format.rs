@@ -13,7 +13,7 @@ use openraft::type_config::alias::{EntryOf, LeaderIdOf};
 use openraft::{Entry, EntryPayload, LogId, Membership};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tervol_protocol::encoding::{decode_tagged, decode_tagged_exact, encode_tagged};
-use tervol_protocol::{ClusterVersion, VersionRange};
+use tervol_protocol::{ClusterVersion, UnsupportedVersion, VersionRange};
 
 use crate::{ClusterState, Command};
 
@@ -36,6 +36,19 @@ pub(super) enum Batch {
     Legacy(#[n(0)] String),
 }
 
+impl Batch {
+    /// A controller that stored the finalization of an unsupported version would count toward its quorum.
+    fn validate_version(self) -> Result<Self, UnsupportedVersion> {
+        if let Self::Commands(commands) = &self {
+            commands.iter().try_for_each(|command| match command.strip_wrappers() {
+                Command::FinalizeUpgrade { version } => VersionRange::get_supported().validate_version(*version),
+                _ => Ok(()),
+            })?;
+        }
+        Ok(self)
+    }
+}
+
 /// The RPCs are JSON, and carry a batch in its stored encoding.
 impl Serialize for Batch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -46,7 +59,8 @@ impl Serialize for Batch {
 impl<'de> Deserialize<'de> for Batch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = BASE64.decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)?;
-        decode_tagged_exact(&bytes).map_err(serde::de::Error::custom)
+        let batch: Self = decode_tagged_exact(&bytes).map_err(serde::de::Error::custom)?;
+        batch.validate_version().map_err(serde::de::Error::custom)
     }
 }
 
@@ -95,7 +109,9 @@ pub(super) fn decode_entry(bytes: &[u8]) -> io::Result<EntryOf<TypeConfig>> {
         decode_tagged_exact(bytes).map_err(|error| io::Error::other(format!("cannot decode a log entry: {error}")))?;
     let payload = match payload {
         StoredPayload::Blank => EntryPayload::Blank,
-        StoredPayload::Batch(batch) => EntryPayload::Normal(Arc::new(batch)),
+        StoredPayload::Batch(batch) => {
+            EntryPayload::Normal(Arc::new(batch.validate_version().map_err(io::Error::other)?))
+        }
         StoredPayload::Membership { voter_sets, member_ids } => {
             EntryPayload::Membership(Membership::new_with_defaults(voter_sets, member_ids))
         }
@@ -123,12 +139,7 @@ pub(super) fn decode_state(bytes: &[u8]) -> io::Result<ClusterState> {
     };
     let wrap_error = |error| io::Error::other(format!("cannot decode the state: {error}"));
     let StateVersion(version) = decode_tagged(body).map_err(wrap_error)?;
-    if !VersionRange::SUPPORTED.contains_version(version) {
-        return Err(io::Error::other(format!(
-            "the state has cluster_version={version}, but this build has supported_versions={}",
-            VersionRange::SUPPORTED
-        )));
-    }
+    VersionRange::get_supported().validate_version(version).map_err(io::Error::other)?;
     decode_tagged_exact(body).map_err(wrap_error)
 }
 
@@ -179,7 +190,11 @@ mod tests {
     fn refuse_batch_with_unknown_field_or_command() {
         let unknown_field: &[u8] = &[0x82, 0, 0x81, 0x81, 0x82, 0, 0x82, 9, 1];
         let unknown_command: &[u8] = &[0x82, 0, 0x81, 0x81, 0x82, 0x18, 0xff, 0x80];
-        for (bytes, is_accepted) in [(GOLDEN_BATCH, true), (unknown_field, false), (unknown_command, false)] {
+        let later_version =
+            encode_tagged(&Batch::Commands(vec![Command::FinalizeUpgrade { version: ClusterVersion(99) }]));
+        for (bytes, is_accepted) in
+            [(GOLDEN_BATCH, true), (unknown_field, false), (unknown_command, false), (&later_version, false)]
+        {
             assert_eq!(decode_entry(&[GOLDEN_ENTRY_PREFIX, &[1, 0x81], bytes].concat()).is_ok(), is_accepted);
             assert_eq!(serde_json::from_value::<Batch>(BASE64.encode(bytes).into()).is_ok(), is_accepted);
         }
@@ -192,7 +207,7 @@ mod tests {
         let [7, 0x98, field_count, 5, ref fields @ ..] = bytes[..] else { panic!("bytes={bytes:?}") };
 
         let error = decode_state(&[&[7, 0x98, field_count, 23], fields].concat()).unwrap_err().to_string();
-        assert!(error.contains("cluster_version=23, but this build has supported_versions=5..=5"), "{error}");
+        assert!(error.contains("cluster_version=23 is outside supported_versions=5..="), "{error}");
         let error =
             decode_state(&[&[7, 0x98, 255, 5], fields, &vec![0xf6; usize::from(254 - field_count)], &[1]].concat());
         assert!(error.unwrap_err().to_string().contains("a field or a variant"));

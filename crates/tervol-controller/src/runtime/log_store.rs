@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
-use openraft::{LogState, RaftLogReader};
+use openraft::{EntryPayload, LogState, RaftLogReader};
 
 use super::database::{Change, Database, build_damage_error};
 use super::format::{TypeConfig, decode_entry, encode_entry};
@@ -68,6 +68,13 @@ impl LogStore {
     pub fn find_last_log_id(&self) -> Option<LogIdOf<TypeConfig>> {
         let cache = self.lock_cache();
         cache.entries.last_key_value().map(|(_, entry)| entry.log_id).or(cache.last_purged)
+    }
+
+    /// Includes the purged entries.
+    pub fn has_commands(&self) -> bool {
+        let cache = self.lock_cache();
+        cache.last_purged.is_some()
+            || cache.entries.values().any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
     }
 
     pub fn find_log_id(&self, index: u64) -> Option<LogIdOf<TypeConfig>> {

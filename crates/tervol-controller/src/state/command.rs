@@ -401,6 +401,20 @@ pub enum Command {
         #[n(0)]
         token: u64,
     },
+    /// Raises the cluster version. Before `InitializeCluster`, it sets that of a new cluster.
+    #[n(80)]
+    FinalizeUpgrade {
+        #[n(0)]
+        version: tervol_protocol::ClusterVersion,
+    },
+    /// Precedes a change of Raft's members. Its revision locks copies of the directories from before that change.
+    #[n(81)]
+    LogControllerChange {
+        #[n(0)]
+        name: String,
+        #[n(1)]
+        is_added: bool,
+    },
     /// Every leader starts with this command, and with a random `timeline_id`.
     #[n(53)]
     StartTimeline {

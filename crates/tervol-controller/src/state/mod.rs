@@ -30,6 +30,7 @@ mod timeline;
 mod token;
 mod transaction;
 mod update;
+mod version;
 mod volume;
 mod witnesses;
 
@@ -142,10 +143,6 @@ impl ClusterState {
             transaction.allocate_id();
         }
         transaction.applied
-    }
-
-    pub fn get_cluster_version(&self) -> ClusterVersion {
-        self.cluster_version
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {

@@ -39,6 +39,12 @@ impl Transaction<'_> {
                 self.state.cluster_id.get_or_insert(*cluster_id);
                 Some(())
             }
+            Command::FinalizeUpgrade { version } => self.finalize_upgrade(*version),
+            Command::LogControllerChange { name, is_added } => {
+                let kind = if *is_added { EventKind::ControllerAdded } else { EventKind::ControllerRemoved };
+                self.log_event(kind, None, None, format!("controller={name}"));
+                Some(())
+            }
             Command::SetServerMode { server_id, previous_mode_revision, mode } => {
                 self.set_server_mode(*server_id, *previous_mode_revision, *mode)
             }

@@ -25,7 +25,7 @@ fn refuse_other_versions() -> Result<()> {
         wait_for_log(
             &cluster,
             node,
-            "peer_versions=9999..=9999 of the node protocol do not overlap local_versions=5..=5",
+            "peer_versions=9999..=9999 of the node protocol do not overlap local_versions=5..=6",
         )?;
     }
 

@@ -78,7 +78,7 @@ impl Connector {
 
     pub(super) fn build_hello(&self, lane: Lane, shard_key: ShardKey) -> Hello {
         Hello {
-            versions: VersionRange::SUPPORTED,
+            versions: VersionRange::get_supported(),
             cluster_id: self.get_cluster_id(),
             lane,
             shard_key,

@@ -26,7 +26,7 @@ pub(crate) enum HelloError {
     WrongMagic { magic: u32 },
     #[error(
         "peer_versions={peer_versions} of the node protocol do not overlap local_versions={}",
-        VersionRange::SUPPORTED
+        VersionRange::get_supported()
     )]
     VersionMismatch { peer_versions: VersionRange },
     #[error("peer_cluster_id={peer_cluster_id} does not equal local_cluster_id={local_cluster_id}")]
@@ -115,7 +115,7 @@ impl Hello {
     ) -> Result<Self, HelloError> {
         let HelloBody { min_version, incarnation, leader_term, cluster_id } = decode_tagged(body)?;
         let versions = VersionRange { min: min_version, max: max_version };
-        VersionRange::SUPPORTED
+        VersionRange::get_supported()
             .negotiate_version(versions)
             .ok_or(HelloError::VersionMismatch { peer_versions: versions })?;
         let key_index = route >> LANE_BIT_COUNT;
@@ -171,7 +171,7 @@ mod tests {
         {
             let message = receive_hello(&bytes).await.unwrap_err().to_string();
             assert!(message.contains(&format!("peer_versions={peer_versions}")), "{message}");
-            assert!(message.contains(&format!("local_versions={}", VersionRange::SUPPORTED)), "{message}");
+            assert!(message.contains(&format!("local_versions={}", VersionRange::get_supported())), "{message}");
         }
     }
 
