@@ -24,9 +24,27 @@ way out, because it already means that the server never returns.
 
 ## What waits
 
-Failovers do not. An election needs all members but one, and every saved write is on two members that stored its epoch's config. That argument breaks
-only when a new member joins, so a promotion needs a write quorum of witnesses to be online. Withholding the promotion's config until they have stored
-it would be exact, but would also withhold every later failover of that volume. The remaining window is in the manual.
+Failovers do not. The first rule only required a write quorum of witnesses to be *online* at a promotion, which is a timeout: a copy could lack a
+promotion from the 1.5 s before the leader noticed their loss. Its argument for failovers was wrong too. It said that the copy's next election would
+meet a member that had stored the lost one. But a copy needs no election: a deposed primary that never restarted shrinks its set to itself and is
+rebuilt from. `lose_no_write_after_unwitnessed_failover` shows that without any promotion.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Withhold the promotion's config until it is witnessed | Withholds every later failover of that volume |
+| A new member counts in no quorum until it is witnessed | A second config per promotion, and a primary that must not count itself. Leaves the lost failover |
+| Witness every election | A failover waits for six more flushes, and stops while the leader lacks witnesses |
+| A promotion waits until the config that it *changes* is witnessed, and a cold start locks each volume | Chosen |
+
+The argument: a copy that unlocks has the config before the last promotion, so every saved write is on two of its members and one learner that it
+lists. An election is stored by all members but one, and a promotion takes effect only through a primary that has stored it. So reports from all
+but one of those replicas, including the primary if a learner could join, contradict any copy that could lose a write. An election that was running
+in the copy restarts in the next epoch, because it may have had a winner. An election by one report is stored by one replica only. Making it wait
+like a promotion failed two tests: the survivor of three servers no longer became the primary. It now waits only in every thousandth epoch, and a volume
+whose last primary is absent at the cold start continues after the next such epoch.
+
+The price is one flush on the witnesses per batch of promotions, and that a volume with two absent replicas at a cold start waits for one of them.
+No rule can avoid that: the two may have served it a moment earlier.
 
 The first plan dropped lost witnesses down to three. With four servers, one outage and then two more would have blocked the rebuild onto the
 returned one. A set of five has the same write quorum, so lost witnesses stay in it.

@@ -80,12 +80,21 @@ impl ControllerCore {
         self.update_authority();
     }
 
+    fn iter_valid_reports(&self) -> impl Iterator<Item = &AuthorityReport> {
+        self.peer_reports.iter().flatten().filter(|report| self.state.contains_position(report.position))
+    }
+
     /// A majority of unlocked controllers has every committed change in one of its logs, so its leader needs no witness.
+    /// Without one, the driver must commit [`Command::LockVolumes`] before it calls [`Self::start_leading`].
+    pub fn has_unlocked_majority(&self) -> bool {
+        2 * (self.iter_valid_reports().count() + usize::from(self.is_unlocked)) > self.peer_reports.len() + 1
+    }
+
     fn update_authority(&mut self) {
-        let reports = self.peer_reports.iter().flatten().filter(|report| self.state.contains_position(report.position));
-        self.is_unlocked |= self.leader.is_none() && reports.clone().any(|report| report.is_leader);
+        self.is_unlocked |= self.leader.is_none() && self.iter_valid_reports().any(|report| report.is_leader);
+        let has_unlocked_majority = self.has_unlocked_majority();
         if let Some(leader) = &mut self.leader {
-            if 2 * (reports.count() + usize::from(self.is_unlocked)) > self.peer_reports.len() + 1 {
+            if has_unlocked_majority {
                 leader.remove_lock();
             }
             self.is_unlocked |= leader.has_authority();

@@ -35,6 +35,7 @@ pub enum Mutation {
     DeleteReplicaOfDegradedVolume,
     SkipLearnerRotation,
     SkipControllerLock,
+    SkipVolumeLocks,
     SkipWitnessDiskCheck,
     SkipPreviousWitnesses,
     AcknowledgeBeforeWitnesses,

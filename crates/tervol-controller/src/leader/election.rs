@@ -66,6 +66,9 @@ impl Election {
                 Vec::new(),
             ));
         }
+        if view.state.find_volume_lock(view.config.volume_id).is_some() {
+            return None;
+        }
         let deposed_replica = view.record.last_elected.map(|primary| primary.replica_id);
         let handover_target = match view.record.election_cause {
             Some(ElectionCause::Handover { target }) => Some(target),

@@ -44,6 +44,7 @@ mod throttle_log;
 mod top;
 mod verify;
 mod view;
+mod volume_locks;
 mod volume_search;
 mod volumes;
 mod witnesses;
@@ -77,6 +78,7 @@ pub(crate) struct Leader {
     volumes: VolumeReconciler,
     gate: server_gate::ServerGate,
     witnesses: witnesses::WitnessTracker,
+    unlocker: volume_locks::VolumeUnlocker,
     balancer: Balancer,
     purger: retention::Purger,
     operations: OperationTable,
@@ -102,6 +104,7 @@ impl Leader {
             servers: ServerTable::new(now, timeouts, state),
             gate: server_gate::ServerGate::new(now, &timeouts, state),
             witnesses: Default::default(),
+            unlocker: Default::default(),
             volumes: VolumeReconciler::default(),
             balancer: Balancer::new(now, state),
             purger: retention::Purger::new(now),
@@ -176,6 +179,11 @@ impl Leader {
         self.witnesses.record_command(command);
         if applied.is_resumed {
             self.gate.remove_lock();
+        }
+        if let Command::UnlockVolumes { volumes, .. } = command {
+            let unsettled_ids =
+                volumes.iter().map(|(id, _)| id).filter(|id| state.get_unsettled_volumes().contains(id));
+            self.volumes.mark_volumes_dirty(unsettled_ids.copied());
         }
         if let Some(server_id) = applied.registered_server {
             self.witnesses.record_registration(server_id);
@@ -252,6 +260,7 @@ impl Leader {
             (self.operations.count_operations() > 0).then_some(now + context.timeouts.admin_retry_interval),
             self.verifications.poll_verifications(context),
             self.recoveries.poll_recoveries(context),
+            self.unlocker.propose_unlocks(context),
             self.witnesses.run_due_work(context),
         ];
         deadlines.into_iter().flatten().fold(self.servers.get_next_sweep_time(), Timestamp::min)

@@ -1,11 +1,13 @@
 //! Bounded queues of commands and messages. Overflow is loss, which retransmission and fingerprints repair.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ControlCommand, Lane, Message, NetworkOutput, NodeId, ServerId, SnapshotAction, VolumeConfig, VolumeId,
+    ControlCommand, Lane, Message, NetworkOutput, NodeId, Revision, ServerId, SnapshotAction, VolumeConfig, VolumeId,
 };
 
+use crate::state::{WITNESSED_EPOCH_INTERVAL, compute_seal_quorum};
 use crate::{ClusterState, Command, VolumeChange};
 
 const COMMAND_CAPACITY: usize = 1 << 16;
@@ -14,6 +16,8 @@ const MESSAGE_CAPACITY: usize = 1 << 18;
 #[derive(Default)]
 pub(super) struct Outbox {
     commands: Vec<Command>,
+    /// Each is proposed once the witnesses have stored its revision.
+    unwitnessed_commands: BTreeMap<VolumeId, (Revision, Command)>,
     messages: VecDeque<NetworkOutput>,
 }
 
@@ -22,6 +26,30 @@ impl Outbox {
         if self.commands.len() < COMMAND_CAPACITY {
             self.commands.push(command);
         }
+    }
+
+    /// A promotion waits until the witnesses have stored the config that it changes, so that the volume's lock in any copy
+    /// of the state expects it. The lock also needs a bound on the epochs of the elections that too few replicas have stored.
+    pub fn propose_after_witnesses(&mut self, state: &ClusterState, command: Command) {
+        let find_config = |volume_id| state.get_volumes().get(volume_id).map(|record| &record.config);
+        let config = match &command {
+            Command::ProposeMembers { proposal, .. } => find_config(&proposal.volume_id)
+                .filter(|config| proposal.members.iter().any(|id| config.find_member(*id).is_none())),
+            Command::Elect { winner, reports } => find_config(&winner.volume_id).filter(|config| {
+                reports.len() < compute_seal_quorum(config).max(2)
+                    && config.epoch.0.is_multiple_of(WITNESSED_EPOCH_INTERVAL)
+            }),
+            _ => None,
+        };
+        match config.filter(|_| !mutation::is_enabled(Mutation::PromoteWithoutWitnesses)) {
+            Some(config) => drop(self.unwitnessed_commands.insert(config.volume_id, (config.revision, command))),
+            None => self.propose(command),
+        }
+    }
+
+    pub fn propose_witnessed_commands(&mut self, mut is_witnessed: impl FnMut(Revision) -> bool) {
+        let entries = self.unwitnessed_commands.extract_if(.., |_, (revision, _)| is_witnessed(*revision));
+        Vec::from_iter(entries).into_iter().for_each(|(_, (_, command))| self.propose(command));
     }
 
     pub fn count_commands(&self) -> usize {

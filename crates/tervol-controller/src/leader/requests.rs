@@ -1,6 +1,5 @@
 //! Checks the sender of each request and turns it into an observation, a command or a reply.
 
-use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     Attachment, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings, ServerId,
     SessionEndReason, Timestamp, VolumeId, VolumeReport, VolumeSummary,
@@ -11,7 +10,6 @@ use super::claims::compute_demand;
 use super::snapshots::send_snapshot_list;
 use super::view::VolumeView;
 use super::volumes::VolumeTracker;
-use super::witnesses::collect_blocking_witnesses;
 use crate::state::{AttachCommand, is_proposal_resolved};
 use crate::{ClusterState, Command, ElectionCause, VolumeRecord};
 use tervol_api::ServerMode;
@@ -235,17 +233,12 @@ impl Leader {
             {
                 self.outbox.propose(Command::SurrenderVote { volume_id, replica_id, revision });
             }
-            // Restored controllers would not ask the new member for its writes, so the witnesses must be able to expose them.
-            ControlRequest::ProposeMembers(proposal)
-                if proposal.proof.is_some()
-                    && proposal.config_version == config.config_version
-                    && !collect_blocking_witnesses(self.observe_cluster(now, state)).is_empty()
-                    && !mutation::is_enabled(Mutation::PromoteWithoutWitnesses) => {}
+            ControlRequest::ProposeMembers(_) if state.find_volume_lock(config.volume_id).is_some() => {}
             // A stale proposal goes through the log too, so that its refusal is on record.
             ControlRequest::ProposeMembers(proposal) if !is_proposal_resolved(record, &proposal) => {
                 let is_current = proposal.config_version == config.config_version;
                 if is_primary || !is_current {
-                    self.outbox.propose(Command::ProposeMembers { sender, proposal });
+                    self.outbox.propose_after_witnesses(state, Command::ProposeMembers { sender, proposal });
                 }
                 return is_current.then_some(());
             }

@@ -324,7 +324,8 @@ impl<'a> StatusReader<'a> {
             primary: record.find_primary_server().map(|server_id| self.state.get_server_name(server_id).to_owned()),
             election_wait: tracker
                 .filter(|tracker| tracker.election.has_unconfirmed_report(config.epoch))
-                .and_then(|_| view.describe_election_wait()),
+                .and_then(|_| view.describe_election_wait())
+                .or_else(|| view.describe_lock()),
             replicas: members.chain(learners).collect(),
             retained_replicas: (config.retained_replicas.iter())
                 .map(|replica| tervol_api::RetainedReplicaStatus {

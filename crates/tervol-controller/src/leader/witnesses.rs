@@ -133,6 +133,7 @@ impl WitnessTracker {
         if context.state.is_collecting_inventories() {
             return None;
         }
+        context.outbox.propose_witnessed_commands(|revision| self.poll_revision(context.state, revision));
         let current_ids = context.state.collect_witness_ids();
         if let Some(command) = self.plan_change(context.observe_cluster(), &current_ids) {
             self.next_proposal_at = context.now + context.timeouts.retry_interval;

@@ -82,7 +82,8 @@ pub(super) async fn drive_core(
                 waiting_hashes = Vec::new();
                 duplicates = DuplicateFilter::default();
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
-                writes.extend(term.map(|_| write_batch(build_first_batch(context), Vec::new())));
+                let is_cold = !core.has_unlocked_majority();
+                writes.extend(term.map(|_| write_batch(build_first_batch(context, is_cold), Vec::new())));
             } else if let Some(Ok((index, _))) = write_result
                 && !core.is_leading()
             {
@@ -210,12 +211,13 @@ fn requires_authority(command: &Command) -> bool {
 }
 
 /// A new cluster starts at the newest version. The log shows whether it is new, because the state may not be applied yet.
-fn build_first_batch(context: &Context) -> Arc<Batch> {
+fn build_first_batch(context: &Context, is_cold: bool) -> Arc<Batch> {
     let is_new = context.log_store.get().is_some_and(|log_store| !log_store.has_commands());
     let mut commands =
         Vec::from_iter(is_new.then(|| Command::FinalizeUpgrade { version: VersionRange::get_supported().max }));
     commands.push(Command::InitializeCluster { cluster_id: ClusterId(rand::random()) });
     commands.push(Command::StartTimeline { timeline_id: TimelineId(rand::random()) });
+    commands.extend(is_cold.then_some(Command::LockVolumes));
     Arc::new(Batch::Commands(commands))
 }
 

@@ -467,6 +467,18 @@ pub enum Command {
         #[n(1)]
         omitted_ids: std::collections::BTreeSet<ServerId>,
     },
+    /// Precedes the decisions of a leader whose group has started cold.
+    #[n(90)]
+    LockVolumes,
+    /// Valid only in the timeline of the leader that has heard the replicas, because a later one may have locked them again.
+    #[n(91)]
+    UnlockVolumes {
+        #[n(0)]
+        timeline_id: Option<tervol_protocol::TimelineId>,
+        /// Each with whether its last primary has not reported.
+        #[n(1)]
+        volumes: Vec<(VolumeId, bool)>,
+    },
 }
 
 #[derive(

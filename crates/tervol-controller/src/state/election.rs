@@ -46,9 +46,8 @@ impl Transaction<'_> {
         let previous_server = record.find_primary_server();
         record.election_cause = Some(cause);
         *self.state.election_counts.entry(cause.into()).or_default() += 1;
-        record.increment_config_version();
+        record.increment_epoch();
         let config = &mut record.config;
-        config.epoch.0 += 1;
         config.primary = None;
         config.learners.iter_mut().for_each(|learner| learner.session_id = None);
         let detail = format!("epoch={}: {cause}", config.epoch);
@@ -63,6 +62,7 @@ impl Transaction<'_> {
             .map(|report| report.replica_id)
             .collect();
         let is_valid = reports.contains(winner)
+            && self.state.find_volume_lock(winner.volume_id).is_none()
             && reports.iter().all(|report| self.state.is_report_valid(&record, report))
             && (supporters.len() >= compute_seal_quorum(&record.config) || record.is_from_last_primary(winner));
         if !is_valid {

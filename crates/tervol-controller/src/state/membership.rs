@@ -68,7 +68,10 @@ fn validate_proposal(record: &VolumeRecord, sender: ServerId, proposal: &Members
 impl Transaction<'_> {
     pub(super) fn resolve_proposal(&mut self, sender: ServerId, proposal: &MembershipProposal) -> Option<()> {
         let mut record = self.copy_volume(proposal.volume_id)?;
-        if is_proposal_resolved(&record, proposal) || !self.state.servers.contains_key(&sender) {
+        if is_proposal_resolved(&record, proposal)
+            || self.state.find_volume_lock(proposal.volume_id).is_some()
+            || !self.state.servers.contains_key(&sender)
+        {
             return None;
         }
         let proposal_key = Some((proposal.epoch, proposal.config_version));

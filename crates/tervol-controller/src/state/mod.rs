@@ -32,6 +32,7 @@ mod transaction;
 mod update;
 mod version;
 mod volume;
+mod volume_locks;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -64,6 +65,7 @@ use self::transaction::Transaction;
 pub use self::transaction::{Applied, VolumeChange};
 pub use self::update::VolumeUpdate;
 pub(crate) use self::volume::validate_volume;
+pub(crate) use self::volume_locks::WITNESSED_EPOCH_INTERVAL;
 pub use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::{compute_read_quorum, compute_write_quorum};
 use tervol_api::{Event, EventKind, RebuildLimits, SpaceLimits};
@@ -129,6 +131,9 @@ pub struct ClusterState {
     token_history: idempotency::TokenHistory,
     #[n(26)]
     witnesses: Witnesses,
+    #[n(40)]
+    #[cbor(default)]
+    volume_locks: BTreeMap<VolumeId, volume_locks::VolumeLock>,
 }
 
 impl ClusterState {

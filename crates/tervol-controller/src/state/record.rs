@@ -137,6 +137,9 @@ pub struct VolumeRecord {
     /// The gateway that held the volume when the last handoff started.
     #[n(18)]
     pub(super) handoff_source_id: Option<tervol_protocol::GatewayId>,
+    /// The epochs through this one may have had a primary in a history that a restore of the controllers has lost.
+    #[n(30)]
+    pub(super) max_used_epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -200,6 +203,11 @@ impl VolumeRecord {
 
     pub(super) fn increment_config_version(&mut self) {
         self.config.config_version.0 += 1;
+    }
+
+    pub(super) fn increment_epoch(&mut self) {
+        self.config.epoch.0 = self.config.epoch.max(self.max_used_epoch.take().unwrap_or_default()).0 + 1;
+        self.increment_config_version();
     }
 
     pub(crate) fn is_settled(&self) -> bool {

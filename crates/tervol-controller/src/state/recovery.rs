@@ -59,6 +59,7 @@ impl Transaction<'_> {
         );
         self.log_replica_event(EventKind::ForcedRecovery, &record, order.survivor_id, detail);
         self.advance_epoch(&mut record, ElectionCause::ForcedRecovery);
+        self.state.volume_locks.remove(&record.config.volume_id);
         // A guest's memory, and its gateway's saved position, may be ahead of the survivor.
         record.revoke_gateways(None);
         self.resynchronize_snapshots(&mut record);

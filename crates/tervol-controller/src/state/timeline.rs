@@ -37,6 +37,11 @@ impl ClusterState {
         self.timelines.ids_by_first_revision.range(..=revision).next_back().map(|(_, timeline_id)| *timeline_id)
     }
 
+    /// Unlike the timeline of [`Self::get_position`], this one may have no revision yet.
+    pub(crate) fn find_newest_timeline_id(&self) -> Option<TimelineId> {
+        self.find_timeline_id(Revision(u64::MAX))
+    }
+
     pub fn get_position(&self) -> TimelinePosition {
         TimelinePosition {
             revision: self.revision,

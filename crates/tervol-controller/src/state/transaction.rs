@@ -94,6 +94,9 @@ impl Transaction<'_> {
             Command::ResumeWithoutServers { previous_revision, omitted_ids } => {
                 self.resume_without_servers(*previous_revision, omitted_ids)
             }
+            Command::LockVolumes => self.lock_volumes(),
+            Command::UnlockVolumes { timeline_id, volumes } => (*timeline_id == self.state.find_newest_timeline_id())
+                .then(|| volumes.iter().for_each(|(id, is_absent)| _ = self.unlock_volume(*id, *is_absent))),
             Command::Recover(command) => self.execute_recovery_command(command),
             Command::StartElection { volume_id, epoch, cause } => self.start_election(*volume_id, *epoch, *cause),
             Command::Elect { winner, reports } => self.elect_primary(winner, reports),

@@ -77,6 +77,7 @@ impl Transaction<'_> {
         let revision = Revision(self.allocate_id());
         self.state.witnesses = Witnesses { server_ids: Some(server_ids), previous_ids: BTreeSet::new(), revision };
         self.applied.is_resumed = true;
+        Vec::from_iter(self.state.iter_locked_volumes()).into_iter().for_each(|id| _ = self.unlock_volume(id, true));
         let detail = format!("resumed without the proof of server_count={}", omitted_ids.len());
         self.log_event(EventKind::ControllerRecovery, None, None, detail);
         Some(())

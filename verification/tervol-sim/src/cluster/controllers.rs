@@ -192,8 +192,10 @@ impl Simulation {
         };
         let group = &mut self.controllers;
         let command = Command::StartTimeline { timeline_id: tervol_protocol::TimelineId(term + 1) };
-        group.committed.apply(&command);
-        group.log.push(command);
+        for command in std::iter::once(command).chain((!group.is_unlocked).then_some(Command::LockVolumes)) {
+            group.committed.apply(&command);
+            group.log.push(command);
+        }
         let mut state = ClusterState::default();
         let lag = choose(&mut self.random, &[0, 0, 1, 3, 10]);
         group.applied_count = group.log.len().saturating_sub(if group.is_unlocked { lag } else { 0 });

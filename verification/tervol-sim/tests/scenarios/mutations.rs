@@ -158,6 +158,11 @@ define_mutation_tests! {
     }
     remove_witnesses_of_promotion: PromoteWithoutWitnesses {
         (restored_controllers::promote_no_learner_without_witnesses, ChangeUndone { .. });
+        (restored_controllers::lose_no_write_after_unwitnessed_session, ChangeUndone { .. });
+    }
+    remove_volume_locks: SkipVolumeLocks {
+        (restored_controllers::lose_no_write_after_unwitnessed_promotion, ChangeUndone { .. });
+        (restored_controllers::lose_no_write_after_unwitnessed_failover, ChangeUndone { .. });
     }
     remove_proof_of_one_history: OrderHistoriesByRevision {
         (restored_controllers::choose_no_history_after_resumption_of_a_copy, ChangeUndone { .. });

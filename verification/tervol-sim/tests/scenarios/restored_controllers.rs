@@ -3,8 +3,8 @@
 use tervol_api::{ControllerLock, ServerMode};
 use tervol_controller::{ClusterState, Command, SnapshotCommandKind};
 use tervol_protocol::{GatewayId, ServerId, TimelineId};
-use tervol_sim::Address::{Controller, Server};
-use tervol_sim::{CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, Violation};
+use tervol_sim::Address::{Controller, Gateway, Server};
+use tervol_sim::{CrashKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
 
@@ -13,6 +13,9 @@ define_tests!(
     take_no_proof_from_changed_disk,
     acknowledge_nothing_through_witnesses_that_a_copy_lacks,
     promote_no_learner_without_witnesses,
+    lose_no_write_after_unwitnessed_session,
+    lose_no_write_after_unwitnessed_promotion,
+    lose_no_write_after_unwitnessed_failover,
     choose_no_history_after_resumption_of_a_copy,
     unlock_without_one_server,
     serve_guests_while_locked_and_resume_on_request,
@@ -128,6 +131,103 @@ pub fn promote_no_learner_without_witnesses(seed: u64) -> Outcome {
     simulation.write_block(client, 0)?;
     start_cold(&mut simulation, outdated_log, &other_servers)?;
     check_lock(&simulation, "the promotion of a replica with saved writes")
+}
+
+/// Returns a cluster whose controllers unlock without any two servers.
+fn start_cluster_with_six_witnesses(seed: u64) -> Outcome<(Simulation, tervol_sim::Client, [usize; 3])> {
+    let mut cluster = start_cluster(SimulationConfig { server_count: 6, ..SimulationConfig::new(seed) })?;
+    wait_for_witnesses(&mut cluster.0, 0..6)?;
+    cluster.0.run_for(SETTLE_DURATION)?;
+    Ok(cluster)
+}
+
+/// Only `servers` get the leader's messages from here on. The others stay online, because their heartbeats arrive.
+fn restrict_configs_to(simulation: &mut Simulation, servers: [usize; 2]) -> RuleId {
+    simulation.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.source == Controller && matches!(envelope.destination, Server(server) if !servers.contains(&server))
+    })
+}
+
+/// Restores `outdated_log` while `holders`, which have the last saved write, are down. No other pair may serve the volume.
+fn restore_without_holders(
+    mut simulation: Simulation,
+    outdated_log: Vec<Command>,
+    holders: [usize; 2],
+    rule: RuleId,
+) -> Outcome {
+    simulation.destroy_controllers(&[]);
+    holders.into_iter().for_each(|server| simulation.crash_server(server, CrashKind::PowerLoss));
+    simulation.restart_gateway();
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.disable_rule(rule);
+    simulation.heal_network();
+    simulation.replace_controllers(outdated_log)?;
+    simulation.run_for(TIMEOUT / 2)?;
+    assert!(simulation.has_controller_authority());
+    if holders.iter().any(|server| simulation.list_members(0).contains(server)) {
+        return Ok(());
+    }
+    Err(Violation::ChangeUndone { change: "a change of the replicas with saved writes" })
+}
+
+/// Starts C, and returns once the session of its catch-up is admitted. That cannot end before the rule is removed.
+fn start_catch_up(simulation: &mut Simulation, c: usize) -> Outcome<RuleId> {
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::PromotionProposal);
+    simulation.start_server(c);
+    simulation.wait_until(TIMEOUT, "a session is admitted", |simulation| simulation.find_session(c).is_some())?;
+    simulation.run_for(SETTLE_DURATION)?;
+    Ok(rule)
+}
+
+fn evict_backup(simulation: &mut Simulation, server: usize) -> Outcome {
+    simulation.crash_server(server, CrashKind::Process);
+    simulation
+        .wait_until(TIMEOUT, "the backup is evicted", |simulation| !simulation.list_members(0).contains(&server))?;
+    simulation.run_for(SETTLE_DURATION)
+}
+
+/// The copy has the members A and B. The witnesses are online, but only A and C learn of C's session.
+pub fn lose_no_write_after_unwitnessed_session(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster_with_six_witnesses(seed)?;
+    evict_backup(&mut simulation, c)?;
+    let outdated_log = simulation.copy_controller_log();
+    let rule = restrict_configs_to(&mut simulation, [a, c]);
+    let proposal_rule = start_catch_up(&mut simulation, c)?;
+    simulation.disable_rule(proposal_rule);
+    simulation.run_for(10 * SETTLE_DURATION)?;
+    if !simulation.list_members(0).contains(&c) {
+        simulation.disable_rule(rule);
+        return simulation.wait_for_promotion(c);
+    }
+    simulation.cut_both_directions(Server(a), Server(b));
+    simulation.write_block(client, 0)?;
+    restore_without_holders(simulation, outdated_log, [a, c], rule)
+}
+
+/// The copy has the members A and B, and C's session. Only A and C learn of the promotion, and save a write.
+pub fn lose_no_write_after_unwitnessed_promotion(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster_with_six_witnesses(seed)?;
+    evict_backup(&mut simulation, c)?;
+    let proposal_rule = start_catch_up(&mut simulation, c)?;
+    let outdated_log = simulation.copy_controller_log();
+    let rule = restrict_configs_to(&mut simulation, [a, c]);
+    simulation.disable_rule(proposal_rule);
+    simulation.wait_for_promotion(c)?;
+    simulation.cut_both_directions(Server(a), Server(b));
+    simulation.write_block(client, 0)?;
+    restore_without_holders(simulation, outdated_log, [a, c], rule)
+}
+
+/// The copy has the primary A, which keeps running and never learns that B and C have saved a write without it.
+pub fn lose_no_write_after_unwitnessed_failover(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster_with_six_witnesses(seed)?;
+    let outdated_log = simulation.copy_controller_log();
+    let rule = restrict_configs_to(&mut simulation, [b, c]);
+    for peer in [Server(b), Server(c), Gateway(0), Controller] {
+        simulation.cut_both_directions(Server(a), peer);
+    }
+    simulation.write_block(client, 0)?;
+    restore_without_holders(simulation, outdated_log, [b, c], rule)
 }
 
 fn unlock_without_one_server(seed: u64) -> Outcome {

@@ -38,6 +38,7 @@ convert_structs! {
     } added {
         cluster_version: tervol_protocol::ClusterVersion::FIRST,
         witnesses: Default::default(),
+        volume_locks: Default::default(),
     };
 
     Deletion { retention, gateways };
@@ -84,7 +85,7 @@ convert_structs! {
         config, registry, creation_token, last_elected, election_cause, replicas, last_proposal, attach_requests,
         reserved_gateway, handoff_gateway, update_token, logged_refusals, fences, import_token, deletion,
         is_protected, cancelled_destination_id, recent_update_tokens, handoff_source_id,
-    };
+    } added { max_used_epoch: None };
 }
 
 convert_enums! {
