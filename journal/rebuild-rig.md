@@ -65,9 +65,26 @@ The tail of the first column is high on every node and in the load generator, so
 
 1. **Guests wait for the servers' shard threads, not for links.** In the storm, the average write overlaps 3.1 ms in which a shard thread never sleeps, while
    each server rebuilds only 40 MB/s. The trace cannot tell one long turn from saturation. Profile that thread during a rebuild first.
-2. **Explain `control-priority` before judging `storm-priority`.** Unrelated traffic that fills the links costs 4.7 times the p99. One such shaper alone is not the cause:
-   beside a saturating CS1 stream, unmarked 4 KiB datagrams had a p99 of 0.25 ms (on a busy machine). A candidate is packet processing on the shard thread's core: even
-   without a fault, `handle_softirqs` is the first entry of that thread's profile. Try a separate core for each server's packets.
+2. Explain `control-priority`. The next section does.
 3. **Degradation alone misses the single volume's target.** Its floor was 1.5 to 1.6 in three runs. A guess: with two replicas, the quorum no longer hides one backup's pauses.
 4. Disk writes of 2 ms on memory-backed devices come second. A loop device serves its requests in order, so a WAL write may wait behind bulk requests.
 5. The simulator still has no CPU costs. As a first input, a server spent about 0.18 ms of CPU time per replica write or read here.
+
+## Why unrelated low-priority traffic cost 4.7 times the p99
+
+`control-priority` with phases of 6 s, one run per row. Tracing adds work to every packet.
+
+| Variant | Traced | Write p99 in ms: no traffic, traffic | Ratio |
+|---|---|---|---|
+| As above | Yes | 3.25, 41.0 | 12.6 |
+| The guests' HTB class owns the link's rate, as in all further rows | Yes | 2.96, 32.2 | 10.9 |
+| Reno as the default, so that BBR's pacing is never enabled | No | 2.96, 9.96 | 3.37 |
+| No receive packet steering | No | 3.11, 8.00 | 2.57 |
+| **Packets and the unrelated streams get one of the server's three cores** | Yes | 2.88, 3.69 | 1.28 |
+| The same with Reno | No | 2.87, 3.57 | 1.24 |
+
+- **The cause was the emulated hardware's CPU time.** Two shapers, a bridge and a veth pair handle each packet in software, with a timer per packet. That
+  and the streams' threads ran on the cores of the shard thread, whose mean run without sleep grew from 0.4 to 2.4 ms. Each server now has a fourth core
+  for it. The gateway and the load gave up two each.
+- **Wrong guess: the shaper.** It had a smaller fault. A class that borrows is not served strictly first: beside a bulk stream, the median 64 KiB request
+  through one shaper took 1.21 ms instead of 0.57. With its own rate it takes 0.65 ms (on a busy machine).

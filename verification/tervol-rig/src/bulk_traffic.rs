@@ -15,18 +15,18 @@ use crate::testbed::Node;
 /// Fits in one packet.
 const CHUNK_BYTES: usize = 8 << 10;
 
-/// Sends from each server to the next one, on their cores.
+/// Sends from each server to the next one, on the cores of their links.
 pub fn send_bulk_traffic(servers: &[Node], bytes_per_second: f64, duration: Duration) -> Result<()> {
     let pairs = Vec::from_iter(servers.iter().zip(servers.iter().cycle().skip(1)));
     let run_stream = |(source, target): &(&Node, &Node)| {
-        target.cores.pin_current_thread()?;
+        target.link.cores.pin_current_thread()?;
         target.link.enter_namespace()?;
         let listener = TcpListener::bind((target.link.ip, 0))?;
         source.link.enter_namespace()?;
         let sender = TcpStream::connect(listener.local_addr()?)?;
         let mut receiver = BufReader::with_capacity(1 << 20, listener.accept()?.0);
         let receiver_thread = thread::spawn(move || io::copy(&mut receiver, &mut io::sink()));
-        source.cores.pin_current_thread()?;
+        source.link.cores.pin_current_thread()?;
         send_chunks(sender, bytes_per_second, duration)?;
         Ok(receiver_thread.join().expect("the receiver panicked")?)
     };

@@ -9,8 +9,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tervol_harness::process::ChildGuard;
 
 const CONTROL_CORE_COUNT: usize = 2;
-const LOAD_CORE_COUNT: usize = 4;
-const GATEWAY_CORE_COUNT: usize = 6;
+const LOAD_CORE_COUNT: usize = 2;
+const GATEWAY_CORE_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cores(pub Vec<usize>);
@@ -84,6 +84,8 @@ pub struct CoreAssignment {
     pub load: Cores,
     pub gateway: Cores,
     pub servers: Vec<Cores>,
+    /// One core for the packets of each server.
+    pub server_links: Vec<Cores>,
     /// If this exceeds the size of `all`, the sets overlap.
     pub required_count: usize,
 }
@@ -99,7 +101,8 @@ impl CoreAssignment {
         let load = take_cores(LOAD_CORE_COUNT);
         let gateway = take_cores(GATEWAY_CORE_COUNT);
         let servers = (0..server_count).map(|_| take_cores(server_core_count)).collect();
-        Self { all, control, load, gateway, servers, required_count }
+        let server_links = (0..server_count).map(|_| take_cores(1)).collect();
+        Self { all, control, load, gateway, servers, server_links, required_count }
     }
 }
 
@@ -123,7 +126,8 @@ mod tests {
     #[test]
     fn assign_disjoint_cores_if_there_are_enough() {
         let cores = CoreAssignment::new(Cores((0..32).collect()), 6, 3);
-        let sets = [cores.control, cores.load, cores.gateway].into_iter().chain(cores.servers);
+        let sets =
+            [cores.control, cores.load, cores.gateway].into_iter().chain(cores.servers).chain(cores.server_links);
         assert_eq!(Vec::from_iter(sets.flat_map(|set| set.0)), Vec::from_iter(0..cores.required_count));
         assert_eq!(CoreAssignment::new(Cores(vec![4, 5]), 6, 3).servers[1], Cores(vec![5, 4]));
     }

@@ -43,14 +43,16 @@ pub fn create_bridge() -> Result<()> {
 pub struct Link {
     name: String,
     pub ip: Ipv4Addr,
+    /// They do the work of a NIC, its interrupts and a switch port.
+    pub cores: Cores,
 }
 
 impl Link {
     pub fn create(name: &str, host_number: u8, cores: &Cores) -> Result<Self> {
         let ip = Ipv4Addr::from_bits(BRIDGE_IP.to_bits() & !0xff | u32::from(host_number));
         let core_mask = cores.format_mask();
-        // A veth delivers a packet on the core that sent it. Receive packet steering moves that work to the node's own
-        // cores, and keeps each connection's packets in order.
+        // A veth delivers a packet on the core that sent it. Receive packet steering moves that work to
+        // `cores`, and keeps each connection's packets in order.
         run_script(&format!(
             "ip netns add {name}
              ip link add {name}-in mtu {MTU} numtxqueues 1 numrxqueues 1 type veth \
@@ -63,7 +65,7 @@ impl Link {
                  ip address add {ip}/24 dev {name}-out
                  echo {core_mask} > /sys/class/net/{name}-out/queues/rx-0/rps_cpus'"
         ))?;
-        Ok(Self { name: name.to_owned(), ip })
+        Ok(Self { name: name.to_owned(), ip, cores: cores.clone() })
     }
 
     /// Moves the calling thread into the node's namespace.
@@ -113,12 +115,12 @@ fn add_shaper(tc_command: &str, device: &str, bytes_per_second: f64, queue: Queu
         "{tc_command} qdisc add dev {device} root handle 1: htb default 11
          {tc_command} class add dev {device} parent 1: classid 1:1 htb rate {bytes_per_second:.0}bps {ceiling}\n"
     );
-    // Both classes borrow nearly all of their rate from the parent, which lends it in the order of priority.
-    for priority in [1, 2] {
+    // The first class owns the whole rate. If it borrowed from the parent, bulk traffic would halve the rate of its bursts.
+    for (priority, share) in [(1, 1.0), (2, MIN_BULK_SHARE)] {
         script += &format!(
             "{tc_command} class add dev {device} parent 1:1 classid 1:1{priority} htb prio {priority} rate {:.0}bps {ceiling}
              {tc_command} qdisc add dev {device} parent 1:1{priority} bfifo limit {:.0}\n",
-            bytes_per_second * MIN_BULK_SHARE,
+            bytes_per_second * share,
             bytes_per_second * QUEUE_SECONDS,
         );
     }

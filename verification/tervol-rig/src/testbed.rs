@@ -110,9 +110,10 @@ impl Testbed {
             );
             start_node("controller", &name, &cores.control, None, settings)
         })?;
+        let link_cores = &cores.server_links;
         let servers = map_in_parallel(&Vec::from_iter((1..).zip(&cores.servers)), |&(number, cores)| {
             let name = format!("server-{number}");
-            let link = Link::create(&name, number, cores)?;
+            let link = Link::create(&name, number, &link_cores[usize::from(number) - 1])?;
             let disk = cores.run_pinned(|| Disk::create(&name, disk_bytes))?;
             let settings = format!(
                 "data_directory = {:?}\nlisten_address = \"{}:7100\"\nhost = {name:?}\ncontrollers = {node_addresses:?}",
