@@ -210,6 +210,7 @@ define_mutation_tests! {
     }
     remove_protection_of_former_members: RecopyDivergentReplica {
         (kept_copies::copy_nothing_over_former_member_that_differs, ReplicaDiffers { .. });
+        besides ResetUnconfirmedLog:
         (kept_copies::copy_nothing_over_divergent_replica_with_damaged_index, ReplicaDiffers { .. });
     }
     remove_retention_of_divergent_replicas: RemoveDivergentReplica {
