@@ -57,7 +57,7 @@ pub(super) fn list_claims(view: &VolumeView, pending_command: Option<&Command>) 
     match pending_command {
         Some(Command::PlaceLearner { server_id, .. }) => target_ids.push(*server_id),
         Some(Command::StartMove { server_id, replica_id, .. }) => {
-            target_ids.push(*server_id);
+            target_ids = vec![*server_id];
             retiring_member = Some(*replica_id);
         }
         _ => {}

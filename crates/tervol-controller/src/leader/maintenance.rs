@@ -109,7 +109,7 @@ pub(super) fn find_stop_blocker(
     };
     let remaining_count = view.config.members.iter().filter(is_remaining).count();
     // The retiring member is about to leave, and a set of four tolerates only one failure at an election.
-    if view.config.retiring_member.is_some() {
+    if view.record.find_moving_member().is_some() {
         return Some(format!("a replica of volume {name:?} is being moved"));
     }
     if remaining_count < 2 {

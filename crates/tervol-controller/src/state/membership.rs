@@ -161,13 +161,22 @@ impl Transaction<'_> {
         server_id: ServerId,
         cause: MoveCause,
     ) -> Option<()> {
-        let is_target_valid = record.find_replica(server_id).is_none() && self.state.servers.contains_key(&server_id);
-        if !record.is_settled() || !record.has_vote(replica_id) || !is_target_valid {
+        let is_resumed = !record.config.learners.is_empty();
+        let is_target_valid = match &record.config.learners[..] {
+            [] => record.find_replica(server_id).is_none() && self.state.servers.contains_key(&server_id),
+            [learner] => learner.location.server_id == server_id,
+            _ => false,
+        };
+        if !record.has_settled_members() || !record.has_vote(replica_id) || !is_target_valid {
             return None;
         }
         record.config.retiring_member = Some(replica_id);
         let detail = format!("replica_id={replica_id} target={}: {cause}", self.state.get_server_name(server_id));
         self.log_replica_event(EventKind::MoveStarted, &record, replica_id, detail);
+        if is_resumed {
+            record.increment_config_version();
+            return self.publish_volume(record);
+        }
         self.place_learner(record, server_id)
     }
 

@@ -211,9 +211,19 @@ impl VolumeRecord {
     }
 
     pub(crate) fn is_settled(&self) -> bool {
+        self.config.learners.is_empty() && self.has_settled_members()
+    }
+
+    /// Returns the retiring member, unless its move is paused.
+    pub(crate) fn find_moving_member(&self) -> Option<ReplicaId> {
+        let config = &self.config;
+        let has_session = config.learners.iter().any(|learner| learner.session_id.is_some());
+        config.retiring_member.filter(|_| has_session || config.members.len() > REPLICA_COUNT)
+    }
+
+    pub(crate) fn has_settled_members(&self) -> bool {
         let config = &self.config;
         config.primary.is_some()
-            && config.learners.is_empty()
             && config.held_regions.is_empty()
             && config.members.len() == REPLICA_COUNT
             && config.members.iter().all(|member| member.has_vote)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tervol_api::ServerMode;
+use tervol_api::{EventKind, ServerMode};
 use tervol_protocol::SessionEndReason;
 
 use crate::fixture::*;
@@ -14,12 +14,12 @@ fn continue_replacement_delay_across_leader_changes() {
     fixture.kill_server(dead);
     fixture.propose_members(&[primary, backup]);
     for step_index in 0..12 {
-        let placement_count = fixture.count_events(tervol_api::EventKind::LearnerPlaced);
+        let placement_count = fixture.count_events(EventKind::LearnerPlaced);
         assert!(step_index >= 10 || placement_count == 0, "a learner was placed before step_index={step_index}");
         fixture.run_for(REPLACEMENT_DELAY / 10);
         fixture.replace_leader();
     }
-    assert_eq!(fixture.count_events(tervol_api::EventKind::LearnerPlaced), 1);
+    assert_eq!(fixture.count_events(EventKind::LearnerPlaced), 1);
 }
 
 #[test]
@@ -64,4 +64,42 @@ fn wait_for_the_first_report_of_a_new_primary_before_a_stop() {
     fixture.set_report(&[unreachable_backup], Vec::new());
     fixture.run_for(TIMEOUT * 5);
     assert!(get_details(&fixture, primary).stop_blocker.unwrap().contains("in_sync_count=1"));
+}
+
+#[test]
+fn resume_move_with_the_remaining_learner_after_an_eviction() {
+    for does_member_return_first in [true, false] {
+        let (mut fixture, [primary, drained, absent]) = Fixture::with_volume(6);
+        set_mode(&mut fixture, drained, ServerMode::Draining).unwrap();
+        fixture.run_for(TIMEOUT);
+        let (target, _) = fixture.find_session().unwrap();
+        fixture.propose_members(&[primary, drained]);
+        let (promoted, remaining) = if does_member_return_first { (absent, target) } else { (target, absent) };
+        if !does_member_return_first {
+            fixture.kill_server(absent);
+            fixture.run_for(TIMEOUT * 3);
+            fixture.end_session(SessionEndReason::Interrupted);
+        }
+        fixture.run_for(TIMEOUT);
+        fixture.propose_members(&[primary, drained, promoted]);
+        fixture.restart_server(remaining, |_| ());
+        fixture.run_for(TIMEOUT);
+        assert_eq!(fixture.find_session().unwrap().0, remaining);
+        assert_eq!(fixture.get_config().retiring_member, Some(fixture.get_replica(drained)));
+        assert_eq!(fixture.count_events(EventKind::LearnerPlaced), 1);
+    }
+}
+
+#[test]
+fn pause_move_during_maintenance_of_another_member() {
+    let (mut fixture, [_, drained, other]) = Fixture::with_volume(6);
+    set_mode(&mut fixture, drained, ServerMode::Draining).unwrap();
+    fixture.run_for(TIMEOUT * 5);
+    let (target, _) = fixture.find_session().unwrap();
+    set_mode(&mut fixture, other, ServerMode::Maintenance).unwrap();
+    fixture.run_for(TIMEOUT * 5);
+    assert_eq!((fixture.find_session(), get_details(&fixture, other).stop_blocker), (None, None));
+    set_mode(&mut fixture, other, ServerMode::Active).unwrap();
+    fixture.run_for(TIMEOUT);
+    assert_eq!((fixture.find_session().unwrap().0, fixture.count_events(EventKind::LearnerPlaced)), (target, 1));
 }

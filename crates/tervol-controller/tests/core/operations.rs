@@ -99,7 +99,9 @@ fn keep_retiring_member_when_another_is_evicted() {
     fixture.kill_server(failed);
     fixture.propose_members(&[primary, drained, learner]);
     let config = fixture.get_config();
-    assert_eq!((config.members.len(), config.retiring_member), (3, None));
+    assert!(config.members.len() == 3 && fixture.has_vote(drained));
+    fixture.run_for(REPLACEMENT_DELAY * 2);
+    assert!(fixture.has_vote(drained) && fixture.get_config().retiring_member.is_none());
 }
 
 #[test]

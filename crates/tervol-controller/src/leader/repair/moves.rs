@@ -1,13 +1,14 @@
 //! Replaces replicas that work: those of drained servers, of servers that stay slow, of shared hosts, and of crowded clones.
 
-use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaLocation, ServerId};
+use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaLocation, ServerId, SessionEndReason};
 
 use super::{
-    MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, is_kept_for_operator,
-    is_learner_usable,
+    MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, build_session_end,
+    is_kept_for_operator, is_learner_usable,
 };
 use crate::leader::claims::compute_demand;
 use crate::leader::handover::find_required_target;
+use crate::leader::hosts::is_same_host;
 use crate::leader::images::Image;
 use crate::leader::placement::{PlacementRequest, check_server, choose_server, count_rack_peers};
 use crate::leader::servers::Resource;
@@ -22,10 +23,8 @@ impl Repair {
         let is_copying = config.retiring_member.is_some() && config.members.len() == REPLICA_COUNT;
         match config.learners.iter().max_by_key(|learner| learner.session_id) {
             Some(learner) if is_copying => self.advance_move(view, learner),
-            Some(_) => (config.learners.iter().filter(|learner| !is_kept_for_operator(view, learner)))
-                .max_by_key(|learner| learner.session_id)
-                .map(|learner| build_removal(view, learner)),
-            None => match find_member_to_move(view).filter(|_| view.record.is_settled()) {
+            Some(_) => self.resume_move_or_remove_learner(view),
+            None => match find_member_to_move(view).filter(|_| view.record.is_settled() && !is_move_postponed(view)) {
                 Some((member, cause)) => self.start_move(view, member, cause),
                 None => {
                     *self = Self::default();
@@ -35,6 +34,34 @@ impl Repair {
         }
     }
 
+    /// An eviction ends a move. Its target or the evicted member, whichever has not joined the set since, continues it.
+    fn resume_move_or_remove_learner(&self, view: &VolumeView) -> Option<RepairStep> {
+        let config = view.config;
+        let next_move = find_member_to_move(view).filter(|_| view.record.has_settled_members());
+        let target = next_move.and_then(|(member, _)| {
+            config
+                .learners
+                .iter()
+                .rfind(|learner| learner.session_id.is_none() && self.can_replace_member(view, learner, member))
+        });
+        let is_surplus = |learner: &&Learner| Some(*learner) != target && !is_kept_for_operator(view, learner);
+        if let Some(learner) = config.learners.iter().filter(is_surplus).max_by_key(|learner| learner.session_id) {
+            return Some(build_removal(view, learner));
+        }
+        let (member, cause) = next_move.filter(|_| config.learners.len() == 1 && !is_move_postponed(view))?;
+        Some(RepairStep::Propose(build_move(view, member, target?.location.server_id, cause), Vec::new()))
+    }
+
+    fn can_replace_member(&self, view: &VolumeView, learner: &Learner, member: &ReplicaLocation) -> bool {
+        let location = &learner.location;
+        let shares_host = |voter: &ReplicaLocation| is_same_host(view.state, voter.server_id, location.server_id);
+        view.get_mode(location).allows_replicas()
+            && !is_flagged(view, location)
+            && !is_kept_for_operator(view, learner)
+            && !self.is_learner_expired(view, learner, view.timeouts.replacement_delay)
+            && !view.iter_voters().filter(|voter| *voter != member).any(shares_host)
+    }
+
     fn start_move(&mut self, view: &VolumeView, member: &ReplicaLocation, cause: MoveCause) -> Option<RepairStep> {
         let locations = view.config.iter_locations().filter(|location| location.replica_id != member.replica_id);
         let retained_servers: Vec<_> = locations.map(|location| location.server_id).collect();
@@ -42,22 +69,24 @@ impl Repair {
             MoveCause::SlowServer => self.choose_faster_target(view, &retained_servers)?,
             _ => self.choose_target(view, &retained_servers)?,
         };
-        let volume_id = view.config.volume_id;
-        let config_version = view.config.config_version;
-        let command = Command::StartMove { volume_id, config_version, replica_id: member.replica_id, server_id, cause };
+        let command = build_move(view, member, server_id, cause);
         Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
     }
 
-    /// Removing the learner cancels the move. If its cause remains, another one starts.
+    /// Removing the learner cancels the move. If its cause remains, another one starts. Maintenance of another member only pauses it.
     fn advance_move(&mut self, view: &VolumeView, learner: &Learner) -> Option<RepairStep> {
         let config = view.config;
-        let is_member_in_maintenance = view.iter_voters().any(|voter| view.get_mode(voter) == ServerMode::Maintenance);
         let is_expired = self.is_learner_expired(view, learner, view.timeouts.replacement_delay);
         if is_expired && !self.failed_targets.contains(&learner.location.server_id) {
             self.failed_targets.push(learner.location.server_id);
         }
-        if view.get_mode(&learner.location) != ServerMode::Active || is_member_in_maintenance || is_expired {
+        let mut stopping_voters = view.iter_voters().filter(|voter| view.get_mode(voter) == ServerMode::Maintenance);
+        let is_source_stopping = stopping_voters.any(|voter| Some(voter.replica_id) == config.retiring_member);
+        if view.get_mode(&learner.location) != ServerMode::Active || is_source_stopping || is_expired {
             return Some(build_removal(view, learner));
+        }
+        if has_replica_in_maintenance(view) {
+            return build_session_end(view, learner, SessionEndReason::Interrupted);
         }
         if is_flagged(view, &learner.location) {
             let voters = view.iter_voters().filter(|voter| Some(voter.replica_id) != config.retiring_member);
@@ -159,13 +188,7 @@ fn spread_clone(view: &VolumeView) -> Option<RepairStep> {
     {
         return None;
     }
-    let command = Command::StartMove {
-        volume_id: config.volume_id,
-        config_version: config.config_version,
-        replica_id: member.replica_id,
-        server_id,
-        cause: MoveCause::Crowded,
-    };
+    let command = build_move(view, member, server_id, MoveCause::Crowded);
     Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
 }
 
@@ -173,13 +196,21 @@ pub(super) fn is_flagged(view: &VolumeView, location: &ReplicaLocation) -> bool 
     view.servers.performance.slow_servers.is_flagged(location.server_id)
 }
 
+fn build_move(view: &VolumeView, member: &ReplicaLocation, server_id: ServerId, cause: MoveCause) -> Command {
+    let (volume_id, config_version) = (view.config.volume_id, view.config.config_version);
+    Command::StartMove { volume_id, config_version, replica_id: member.replica_id, server_id, cause }
+}
+
+fn has_replica_in_maintenance(view: &VolumeView) -> bool {
+    view.config.iter_locations().any(|location| view.get_mode(location) == ServerMode::Maintenance)
+}
+
+fn is_move_postponed(view: &VolumeView) -> bool {
+    has_replica_in_maintenance(view) || find_required_target(view).is_some()
+}
+
 /// Backups go first. A primary goes once it has become a backup, or if no member can take its role.
 fn find_member_to_move<'a>(view: &VolumeView<'a>) -> Option<(&'a ReplicaLocation, MoveCause)> {
-    if view.iter_voters().any(|voter| view.get_mode(voter) == ServerMode::Maintenance)
-        || find_required_target(view).is_some()
-    {
-        return None;
-    }
     let drained = view.iter_voters().filter(|voter| !view.get_mode(voter).allows_replicas());
     let drained = drained.min_by_key(|voter| view.record.is_primary(voter.replica_id));
     drained.map(|member| (member, MoveCause::Drain)).or_else(|| {
