@@ -60,6 +60,8 @@ pub struct Case {
     pub load: Option<LoadOptions>,
     /// An unthrottled overwrite ends as the rebuild starts.
     pub has_write_burst: bool,
+    /// Runs beside `load` in every other second of the rebuild, like the checkpoints of a database.
+    pub periodic_load: Option<LoadOptions>,
     pub disturbance: Disturbance,
     /// The duration of each phase except the rebuild.
     pub window: Duration,
@@ -93,6 +95,7 @@ pub fn list_cases() -> Vec<Case> {
         volume_bytes: 96 << 20,
         load: Some(storm_load.clone()),
         has_write_burst: false,
+        periodic_load: None,
         disturbance: Disturbance::KillPrimary,
         window: Duration::from_secs(20),
         targets: create_targets(1.5, 1.35),
@@ -152,6 +155,18 @@ pub fn list_cases() -> Vec<Case> {
             ..storm.clone()
         },
         single.clone(),
+        Case {
+            name: "single-bursts",
+            periodic_load: Some(LoadOptions {
+                requests_per_second: None,
+                max_in_flight: 64,
+                read_fraction: 0.0,
+                request_sizes: vec![(16 << 10, 1.0)],
+                ..LoadOptions::default()
+            }),
+            targets: Targets { latency_ms: Some(1000.0), ..Targets::default() },
+            ..single.clone()
+        },
         Case {
             name: "single-idle",
             load: None,

@@ -6,6 +6,7 @@ mod cores;
 mod disk;
 mod latency;
 mod network;
+mod periodic_load;
 mod phase;
 mod report;
 mod run;

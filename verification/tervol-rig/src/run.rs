@@ -18,6 +18,7 @@ use crate::bulk_traffic::send_bulk_traffic;
 use crate::case::{Case, Disturbance, LinkLimit};
 use crate::cores::prevent_halting;
 use crate::network::add_shared_uplink;
+use crate::periodic_load::run_beside_periodic_load;
 use crate::phase::{Phase, Phases, record_phase};
 use crate::report::Report;
 use crate::testbed::{Node, Testbed};
@@ -234,7 +235,8 @@ impl Run<'_> {
                     "no rebuild was observed within timeout={STEP_TIMEOUT:?}"
                 );
                 self.trace_phase("rebuild", |_| {
-                    record_phase(testbed, client, options.rebuild_timeout, ClusterSummary::is_healthy)
+                    let record = || record_phase(testbed, client, options.rebuild_timeout, ClusterSummary::is_healthy);
+                    run_beside_periodic_load(testbed, dataset, case.periodic_load.as_ref(), record)
                 })
             };
             run_concurrently(run_burst, record_rebuild)?.1
