@@ -59,10 +59,10 @@ pub struct RebuildLimits {
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum BaseSource {
-    /// The primary, unless it is busy with other rebuilds and a backup is not.
+    /// All members, each as fast as it can. Under a rate limit, the least busy one.
     #[n(0)]
     Auto,
-    /// Each byte is read twice instead of three times, but a storm waits for the server with the most primaries.
+    /// Leaves the backups undisturbed, but a storm waits for the server with the most primaries.
     #[n(1)]
     Primary,
     /// Relieves the primary's link, which already sends each write twice. See `journal/rebuild-pacing.md`.

@@ -352,7 +352,7 @@ pub struct RebuildSettings {
     /// Whether log lanes omit overwritten payloads.
     #[n(2)]
     pub is_coalescing_enabled: bool,
-    /// Whether a running base lane may move to another member.
+    /// Whether all members may send parts of a base image.
     #[n(3)]
     pub is_source_balancing_enabled: bool,
     /// Whether the server has retained items, which the controllers purge if its disk is full.

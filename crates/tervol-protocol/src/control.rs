@@ -546,6 +546,10 @@ pub struct RebuildState {
     pub is_guest_paced: bool,
     #[n(9)]
     pub bottleneck: crate::Bottleneck,
+    /// The part of `total_bytes` whose digests have matched.
+    #[n(10)]
+    #[serde(default)]
+    pub proved_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]

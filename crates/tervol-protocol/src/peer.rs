@@ -32,8 +32,11 @@ pub enum PrimaryMessage {
     StartRebuild(StartRebuild),
     /// To a backup, repeatedly: send the base lane of a learner's session.
     ServeBase(Box<BaseAssignment>),
-    /// To that backup: the primary continues the base lane. If this is lost, the assignment expires.
-    StopBase,
+    /// To that backup: its lane has ended. If this is lost, the assignment expires.
+    StopBase {
+        session: Session,
+        lane_id: u64,
+    },
     /// Base lane, from the primary or the assigned backup. Replies go to the sender.
     BaseChunk {
         sequence: u64,
@@ -44,9 +47,11 @@ pub enum PrimaryMessage {
     Verified {
         end_region: u64,
     },
-    /// Like `Verified`. The learner makes that durable and replies `ProgressSaved`.
-    SaveProgress {
-        end_region: u64,
+    /// The learner has written the base image of the regions in `ranges`: about `copied_count` of `total_count` allocated ones.
+    Copied {
+        ranges: Vec<Range<u64>>,
+        copied_count: u64,
+        total_count: u64,
     },
     /// The barrier digests matched. The learner makes that durable and replies `RebuildCompleted`.
     CompleteRebuild,
@@ -131,14 +136,11 @@ pub enum FollowerMessage {
         lsn: Lsn,
         digest: Option<Digest>,
     },
-    /// After a crash, the learner would keep the regions before `end_region`.
-    ProgressSaved {
-        end_region: u64,
-    },
     RebuildCompleted,
     /// From the backup that serves the base lane of `session`; `None` if it cannot continue.
     BaseProgress {
         session: Session,
+        lane_id: u64,
         progress: Option<BaseProgress>,
     },
     /// The blocks as of `applied_lsn`.
@@ -167,6 +169,8 @@ pub struct Acknowledgment {
     pub digest_step_count: u64,
     /// The number of base lanes that the follower's server sends.
     pub base_lane_count: u64,
+    /// The base lanes must wait for the learner's checkpoint.
+    pub is_copy_paused: bool,
     /// The regions in which a version may have only a CRC32C. Zero outside the conversion of the volume.
     pub unconverted_region_count: u64,
 }
@@ -175,8 +179,10 @@ pub struct Acknowledgment {
 pub struct BaseAssignment {
     pub session: Session,
     pub image: BaseImage,
-    /// Where a lane that is not yet running starts.
-    pub progress: BaseProgress,
+    /// Unique within `session`.
+    pub lane_id: u64,
+    /// The lane's regions that the learner has yet to write, ascending. A later assignment adds only later regions.
+    pub ranges: Vec<Range<u64>>,
     pub limits: BaseLimits,
 }
 
@@ -245,13 +251,13 @@ pub enum Bottleneck {
 pub struct BaseImage {
     pub base_lsn: Lsn,
     pub watermarks: Vec<Watermark>,
-    /// The number of allocated regions when the session started.
-    pub region_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BaseProgress {
-    /// The learner has written all regions before this one.
+    /// The lane has started to read all of its regions before this one.
+    pub read_region: u64,
+    /// The learner has written all of the lane's regions before this one.
     pub copied_region: u64,
     pub sent_region_count: u64,
     pub written_bytes: u64,
@@ -259,16 +265,16 @@ pub struct BaseProgress {
     pub bottleneck: Bottleneck,
 }
 
-/// What the base lane must know about the log lane and the proof.
+/// What the base lane must know about the log lane and the learner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BaseLimits {
-    pub log_lane_bytes: u64,
     pub is_log_lane_congested: bool,
+    /// The copy has had less than its share of the link, and no longer yields to the log lane.
+    pub is_overdue: bool,
     /// Guest I/O waits for this rebuild, or the operator has given it priority.
     pub is_urgent: bool,
-    /// At most `max_unverified_count` regions from `verified_region` on may be sent.
-    pub verified_region: u64,
-    pub max_unverified_count: u64,
+    /// See [`Acknowledgment::is_copy_paused`].
+    pub is_paused: bool,
 }
 
 /// Repair copies only committed, stamped blocks under the merge rule, so it needs no session.

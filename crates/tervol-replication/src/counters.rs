@@ -55,7 +55,7 @@ pub struct Counters {
     pub throttle_samples: EnumMap<ThrottleCause, u64>,
     pub omitted_records: u64,
     pub base_lane_takeovers: u64,
-    /// Base lanes that moved to a member whose server sent fewer.
+    /// Base lanes that moved from a straggler to a faster member.
     pub base_lane_moves: u64,
     pub base_lane_bytes_sent: u64,
     pub base_lane_bytes_received: u64,

@@ -34,6 +34,7 @@ pub(crate) struct Follower {
     probe_sequence: u64,
     acknowledged_lsn: Lsn,
     is_reply_requested: bool,
+    is_copy_paused: bool,
     running_digest_count: usize,
     /// The proof of an interrupted session of this process and epoch has read the regions before this one.
     first_unread_region: u64,
@@ -61,6 +62,7 @@ impl Follower {
             probe_sequence: 0,
             acknowledged_lsn: Lsn(0),
             is_reply_requested: false,
+            is_copy_paused: false,
             running_digest_count: 0,
             first_unread_region: 0,
             heartbeat_interval: None,
@@ -157,7 +159,9 @@ impl Follower {
             PrimaryMessage::HoldRegions(held_regions) => {
                 local.hold_ranges(context, held_regions.iter_divergent_ranges().cloned())
             }
-            PrimaryMessage::StopBase => self.delegated_lane = None,
+            PrimaryMessage::StopBase { session, lane_id } => {
+                self.delegated_lane.take_if(|lane| lane.get_key() == (session, lane_id));
+            }
             PrimaryMessage::MatchLog { .. } => self.is_reply_requested = true,
             PrimaryMessage::Append(append) => self.handle_append(local, context, upstream, append),
             PrimaryMessage::HedgedRead(request) => self.hedged_reads.push_request(local, request),
@@ -256,6 +260,11 @@ impl Follower {
 
     /// Returns true if either end of a base lane waits for a pacer.
     pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
+        if let Some(learner) = &mut self.learner {
+            learner.run_due_work(local, context);
+            let is_copy_paused = learner.is_copy_paused(context.server);
+            self.is_reply_requested |= std::mem::replace(&mut self.is_copy_paused, is_copy_paused) != is_copy_paused;
+        }
         self.acknowledge(local, context);
         self.apply_records(local, context);
         self.hedged_reads.start_reads(local, context);
@@ -265,8 +274,7 @@ impl Follower {
             local.can_vote() && !is_over_budget && local.config.find_learner(local.replica_id).is_none();
         local.log.release_through(if is_log_useful { self.released_lsn } else { Lsn(u64::MAX) });
         self.report_to_controller(local, context);
-        if let Some(learner) = &mut self.learner {
-            learner.receiver.merge_overdue_batch(context);
+        if self.learner.is_some() {
             return false;
         }
         let Some((delegated, primary)) = self.delegated_lane.as_mut().zip(self.upstream) else { return false };
@@ -309,6 +317,7 @@ impl Follower {
                 is_purge_expected: context.server.is_purge_expected(),
                 window_bytes,
                 digest_step_count,
+                is_copy_paused: self.is_copy_paused,
                 base_lane_count: context.server.link_shaper.lanes.count_lanes(),
                 unconverted_region_count: if is_converting { context.io.count_unconverted_regions() } else { 0 },
             };

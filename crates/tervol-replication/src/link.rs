@@ -65,6 +65,8 @@ pub(crate) enum LinkState {
 struct SentAppend {
     last_lsn: Lsn,
     byte_count: u64,
+    /// When it was sent, including itself.
+    in_flight_bytes: u64,
     send_time: Timestamp,
 }
 
@@ -89,6 +91,7 @@ pub(crate) struct FollowerLink {
     pub confirmed_probe_sequence: u64,
     /// From the last acknowledgment.
     pub base_lane_count: u64,
+    pub is_copy_paused: bool,
     /// `None` before the first acknowledgment.
     pub unconverted_region_count: Option<u64>,
     pub is_disk_full: bool,
@@ -118,8 +121,9 @@ pub(crate) struct FollowerLink {
     progress_time: Timestamp,
     /// Records were lost since `progress_time`, so an empty `sent_appends` does not mean that the follower is idle.
     is_retransmitting: bool,
-    /// The round-trip time of the last acknowledged append.
+    /// The round-trip time of the last acknowledged append, and the bytes that were acknowledged in it.
     round_trip: Duration,
+    round_trip_bytes: u64,
     lag_window: ThroughputWindow,
     /// Until then, the last acknowledgment of a record has shown all that a heartbeat would.
     heartbeat_needed_at: Timestamp,
@@ -143,6 +147,7 @@ impl FollowerLink {
             acknowledged_bytes: 0,
             confirmed_probe_sequence: 0,
             base_lane_count: 0,
+            is_copy_paused: false,
             unconverted_region_count: None,
             is_disk_full: false,
             is_trim_reserve_exhausted: false,
@@ -165,6 +170,7 @@ impl FollowerLink {
             progress_time: now,
             is_retransmitting: false,
             round_trip: Duration::ZERO,
+            round_trip_bytes: 0,
             lag_window: ThroughputWindow::new(MAX_TRANSFER_BYTES, MAX_BACKUP_LAG),
             heartbeat_needed_at: now,
         }
@@ -226,11 +232,13 @@ impl FollowerLink {
 
     /// A stalled follower does not pace the guest. The log grows instead, up to its bound.
     pub fn is_stalled(&self, server: &ServerState) -> bool {
-        self.is_bypassed
-            || self.is_progress_overdue(
-                server,
-                if self.lane == Lane::Log { LEARNER_STALL_DURATION } else { BACKUP_STALL_DURATION },
-            )
+        if self.lane != Lane::Log {
+            return self.is_bypassed || self.is_progress_overdue(server, BACKUP_STALL_DURATION);
+        }
+        // A round trip includes the appends that were queued before, so only a share of it is due for the next one.
+        let byte_count = self.sent_appends.front().map_or(0, |append| append.byte_count);
+        let share = (byte_count as f64 / self.round_trip_bytes.max(1) as f64).min(1.0);
+        server.get_elapsed(self.progress_time) > LEARNER_STALL_DURATION + 2 * self.round_trip.mul_f64(share)
     }
 
     pub fn get_receive_window_bytes(&self) -> u64 {
@@ -274,6 +282,7 @@ impl FollowerLink {
     pub fn handle_acknowledgment(&mut self, log: &Log, server: &mut ServerState, acknowledgment: Acknowledgment) {
         let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
         self.base_lane_count = acknowledgment.base_lane_count;
+        self.is_copy_paused = acknowledgment.is_copy_paused;
         self.unconverted_region_count = Some(acknowledgment.unconverted_region_count);
         self.is_disk_full = acknowledgment.is_disk_full;
         self.is_trim_reserve_exhausted = acknowledgment.is_trim_reserve_exhausted;
@@ -309,6 +318,7 @@ impl FollowerLink {
         }
         while let Some(append) = self.sent_appends.pop_front_if(|append| append.last_lsn <= durable_lsn) {
             self.round_trip = server.now - append.send_time;
+            self.round_trip_bytes = append.in_flight_bytes;
             self.in_flight_bytes -= append.byte_count;
             self.acknowledged_bytes += append.byte_count;
         }
@@ -325,13 +335,12 @@ impl FollowerLink {
         is_current
     }
 
-    /// Sends the records through `sendable_lsn` that fit the window, or else an empty append if one is needed.
+    /// Sends the records that fit the window, or else an empty append if one is needed.
     /// Beyond `backlog_window_bytes` in flight, records leave only as fast as new ones arrive.
     pub fn send_records(
         &mut self,
         log: &Log,
         context: &mut Context,
-        sendable_lsn: Lsn,
         backlog_window_bytes: u64,
         mut reduce_record: impl FnMut(&Arc<Record>) -> Arc<Record>,
     ) {
@@ -355,7 +364,7 @@ impl FollowerLink {
         let window_bytes = window_bytes.min(self.receive_window_bytes);
         let arrived_bytes = log.count_bytes_after(std::mem::replace(&mut self.seen_lsn, log.get_last_lsn()));
         self.arrival_credit_bytes = self.arrival_credit_bytes.min(MAX_ARRIVAL_CREDIT_BYTES) + arrived_bytes;
-        while self.sent_lsn < sendable_lsn && self.in_flight_bytes < window_bytes {
+        while self.sent_lsn < log.get_last_lsn() && self.in_flight_bytes < window_bytes {
             let allowed_bytes =
                 backlog_window_bytes.saturating_sub(self.in_flight_bytes).max(self.arrival_credit_bytes);
             if allowed_bytes == 0 {
@@ -363,7 +372,7 @@ impl FollowerLink {
             }
             let mut records = Vec::new();
             let mut byte_count = 0;
-            for record in log.iter_records(self.sent_lsn, sendable_lsn) {
+            for record in log.iter_records(self.sent_lsn, log.get_last_lsn()) {
                 let record = reduce_record(record);
                 context.server.counters.omitted_records += u64::from(record.body == RecordBody::Omitted);
                 byte_count += record.get_size_bytes();
@@ -375,7 +384,12 @@ impl FollowerLink {
             self.send_append(log, context, records);
             self.in_flight_bytes += byte_count;
             self.arrival_credit_bytes = self.arrival_credit_bytes.saturating_sub(byte_count);
-            self.sent_appends.push_back(SentAppend { last_lsn: self.sent_lsn, byte_count, send_time: now });
+            self.sent_appends.push_back(SentAppend {
+                last_lsn: self.sent_lsn,
+                byte_count,
+                in_flight_bytes: self.in_flight_bytes,
+                send_time: now,
+            });
         }
         // Backups can apply later, so the commit LSN normally waits for the next append. A digest cannot wait,
         // nor can a clone, a reader of a new snapshot, or a backup that serves a base lane right after an election.

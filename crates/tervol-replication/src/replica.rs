@@ -228,8 +228,10 @@ impl Replica {
         match &mut self.role {
             Role::Primary(primary) => primary.handle_follower_message(&mut self.local, context, source, message),
             Role::Follower(follower) => match &mut follower.delegated_lane {
-                Some(delegated) => delegated.handle_reply(context.server, source, message),
-                None => context.server.counters.stale_epoch_messages += 1,
+                Some(delegated) if message.session.epoch >= self.local.header.sealed_epoch => {
+                    delegated.handle_reply(context.server, source, message)
+                }
+                _ => context.server.counters.stale_epoch_messages += 1,
             },
         }
     }

@@ -115,7 +115,7 @@ pub(crate) fn add_server_metrics(metrics: &mut MetricSet, counters: Counters, ga
         throttle_samples: add_labeled_counter("kind", "One per throttled volume and heartbeat interval, by cause"),
         omitted_records: add_counter("Overwritten writes that a log lane sent without their data"),
         base_lane_takeovers: add_counter("Base lanes that a primary took over from a backup"),
-        base_lane_moves: add_counter("Base lanes that moved to a member whose server sent fewer"),
+        base_lane_moves: add_counter("Base lanes that moved from a straggler to a faster member"),
         base_lane_bytes_sent: add_counter("Bytes sent on base lanes"),
         base_lane_bytes_received: add_counter("Bytes received on base lanes"),
         log_lane_bytes_received: add_counter("Bytes received on log lanes"),

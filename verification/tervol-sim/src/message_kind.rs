@@ -76,11 +76,12 @@ impl MessageKind {
                 PrimaryMessage::StartRebuild(_) => Self::StartRebuild,
                 PrimaryMessage::BaseChunk { .. } => Self::BaseChunk,
                 PrimaryMessage::ServeBase(_)
-                | PrimaryMessage::StopBase
+                | PrimaryMessage::StopBase { .. }
+                | PrimaryMessage::Copied { .. }
                 | PrimaryMessage::HoldRegions(_)
                 | PrimaryMessage::CommitLog { .. } => Self::Other,
                 PrimaryMessage::HedgedRead(_) => Self::HedgedRead,
-                PrimaryMessage::Verified { .. } | PrimaryMessage::SaveProgress { .. } => Self::Verified,
+                PrimaryMessage::Verified { .. } => Self::Verified,
                 PrimaryMessage::CompleteRebuild => Self::CompleteRebuild,
             },
             Message::Follower(fenced) => match fenced.body {

@@ -65,6 +65,7 @@ impl<'a> StatusReader<'a> {
         let mut unmeasured_size: f64 = iter_groups(RepairStage::Queued).map(|group| group.size_bytes as f64).sum();
         let mut measured_size = 0.0;
         let mut measured_bytes = 0.0;
+        let mut longest_seconds = None;
         let mut targets = BTreeMap::<ServerId, TargetWork>::new();
         for volume_id in iter_groups(RepairStage::Rebuilding).flat_map(|group| &group.volume_ids) {
             let record = &self.state.get_volumes()[volume_id];
@@ -82,6 +83,7 @@ impl<'a> StatusReader<'a> {
             measured_bytes += progress.report.state.total_bytes as f64;
             summary.remaining_bytes += progress.get_remaining_bytes();
             summary.bytes_per_second += progress.transfer_rate as u64;
+            longest_seconds = longest_seconds.max(progress.estimate_remaining_seconds());
             target.remaining_bytes += progress.get_remaining_bytes();
             target.completion_rates.extend(Some(progress.completion_rate).filter(|rate| *rate >= 1.0));
         }
@@ -92,7 +94,7 @@ impl<'a> StatusReader<'a> {
             let size_bytes = self.state.get_volumes()[volume_id].config.size_bytes;
             targets.entry(target).or_default().remaining_bytes += (size_bytes as f64 * data_fraction) as u64;
         }
-        summary.remaining_seconds = estimate_remaining_seconds(&targets, summary.remaining_bytes);
+        summary.remaining_seconds = estimate_remaining_seconds(&targets, summary.remaining_bytes).max(longest_seconds);
         summary
     }
 

@@ -13,6 +13,10 @@ fn evict_dead_backup(server_count: usize) -> (Fixture, [ServerId; 3]) {
 }
 
 pub fn report_progress(fixture: &mut Fixture, completed_bytes: u64, log_lane_bytes: u64) {
+    report_proof_progress(fixture, completed_bytes, completed_bytes, log_lane_bytes);
+}
+
+fn report_proof_progress(fixture: &mut Fixture, completed_bytes: u64, proved_bytes: u64, log_lane_bytes: u64) {
     let (server_id, session) = fixture.find_session().unwrap();
     let report = RebuildReport {
         replica_id: fixture.get_replica(server_id),
@@ -23,6 +27,7 @@ pub fn report_progress(fixture: &mut Fixture, completed_bytes: u64, log_lane_byt
             transferred_bytes: completed_bytes,
             log_lane_bytes,
             completed_bytes,
+            proved_bytes,
             total_bytes: VOLUME_BYTES,
             ..RebuildState::default()
         },
@@ -124,6 +129,15 @@ fn report_rate_and_remaining_time() {
         (rebuild.bytes_per_second, rebuild.remaining_seconds, rebuild.state.base_lsn),
         (64 << 20, Some(12), Lsn(5))
     );
+}
+
+#[test]
+fn include_the_proof_in_the_remaining_time() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(3);
+    fixture.propose_members(&[primary, backup]);
+    (0..=8).for_each(|step| report_proof_progress(&mut fixture, step * (128 << 20), step * (32 << 20), 0));
+    assert_eq!(fixture.get_status().rebuilds[0].remaining_seconds, Some(12));
+    assert_eq!(fixture.core.read_status(fixture.now).unwrap().get_cluster_status().repair.remaining_seconds, Some(12));
 }
 
 #[test]

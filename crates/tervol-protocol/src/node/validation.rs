@@ -17,6 +17,10 @@ fn is_within_one_region(blocks: &Range<u64>) -> bool {
     is_range_within(blocks, END_BLOCK) && blocks.end <= (blocks.start / BLOCKS_PER_REGION + 1) * BLOCKS_PER_REGION
 }
 
+fn are_region_ranges(ranges: &[Range<u64>]) -> bool {
+    ranges.iter().all(|regions| is_range_within(regions, END_REGION))
+}
+
 impl BlockVersions {
     /// A base chunk and a repair each cover at most one region.
     fn is_well_formed(&self) -> bool {
@@ -29,9 +33,8 @@ impl BlockVersions {
 }
 
 impl BaseProgress {
-    /// The counts continue when a lane restarts, so they may exceed the size of the volume.
     fn is_well_formed(self) -> bool {
-        self.copied_region <= END_REGION
+        self.copied_region.max(self.read_region) <= END_REGION
             && self.sent_region_count < MAX_BYTE_COUNT / REGION_BYTES
             && self.written_bytes.max(self.window_bytes) < MAX_BYTE_COUNT
     }
@@ -54,11 +57,9 @@ impl Message {
                         && start.recopy_regions.iter().all(|regions| is_range_within(regions, END_REGION))
                 }
                 PrimaryMessage::ServeBase(assignment) => {
-                    assignment.image.watermarks.iter().all(is_in_bounds)
-                        && assignment.image.region_count <= END_REGION
-                        && assignment.progress.is_well_formed()
-                        && assignment.limits.log_lane_bytes < MAX_BYTE_COUNT
+                    assignment.image.watermarks.iter().all(is_in_bounds) && are_region_ranges(&assignment.ranges)
                 }
+                PrimaryMessage::Copied { ranges, .. } => are_region_ranges(ranges),
                 PrimaryMessage::HedgedRead(read) => {
                     is_range_within(&read.blocks, END_BLOCK)
                         && (1..=MAX_TRANSFER_BLOCK_COUNT).contains(&(read.blocks.end - read.blocks.start))

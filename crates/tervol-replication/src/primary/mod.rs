@@ -38,7 +38,7 @@ use self::verify::Verification;
 pub(crate) use self::writes::get_touched_blocks;
 use crate::link::{Announcement, FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
-use crate::rebuild::delegation::BackupSource;
+use crate::rebuild::base_copy::BackupSource;
 use crate::rebuild::proof::Prover;
 use crate::rebuild::source::{CommitProgress, Rebuild};
 use crate::{Context, Job, JobOutput, JobTag, ServerState, StreamRole};
@@ -238,9 +238,9 @@ impl Primary {
                 }
             }
             (FollowerMessage::Digest { lsn, digest }, _) => self.record_digest(message.replica_id, lsn, digest),
-            (FollowerMessage::BaseProgress { session, progress }, _) => {
+            (FollowerMessage::BaseProgress { session, lane_id, progress }, _) => {
                 if let Some(rebuild) = self.find_rebuild(session) {
-                    rebuild.handle_base_progress(context, progress);
+                    rebuild.handle_base_progress(context, lane_id, progress);
                 }
             }
             (FollowerMessage::HedgedBlocks { read_id, applied_lsn, payload }, None) => {
@@ -479,9 +479,7 @@ impl Primary {
                     }
                     rebuild.send_log(local, context, link, retention_bytes);
                 }
-                None if link.state == LinkState::Streaming => {
-                    link.send_records(log, context, log.get_last_lsn(), u64::MAX, Clone::clone)
-                }
+                None if link.state == LinkState::Streaming => link.send_records(log, context, u64::MAX, Clone::clone),
                 None if is_heartbeat => {
                     let message = PrimaryMessage::MatchLog {
                         history: log.compute_retained_history(),

@@ -3,14 +3,14 @@
 //! Stamps are equal on all replicas, so any member that has applied the base LSN can serve it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use tervol_protocol::{
     BLOCK_BYTES, BLOCKS_PER_REGION, BaseImage, BaseLimits, BaseProgress, BlockVersions, Bottleneck, ChunkFlow,
-    END_REGION, FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
+    FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
 };
 
-use super::copy_tracker::CHUNK_INDEX_BITS;
 use super::known_versions::KnownVersions;
 use super::versions;
 use super::wait_times::WaitTimes;
@@ -22,6 +22,8 @@ use crate::server::link_shaper::{BulkMessage, Direction};
 use crate::server::operator_limit::Reservation;
 use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
+/// The low bits of a sequence count the chunks of its lane. The others identify the lane.
+const CHUNK_INDEX_BITS: u32 = 36;
 const MAX_BUFFERED_REGIONS: usize = 8;
 const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
 /// The queue that a lane may cause if it is urgent or if neither of its servers has a guest.
@@ -29,7 +31,7 @@ const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
 /// Otherwise. It is about twice the delay that the rate controller takes for a queue.
 const PACED_QUEUE_DURATION: Duration = Duration::from_micros(800);
 /// Bounds what waits for the learner's disk.
-const MAX_UNWRITTEN_BYTES: u64 = 16 << 20;
+const MAX_UNWRITTEN_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy)]
 struct SentChunk {
@@ -52,11 +54,12 @@ struct Buffer {
 pub(crate) struct BaseLane {
     pub endpoint: FollowerEndpoint,
     image: BaseImage,
-    next_region: u64,
+    /// Ascending.
+    unread_ranges: VecDeque<Range<u64>>,
+    /// The end of the last range.
+    end_region: u64,
     /// In block order.
     buffers: VecDeque<Buffer>,
-    /// The regions that were sent, at least in part, and have not matched yet.
-    unverified_regions: VecDeque<u64>,
     /// Ascending by sequence.
     unreceived_chunks: VecDeque<(u64, SentChunk)>,
     unwritten_chunks: BTreeMap<u64, SentChunk>,
@@ -82,15 +85,14 @@ pub(crate) struct BaseLane {
 }
 
 impl BaseLane {
-    /// Continues after `progress`.
-    pub fn new(server: &ServerState, endpoint: FollowerEndpoint, image: BaseImage, progress: BaseProgress) -> Self {
+    pub fn new(server: &ServerState, endpoint: FollowerEndpoint, image: BaseImage) -> Self {
         let now = server.now;
         Self {
             endpoint,
             image,
-            next_region: progress.copied_region,
+            unread_ranges: VecDeque::new(),
+            end_region: 0,
             buffers: VecDeque::new(),
-            unverified_regions: VecDeque::new(),
             unreceived_chunks: VecDeque::new(),
             unwritten_chunks: BTreeMap::new(),
             receipt_progress_time: now,
@@ -104,30 +106,34 @@ impl BaseLane {
             window: NetworkWindow::new(now),
             reservation: None,
             unreceived_bytes: 0,
-            sent_bytes: progress.written_bytes,
-            written_bytes: progress.written_bytes,
-            sent_region_count: progress.sent_region_count,
+            sent_bytes: 0,
+            written_bytes: 0,
+            sent_region_count: 0,
             known_versions: None,
             failed_reads: BTreeSet::new(),
             _counter: server.link_shaper.lanes.clone(),
         }
     }
 
+    /// Ignores the part of `regions` that precedes the end of an earlier range.
+    pub fn add_range(&mut self, regions: Range<u64>) {
+        if regions.end > self.end_region {
+            self.unread_ranges.push_back(regions.start.max(self.end_region)..regions.end);
+            self.end_region = regions.end;
+        }
+    }
+
     pub fn get_progress(&self) -> BaseProgress {
+        let read_region = self.unread_ranges.front().map_or(self.end_region, |range| range.start);
         let unwritten_region = self.unwritten_chunks.first_key_value().map(|(_, chunk)| chunk.region);
         BaseProgress {
-            copied_region: unwritten_region
-                .or(self.buffers.front().map(|buffer| buffer.region))
-                .unwrap_or(self.next_region),
+            read_region,
+            copied_region: unwritten_region.or(self.buffers.front().map(|buffer| buffer.region)).unwrap_or(read_region),
             sent_region_count: self.sent_region_count,
             written_bytes: self.written_bytes,
             window_bytes: self.window_bytes,
             bottleneck: self.wait_times.get_bottleneck(),
         }
-    }
-
-    pub fn is_limited_by_source_disk(&self) -> bool {
-        self.wait_times.is_lasting_bottleneck(Bottleneck::SourceDisk)
     }
 
     /// Returns whether the operator's rate limit delays the next chunk.
@@ -147,8 +153,6 @@ impl BaseLane {
 
     /// Returns true if the lane waits for the operator's limit.
     pub fn send_due_chunks(&mut self, context: &mut Context, applied_lsn: Lsn, limits: BaseLimits) -> bool {
-        self.unverified_regions
-            .drain(..self.unverified_regions.partition_point(|&region| region < limits.verified_region));
         self.continue_reads(context);
         let bottleneck = self.send_chunks(context.server, limits);
         self.wait_times.start_wait(context.server.now, bottleneck);
@@ -162,37 +166,25 @@ impl BaseLane {
     /// Returns what the next chunk waits for.
     fn send_chunks(&mut self, server: &mut ServerState, limits: BaseLimits) -> Bottleneck {
         while let Some(Buffer { region, unsent: Some(unsent), continuation_block: None, .. }) = self.buffers.front() {
-            if self.unverified_regions.back() != Some(region) {
-                if self.unverified_regions.len() as u64 >= limits.max_unverified_count {
-                    let is_unwritten = self.unverified_regions.front() >= Some(&self.get_progress().copied_region);
-                    return if is_unwritten { Bottleneck::TargetDisk } else { Bottleneck::Proof };
-                }
-                self.unverified_regions.push_back(*region);
-            }
             if unsent.runs.is_empty() {
                 let region = *region;
                 self.buffers.pop_front();
                 self.sent_region_count += u64::from(self.buffers.front().is_none_or(|next| next.region != region));
                 continue;
             }
-            // The lane yields to a congested log lane only while both together would carry at most five times the volume.
-            // One chunk always stays in flight.
-            let passed_bytes = (self.sent_region_count * REGION_BYTES).max(self.sent_bytes);
-            let scheduled_bytes = (self.image.region_count * REGION_BYTES + 9 * passed_bytes) / 2;
-            let is_overdue =
-                limits.log_lane_bytes + self.sent_bytes > scheduled_bytes.min(20 * self.sent_bytes + REGION_BYTES);
             let is_urgent = limits.is_urgent;
             self.window_bytes = self.window.compute_window_bytes(self.get_queue_duration(server, is_urgent));
             // The log lane's window is large, so only an equal one gets a share of the link.
             let window_bytes = match limits.is_log_lane_congested {
-                true if is_urgent || is_overdue && !self.has_learner_guest => MAX_WINDOW_BYTES,
-                true if !is_overdue && self.unreceived_bytes > 0 => return Bottleneck::LogLane,
+                true if is_urgent || limits.is_overdue && !self.has_learner_guest => MAX_WINDOW_BYTES,
+                true if !limits.is_overdue && self.unreceived_bytes > 0 => return Bottleneck::LogLane,
                 _ => self.window_bytes,
             };
             if self.unreceived_bytes >= window_bytes || self.unreceived_chunks.len() >= MAX_CHUNKS_IN_FLIGHT {
                 return Bottleneck::Network;
             }
-            if self.sent_bytes - self.written_bytes >= MAX_UNWRITTEN_BYTES
+            if limits.is_paused
+                || self.sent_bytes - self.written_bytes >= MAX_UNWRITTEN_BYTES
                 || self.unwritten_chunks.len() >= MAX_CHUNKS_IN_FLIGHT
             {
                 return Bottleneck::TargetDisk;
@@ -202,11 +194,7 @@ impl BaseLane {
             }
             self.send_chunk(server, is_urgent);
         }
-        if self.buffers.is_empty() && self.next_region == END_REGION {
-            Bottleneck::Proof
-        } else {
-            Bottleneck::SourceDisk
-        }
+        Bottleneck::SourceDisk
     }
 
     fn get_queue_duration(&self, server: &ServerState, is_urgent: bool) -> Duration {
@@ -224,19 +212,17 @@ impl BaseLane {
         let ahead_bytes = 2 * REGION_BYTES + 4 * self.window_bytes;
         let max_buffer_count =
             MAX_BUFFERED_REGIONS.min((ahead_bytes / self.last_read_bytes.clamp(1, REGION_BYTES)) as usize);
-        while self.buffers.len() < max_buffer_count && self.next_region < END_REGION {
-            let watermark = find_watermark(&self.image.watermarks, self.next_region);
-            let end_region = watermark.end_region.min(END_REGION);
-            let (region, unchanged_count) = context.io.find_changed_region(self.next_region..end_region, watermark.lsn);
+        while self.buffers.len() < max_buffer_count
+            && let Some(range) = self.unread_ranges.front_mut()
+        {
+            let watermark = find_watermark(&self.image.watermarks, range.start);
+            let end_region = watermark.end_region.min(range.end);
+            let (region, unchanged_count) = context.io.find_changed_region(range.start..end_region, watermark.lsn);
             self.sent_region_count += unchanged_count;
-            let Some(region) = region else {
-                self.next_region = end_region;
-                continue;
-            };
-
-            self.next_region = region + 1;
-            let buffer = self.start_read(context, region * BLOCKS_PER_REGION);
-            self.buffers.push_back(buffer);
+            range.start = region.map_or(end_region, |region| region + 1);
+            self.unread_ranges.pop_front_if(|range| range.start == range.end);
+            let buffer = region.map(|region| self.start_read(context, region * BLOCKS_PER_REGION));
+            self.buffers.extend(buffer);
         }
     }
 

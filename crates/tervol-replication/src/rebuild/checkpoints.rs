@@ -1,41 +1,84 @@
-//! Bounds how far a copy runs ahead of what the learner would keep after a crash.
+//! Decides when a learner makes its progress durable. Checkpoints run behind the copy.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
-/// Each checkpoint flushes the disk several times, which delays the guests' writes.
-const MIN_CHECKPOINT_REGION_COUNT: u64 = 2;
+use tervol_protocol::Timestamp;
 
-/// The checkpoints that a primary has requested from its learner.
-#[derive(Default)]
-pub(crate) struct LearnerCheckpoints {
-    /// The verified region of each unconfirmed request, ascending. There are about 100 requests per session.
-    pending_regions: VecDeque<u64>,
-    /// The number of verified regions at the last request.
-    requested_region_count: u64,
+use crate::ServerState;
+
+/// A checkpoint is due after both. Each one flushes the disk several times, which delays the guests' writes.
+const INTERVAL_PERCENT: u64 = 2;
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
+/// A copy under the operator's rate limit pauses when a crash would lose more than both.
+const MAX_UNSAVED_PERCENT: u64 = 3;
+const MAX_UNSAVED_DURATION: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+struct CheckpointStart {
+    time: Timestamp,
+    copied_count: u64,
 }
 
-impl LearnerCheckpoints {
-    /// Returns whether a checkpoint is due, which it is after each 1% of `total_count`.
-    pub fn record_verified_region(&mut self, end_region: u64, verified_count: u64, total_count: u64) -> bool {
-        let interval_count = MIN_CHECKPOINT_REGION_COUNT.max(total_count.max(verified_count) / 100);
-        if verified_count < self.requested_region_count + interval_count {
-            return false;
+pub(super) struct CheckpointSchedule {
+    /// Of allocated regions.
+    copied_count: u64,
+    total_count: u64,
+    is_coverage_changed: bool,
+    running_count: usize,
+    last_started: CheckpointStart,
+    last_durable: CheckpointStart,
+}
+
+impl CheckpointSchedule {
+    pub fn new(now: Timestamp) -> Self {
+        let start = CheckpointStart { time: now, copied_count: 0 };
+        Self {
+            copied_count: 0,
+            total_count: 0,
+            is_coverage_changed: false,
+            running_count: 0,
+            last_started: start,
+            last_durable: start,
         }
-        self.requested_region_count = verified_count;
-        self.pending_regions.push_back(end_region);
-        true
     }
 
-    pub fn record_saved_region(&mut self, end_region: u64) {
-        self.pending_regions.retain(|region| *region > end_region);
+    pub fn record_region_counts(&mut self, copied_count: u64, total_count: u64) {
+        self.copied_count = self.copied_count.max(copied_count);
+        self.total_count = total_count;
     }
 
-    /// The base lane's window starts here until the learner confirms this checkpoint.
-    pub fn find_oldest_region(&self) -> Option<u64> {
-        self.pending_regions.front().copied()
+    pub fn record_coverage_change(&mut self) {
+        self.is_coverage_changed = true;
     }
 
-    pub fn find_newest_region(&self) -> Option<u64> {
-        self.pending_regions.back().copied()
+    pub fn record_start(&mut self, now: Timestamp) {
+        self.is_coverage_changed = false;
+        self.running_count += 1;
+        self.last_started = CheckpointStart { time: now, copied_count: self.copied_count };
+    }
+
+    pub fn record_completion(&mut self) {
+        self.running_count -= 1;
+        self.last_durable = self.last_started;
+    }
+
+    fn has_copied_since(&self, start: CheckpointStart, percent: u64) -> bool {
+        self.copied_count - start.copied_count >= (self.total_count.saturating_mul(percent) / 100).max(1)
+    }
+
+    pub fn is_checkpoint_due(&self, server: &ServerState) -> bool {
+        let interval = match self.has_copied_since(self.last_started, INTERVAL_PERCENT) {
+            true => MIN_INTERVAL,
+            false => server.timeouts.learner_checkpoint_interval,
+        };
+        self.is_coverage_changed && self.running_count == 0 && server.now - self.last_started.time >= interval
+    }
+
+    /// Without a rate limit, repeating the unsaved part after a crash takes no longer than this pause would.
+    pub fn is_copy_paused(&self, server: &ServerState) -> bool {
+        server.settings.max_bytes_per_second.is_some()
+            && self.running_count > 0
+            && self.has_copied_since(self.last_durable, MAX_UNSAVED_PERCENT)
+            && server.now - self.last_durable.time >= MAX_UNSAVED_DURATION
     }
 }

@@ -1,18 +1,17 @@
 //! The learner's side of one rebuild session.
 
-use std::ops::Range;
-
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Coverage, DigestScope, END_REGION, EpochHistory, FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, RecordFate,
-    Sharing, StartRebuild, Timestamp, Watermark,
+    Coverage, DigestScope, END_REGION, EpochHistory, FollowerMessage, Lsn, PrimaryMessage, RecordFate, Sharing,
+    StartRebuild, Watermark,
 };
 
+use super::checkpoints::CheckpointSchedule;
 use super::receiver::BaseReceiver;
 use super::watermarks;
 use crate::local_state::LocalState;
 use crate::upstream::Upstream;
-use crate::{Context, Counters, Job, JobOutput, JobTag};
+use crate::{Context, Counters, Job, JobOutput, JobTag, ServerState};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -30,16 +29,10 @@ pub(crate) struct Learner {
     upstream: Upstream,
     phase: Phase,
     pub receiver: BaseReceiver,
-    checkpoint_count: usize,
-    checkpoint_region: u64,
-    /// The primary waits for a checkpoint of the regions before this one.
-    requested_region: u64,
-    checkpoint_time: Timestamp,
+    checkpoints: CheckpointSchedule,
     base_lsn: Lsn,
-    /// The commit LSN when the base lane last completed a region.
-    copy_commit_lsn: Lsn,
-    /// The regions that it has completed since the last commit or checkpoint.
-    unsaved_region_count: u64,
+    /// The primary counts the region of that merge as copied.
+    has_merge_failed: bool,
 }
 
 impl Learner {
@@ -100,18 +93,13 @@ impl Learner {
         local.log.extend_history(&start.history);
         context.io.reset_replica(start.base, start.state, local.coverage.clone());
         inherit_local_snapshot(local, context);
-        let checkpoint_time = context.server.now;
         let mut learner = Self {
             upstream,
             phase: Phase::Resetting,
             receiver: BaseReceiver::new(session),
-            checkpoint_count: 0,
-            checkpoint_region: 0,
-            requested_region: 0,
-            checkpoint_time,
+            checkpoints: CheckpointSchedule::new(context.server.now),
             base_lsn: start.base.lsn,
-            copy_commit_lsn: start.base.lsn,
-            unsaved_region_count: 0,
+            has_merge_failed: false,
         };
         learner.start_checkpoint(local, context);
         Some(learner)
@@ -142,15 +130,15 @@ impl Learner {
                 self.report_phase(local, context);
             }
             (Phase::Copying | Phase::Proving, PrimaryMessage::Verified { end_region }) => {
-                advance_verified_region(local, context, end_region);
-                if self.is_checkpoint_overdue(context) && self.checkpoint_count == 0 {
-                    self.start_checkpoint(local, context);
-                }
+                local.coverage.verified_region = end_region.clamp(local.coverage.verified_region, END_REGION);
+                self.store_coverage(local, context);
             }
-            (Phase::Copying | Phase::Proving, PrimaryMessage::SaveProgress { end_region }) => {
-                advance_verified_region(local, context, end_region);
-                self.requested_region = self.requested_region.max(end_region.min(END_REGION));
-                self.save_progress(local, context);
+            (Phase::Copying, PrimaryMessage::Copied { ranges, copied_count, total_count }) => {
+                for regions in ranges.into_iter().filter(|_| !self.has_merge_failed) {
+                    watermarks::record_copied_regions(&mut local.coverage, regions, self.base_lsn);
+                }
+                self.checkpoints.record_region_counts(copied_count, total_count);
+                self.store_coverage(local, context);
             }
             (Phase::Proving, PrimaryMessage::CompleteRebuild) => {
                 self.phase = Phase::Completing;
@@ -172,41 +160,24 @@ impl Learner {
         (self.phase == Phase::Copying).then_some(&mut self.receiver)
     }
 
-    /// Reports the last checkpoint and starts a requested one, unless one is running.
-    fn save_progress(&mut self, local: &LocalState, context: &mut Context) {
-        if self.checkpoint_count > 0 {
-            return;
-        }
-        self.upstream.send(local, context, FollowerMessage::ProgressSaved { end_region: self.checkpoint_region });
-        if self.requested_region > self.checkpoint_region && self.phase == Phase::Copying {
-            self.start_checkpoint(local, context);
-        }
-    }
-
-    /// While no record commits, no digest matches, and so the primary requests no checkpoint.
-    fn record_copied_regions(&mut self, local: &mut LocalState, context: &mut Context, regions: Range<u64>) {
-        watermarks::record_copied_regions(&mut local.coverage, regions, self.base_lsn);
+    fn store_coverage(&mut self, local: &LocalState, context: &mut Context) {
         context.io.set_coverage(local.coverage.clone());
-        let commit_lsn = local.log.get_commit_lsn();
-        let has_committed = std::mem::replace(&mut self.copy_commit_lsn, commit_lsn) < commit_lsn;
-        self.unsaved_region_count = if has_committed { 0 } else { self.unsaved_region_count + 1 };
-        let is_stalled = self.unsaved_region_count > local.config.size_bytes / REGION_BYTES / 100
-            && local.log.get_last_lsn() > commit_lsn;
-        if (is_stalled || self.is_checkpoint_overdue(context)) && self.checkpoint_count == 0 {
-            self.start_checkpoint(local, context);
-        }
+        self.checkpoints.record_coverage_change();
     }
 
-    /// A slow copy takes longer than this interval for the part after which the primary requests a checkpoint.
-    fn is_checkpoint_overdue(&self, context: &Context) -> bool {
-        context.server.now - self.checkpoint_time > context.server.timeouts.learner_checkpoint_interval
+    pub fn is_copy_paused(&self, server: &ServerState) -> bool {
+        self.checkpoints.is_copy_paused(server)
+    }
+
+    pub fn run_due_work(&mut self, local: &LocalState, context: &mut Context) {
+        self.receiver.merge_overdue_batches(context);
+        if self.phase == Phase::Copying && self.checkpoints.is_checkpoint_due(context.server) {
+            self.start_checkpoint(local, context);
+        }
     }
 
     fn start_checkpoint(&mut self, local: &LocalState, context: &mut Context) {
-        self.unsaved_region_count = 0;
-        self.checkpoint_count += 1;
-        self.checkpoint_region = local.coverage.verified_region;
-        self.checkpoint_time = context.server.now;
+        self.checkpoints.record_start(context.server.now);
         let tag = JobTag::LearnerCheckpoint { session: self.upstream.session, is_complete: local.coverage.is_complete };
         context.io.start_job(tag, Job::Checkpoint);
     }
@@ -226,11 +197,7 @@ impl Learner {
         match tag {
             // A chunk that could not be merged is caught by the digest of its region.
             JobTag::BaseWrite { session, sender, sequences } if session == self.upstream.session => {
-                let is_written = matches!(output, JobOutput::Done);
-                let regions = self.receiver.copy_tracker.record_merge_end(sender, &sequences, is_written);
-                if let Some(regions) = regions.filter(|_| self.phase == Phase::Copying && !local.coverage.is_complete) {
-                    self.record_copied_regions(local, context, regions);
-                }
+                self.has_merge_failed |= !matches!(output, JobOutput::Done);
                 Upstream { server_id: sender, session }.send(
                     local,
                     context,
@@ -238,12 +205,10 @@ impl Learner {
                 );
             }
             JobTag::LearnerCheckpoint { session, is_complete } if session == self.upstream.session => {
-                self.checkpoint_count -= 1;
+                self.checkpoints.record_completion();
                 if is_complete || self.phase == Phase::Resetting {
                     self.phase = if is_complete { Phase::Complete } else { Phase::Copying };
                     self.report_phase(local, context);
-                } else if self.phase == Phase::Copying {
-                    self.save_progress(local, context);
                 }
             }
             _ => {}
@@ -276,11 +241,6 @@ fn would_overwrite_divergent_copy(local: &LocalState, watermarks: &[Watermark]) 
                 watermarks.iter().map(|step| step.end_region).filter(|region| range.regions.contains(region));
             local.header.is_suspect || step_starts.chain([range.regions.start]).any(is_copied_again)
         })
-}
-
-fn advance_verified_region(local: &mut LocalState, context: &mut Context, end_region: u64) {
-    local.coverage.verified_region = end_region.clamp(local.coverage.verified_region, END_REGION);
-    context.io.set_coverage(local.coverage.clone());
 }
 
 /// Starts an empty learner from the volume's oldest content, if its server has that for another volume. That copy has

@@ -1,8 +1,8 @@
 //! The two-lane rebuild: `source` runs on the primary and `learner` on the replica being rebuilt.
 
+pub(crate) mod base_copy;
 mod base_lane;
 mod checkpoints;
-mod copy_tracker;
 pub(crate) mod delegation;
 mod known_versions;
 pub(crate) mod learner;

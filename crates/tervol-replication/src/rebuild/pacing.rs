@@ -1,4 +1,4 @@
-//! How far the base lane, the log lane and the proof of a session may run ahead of each other. No promise depends on it.
+//! How the base lanes, the log lane and the proof of a session share its resources. No promise depends on it.
 
 use tervol_protocol::{BaseLimits, BaseProgress, END_REGION, REGION_BYTES};
 
@@ -7,13 +7,8 @@ use crate::Context;
 use crate::link::FollowerLink;
 use crate::local_state::LocalState;
 
-/// How far the copy may run ahead of the proof while records commit.
-const MAX_UNVERIFIED_REGIONS: u64 = 256;
-/// At least one digest's regions, or the proof could never start.
-const MIN_UNVERIFIED_REGIONS: u64 = 4;
-/// An interruption resends what is unverified, so that is this share of the volume unless the log lane delays the proof.
-const UNVERIFIED_PERCENT: u64 = 3;
 const MAX_PENDING_DIGESTS: usize = 6;
+const MAX_DELAYED_DIGESTS: usize = 256;
 
 const MIN_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
 const BACKLOG_STEP_BYTES: u64 = 8 << 10;
@@ -41,30 +36,25 @@ impl SessionPacer {
         context: &Context,
         link: &FollowerLink,
         can_commit: bool,
-        verified_region: u64,
+        copy: &BaseProgress,
     ) -> BaseLimits {
-        let is_proof_delayed = self.is_guest_limited || self.coalescer.is_delaying();
-        let max_unverified_count = match (can_commit, is_proof_delayed) {
-            (false, _) => u64::MAX,
-            (true, true) => MAX_UNVERIFIED_REGIONS,
-            (true, false) => (self.total_region_count * UNVERIFIED_PERCENT / 100)
-                .clamp(MIN_UNVERIFIED_REGIONS, MAX_UNVERIFIED_REGIONS),
-        };
+        // The copy yields to a congested log lane only while both together would carry at most five times the volume.
+        let passed_bytes = (copy.sent_region_count * REGION_BYTES).max(copy.written_bytes);
+        let scheduled_bytes = (self.total_region_count * REGION_BYTES + 9 * passed_bytes) / 2;
+        let max_bytes = scheduled_bytes.min(20 * copy.written_bytes + REGION_BYTES);
         BaseLimits {
-            log_lane_bytes: link.acknowledged_bytes,
+            is_overdue: link.acknowledged_bytes + copy.written_bytes > max_bytes,
             is_log_lane_congested: link.is_congested(context.server),
             is_urgent: local.config.has_rebuild_priority || !can_commit || local.config.members.len() < 2,
-            verified_region,
-            max_unverified_count,
+            is_paused: link.is_copy_paused,
         }
     }
 
-    /// Digests queued behind a long log lane, or behind writes that wait for overwrites, need a deeper pipeline to keep up
-    /// with the copy.
+    /// Digests queued behind a long log lane need a deeper pipeline to keep up with the copy.
     pub fn compute_max_pending_digests(&self, local: &LocalState, context: &Context, link: &FollowerLink) -> usize {
         let lag_bytes = local.log.count_bytes_after(link.acknowledged_lsn);
-        let is_delayed = lag_bytes > context.server.limits.window_bytes || self.coalescer.is_delaying();
-        if is_delayed { MAX_UNVERIFIED_REGIONS as usize } else { MAX_PENDING_DIGESTS }
+        let is_delayed = lag_bytes > context.server.limits.window_bytes;
+        if is_delayed { MAX_DELAYED_DIGESTS } else { MAX_PENDING_DIGESTS }
     }
 
     /// Sends the log lane's records. `copy` is set from the start of the copy until the barrier matches. Only overwrites
@@ -79,13 +69,10 @@ impl SessionPacer {
     ) {
         self.is_guest_limited |= link.get_lag_bytes(&local.log) > retention_bytes / 2;
         self.is_guest_limited &= link.acknowledged_lsn < local.log.get_commit_lsn();
-        let mut sendable_lsn = local.log.get_last_lsn();
         if copy.is_some_and(|copy| copy.copied_region < END_REGION) && context.server.settings.is_coalescing_enabled {
             self.coalescer.scan_committed_records(&local.log, link.sent_lsn);
-            let max_delay_bytes = (retention_bytes / 3).min(self.total_region_count * REGION_BYTES / 16);
-            sendable_lsn = self.coalescer.get_sendable_lsn(&local.log, context.server, link.sent_lsn, max_delay_bytes);
         }
-        // A backlog, such as the writes that waited for overwrites, drains in small steps while the link is free.
+        // A backlog drains in small steps while the link is free.
         // It is not held back once it has grown so long that the guest is paced.
         let server = &*context.server;
         let step_limit_bytes = match server.is_link_paced() {
@@ -101,8 +88,6 @@ impl SessionPacer {
             }
             _ => u64::MAX,
         };
-        link.send_records(&local.log, context, sendable_lsn, backlog_window_bytes, |record| {
-            self.coalescer.reduce_record(record)
-        });
+        link.send_records(&local.log, context, backlog_window_bytes, |record| self.coalescer.reduce_record(record));
     }
 }

@@ -9,7 +9,6 @@ use tervol_protocol::{
     BlockVersions, ChunkFlow, ChunkReceipt, Fenced, FollowerMessage, Message, ServerId, Session, Timestamp,
 };
 
-use super::copy_tracker::CopyTracker;
 use super::versions;
 use crate::local_state::LocalState;
 use crate::server::link_shaper::{BulkMessage, Direction};
@@ -25,18 +24,17 @@ struct Batch {
     chunks: Vec<BlockVersions>,
     byte_count: u64,
     start_time: Timestamp,
-    is_last_of_read: bool,
 }
 
 pub(crate) struct BaseReceiver {
     session: Session,
-    batch: Option<Batch>,
-    pub copy_tracker: CopyTracker,
+    /// At most one per sender.
+    batches: Vec<Batch>,
 }
 
 impl BaseReceiver {
     pub fn new(session: Session) -> Self {
-        Self { session, batch: None, copy_tracker: CopyTracker::default() }
+        Self { session, batches: Vec::new() }
     }
 
     pub fn handle_chunk(
@@ -68,44 +66,39 @@ impl BaseReceiver {
         context.server.push_bulk_message(Direction::Ingress, bulk);
 
         let is_continued = |batch: &Batch| {
-            (batch.sender, batch.sequences.end) == (sender, sequence)
+            batch.sequences.end == sequence
                 && batch.chunks.last().is_some_and(|last| versions::can_concatenate(last, &versions))
         };
-        if !self.batch.as_ref().is_some_and(is_continued) {
-            self.merge_batch(context);
+        let mut open_batch = self.batches.extract_if(.., |batch| batch.sender == sender).next();
+        if let Some(batch) = open_batch.take_if(|batch| !is_continued(batch)) {
+            batch.start_merge(context, self.session);
         }
         let sequences = sequence..sequence;
-        let batch = self.batch.get_or_insert(Batch {
-            sender,
-            sequences,
-            chunks: Vec::new(),
-            byte_count: 0,
-            start_time: now,
-            is_last_of_read: false,
-        });
+        let mut batch =
+            open_batch.unwrap_or(Batch { sender, sequences, chunks: Vec::new(), byte_count: 0, start_time: now });
         batch.sequences.end = next_sequence;
         batch.byte_count += byte_count;
-        batch.is_last_of_read = flow.is_last_of_read;
-        let is_complete = batch.byte_count >= BATCH_BYTES || flow.is_last_of_read;
         batch.chunks.push(versions);
-        if is_complete {
-            self.merge_batch(context);
-        }
-    }
-
-    fn merge_batch(&mut self, context: &mut Context) {
-        if let Some(Batch { sender, sequences, chunks, is_last_of_read, .. }) = self.batch.take() {
-            let versions = versions::concatenate(chunks);
-            self.copy_tracker.record_merge_start(sender, sequences.clone(), &versions, is_last_of_read);
-            let tag = JobTag::BaseWrite { session: self.session, sender, sequences };
-            context.io.start_job(tag, Job::MergeBaseChunk(versions));
+        if batch.byte_count >= BATCH_BYTES || flow.is_last_of_read {
+            batch.start_merge(context, self.session);
+        } else {
+            self.batches.push(batch);
         }
     }
 
     /// A slow lane must see progress before its batch is full.
-    pub fn merge_overdue_batch(&mut self, context: &mut Context) {
-        if self.batch.as_ref().is_some_and(|batch| context.server.now - batch.start_time >= MAX_BATCH_DELAY) {
-            self.merge_batch(context);
+    pub fn merge_overdue_batches(&mut self, context: &mut Context) {
+        let now = context.server.now;
+        for batch in self.batches.extract_if(.., |batch| now - batch.start_time >= MAX_BATCH_DELAY) {
+            batch.start_merge(context, self.session);
         }
+    }
+}
+
+impl Batch {
+    fn start_merge(self, context: &mut Context, session: Session) {
+        let Self { sender, sequences, chunks, .. } = self;
+        let tag = JobTag::BaseWrite { session, sender, sequences };
+        context.io.start_job(tag, Job::MergeBaseChunk(versions::concatenate(chunks)));
     }
 }

@@ -9,10 +9,8 @@ use tervol_protocol::{
     StartRebuild,
 };
 
-use super::checkpoints::LearnerCheckpoints;
-use super::delegation::{BackupSource, BaseCopy};
+use super::base_copy::{BackupSource, BaseCopy};
 use super::pacing::SessionPacer;
-use super::proof::Prover;
 use super::repair_wait::RepairWait;
 use super::session_proof::{ProofDecision, SessionProof};
 use super::watchdog::Watchdog;
@@ -51,7 +49,6 @@ pub(crate) struct Rebuild {
     base_lsn: Lsn,
     pub proof: SessionProof,
     pacer: SessionPacer,
-    checkpoints: LearnerCheckpoints,
     copy_wait: RepairWait,
     base_progress: BaseProgress,
     peak_retained_bytes: u64,
@@ -75,7 +72,6 @@ impl Rebuild {
             pacer: SessionPacer::new(proof.prover.total_region_count),
             proof,
             copy_wait: RepairWait::default(),
-            checkpoints: LearnerCheckpoints::default(),
             base_progress: BaseProgress::default(),
             peak_retained_bytes: 0,
             watchdog: Watchdog::new(),
@@ -112,9 +108,6 @@ impl Rebuild {
         match &self.phase {
             Phase::Starting(start) => {
                 endpoint.send(context, Lane::Foreground, PrimaryMessage::StartRebuild(start.clone()))
-            }
-            Phase::Copying(_) if let Some(end_region) = self.checkpoints.find_newest_region() => {
-                endpoint.send(context, Lane::Foreground, PrimaryMessage::SaveProgress { end_region })
             }
             Phase::Completing(_) => endpoint.send(context, Lane::Foreground, PrimaryMessage::CompleteRebuild),
             Phase::Ended(reason) => context.send_to_controller(ControlRequest::SessionEnded {
@@ -175,13 +168,9 @@ impl Rebuild {
             ) => {
                 let watermarks = self.proof.accept_watermarks(verified_watermarks, copied_watermarks, is_suspect);
                 let backup = backup.filter(|_| !self.proof.requires_primary_source());
-                let image = BaseImage {
-                    base_lsn: self.base_lsn,
-                    watermarks,
-                    region_count: self.proof.prover.total_region_count,
-                };
+                let image = BaseImage { base_lsn: self.base_lsn, watermarks };
 
-                self.phase = Phase::Copying(Box::new(BaseCopy::new(context.server, link.endpoint, image, backup)));
+                self.phase = Phase::Copying(Box::new(BaseCopy::new(link.endpoint, image, backup)));
                 link.restart(context.server, LinkState::Streaming, self.base_lsn);
             }
             (Phase::Starting(start), FollowerMessage::RebuildRequired) if !start.is_base_current => {
@@ -202,9 +191,6 @@ impl Rebuild {
             // Once proven, the learner may already be a backup, which answers a repeated request this way.
             (Phase::Starting(_) | Phase::Copying(_) | Phase::Completing(_), FollowerMessage::SessionUnknown) => {
                 self.end_session(context, link, SessionEndReason::Interrupted);
-            }
-            (Phase::Copying(_), FollowerMessage::ProgressSaved { end_region }) => {
-                self.checkpoints.record_saved_region(end_region)
             }
             (Phase::Copying(copy), reply) => {
                 if let Some(lane) = copy.get_local_lane() {
@@ -232,9 +218,9 @@ impl Rebuild {
         self.proof.prover.is_waiting_for(lsn).then(|| known_versions.take_versions(regions.clone()))
     }
 
-    pub fn handle_base_progress(&mut self, context: &mut Context, progress: Option<BaseProgress>) {
+    pub fn handle_base_progress(&mut self, context: &mut Context, lane_id: u64, progress: Option<BaseProgress>) {
         if let Phase::Copying(copy) = &mut self.phase {
-            copy.handle_progress(context.server, progress);
+            copy.handle_progress(context, lane_id, progress);
         }
     }
 
@@ -292,13 +278,13 @@ impl Rebuild {
         backups: &[BackupSource],
     ) -> bool {
         let Phase::Copying(copy) = &mut self.phase else { return false };
-        let verified_region = self.checkpoints.find_oldest_region().unwrap_or(self.proof.prover.verified_region);
-        let limits = self.pacer.compute_base_limits(local, context, link, progress.can_commit, verified_region);
+        let limits = self.pacer.compute_base_limits(local, context, link, progress.can_commit, &copy.progress);
         // Without commits the proof waits for the whole copy, so keeping the first reads would only hold memory.
         if let Some(lane) = copy.get_local_lane().filter(|_| !progress.can_commit) {
             lane.known_versions = None;
         }
-        let is_waiting = copy.drive_sender(local, context, limits, backups);
+        let is_waiting = copy.drive_senders(local, context, limits, backups);
+        copy.announce_progress(context, self.proof.prover.total_region_count);
         self.base_progress = copy.progress;
         let is_retry_due = self.copy_wait.poll_retry(context.server.now);
         match copy.get_local_lane() {
@@ -344,14 +330,7 @@ impl Rebuild {
         {
             match decision {
                 ProofDecision::RegionsProved { end_region } => {
-                    let Prover { verified_region_count, total_region_count, .. } = self.proof.prover;
-                    let is_checkpoint_due =
-                        self.checkpoints.record_verified_region(end_region, verified_region_count, total_region_count);
-                    if is_checkpoint_due {
-                        self.send_phase_request(context, link);
-                    } else {
-                        link.endpoint.send(context, Lane::Foreground, PrimaryMessage::Verified { end_region });
-                    }
+                    link.endpoint.send(context, Lane::Foreground, PrimaryMessage::Verified { end_region });
                 }
                 ProofDecision::Complete { target_lsn, digest } => {
                     let FollowerEndpoint { replica_id, session, .. } = link.endpoint;
@@ -394,6 +373,7 @@ impl Rebuild {
                 completed_bytes: self.base_progress.sent_region_count * REGION_BYTES,
                 total_bytes: self.proof.prover.total_region_count.max(self.base_progress.sent_region_count)
                     * REGION_BYTES,
+                proved_bytes: self.proof.prover.verified_region_count * REGION_BYTES,
                 retained_log_bytes: local.log.get_retained_bytes(),
                 peak_retained_log_bytes: self.peak_retained_bytes,
                 is_guest_paced,

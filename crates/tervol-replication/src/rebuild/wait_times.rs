@@ -8,8 +8,6 @@ use tervol_protocol::{Bottleneck, Timestamp};
 /// All durations are halved when one exceeds this, so older waits count less.
 const MAX_DURATION: Duration = Duration::from_secs(2);
 
-const MIN_LASTING_DURATION: Duration = Duration::from_secs(1);
-
 pub(super) struct WaitTimes {
     durations: BTreeMap<Bottleneck, Duration>,
     current: Bottleneck,
@@ -30,11 +28,6 @@ impl WaitTimes {
         }
         self.current = bottleneck;
         self.start_time = now;
-    }
-
-    /// A lane's first waits say little.
-    pub fn is_lasting_bottleneck(&self, bottleneck: Bottleneck) -> bool {
-        self.get_bottleneck() == bottleneck && self.durations.get(&bottleneck) >= Some(&MIN_LASTING_DURATION)
     }
 
     pub fn get_bottleneck(&self) -> Bottleneck {

@@ -168,7 +168,14 @@ impl<'a> Generator<'a> {
     fn generate_progress(&mut self) -> BaseProgress {
         let [copied_region, sent_region_count, written_bytes, window_bytes] =
             [2, 4, 200, 200].map(|count| self.choose_below(count));
-        BaseProgress { copied_region, sent_region_count, written_bytes, window_bytes, ..Default::default() }
+        BaseProgress {
+            read_region: self.choose_below(4),
+            copied_region,
+            sent_region_count,
+            written_bytes,
+            window_bytes,
+            ..Default::default()
+        }
     }
 
     fn get_learner_session(&self) -> Session {
@@ -218,22 +225,22 @@ impl<'a> Generator<'a> {
                 blocks: self.choose_blocks(),
                 commit_lsn: self.choose_lsn(),
             }),
-            8 if self.choose_flag() => PrimaryMessage::SaveProgress { end_region: self.choose_below(4) },
+            8 if self.choose_flag() => PrimaryMessage::Copied {
+                ranges: self.generate_list(Self::choose_regions),
+                copied_count: self.choose_below(4),
+                total_count: self.choose_below(8),
+            },
             8 => PrimaryMessage::Verified { end_region: self.choose_below(4) },
             9 => PrimaryMessage::ServeBase(Box::new(BaseAssignment {
                 session: self.get_learner_session(),
-                image: BaseImage {
-                    base_lsn: self.choose_lsn(),
-                    watermarks: self.generate_watermarks(),
-                    region_count: self.choose_below(8),
-                },
-                progress: self.generate_progress(),
+                image: BaseImage { base_lsn: self.choose_lsn(), watermarks: self.generate_watermarks() },
+                lane_id: self.choose_below(3),
+                ranges: self.generate_list(Self::choose_regions),
                 limits: BaseLimits {
-                    log_lane_bytes: self.choose_below(200),
+                    is_overdue: self.choose_flag(),
                     is_log_lane_congested: self.choose_flag(),
                     is_urgent: self.choose_flag(),
-                    verified_region: self.choose_below(8),
-                    max_unverified_count: self.choose_below(8),
+                    is_paused: self.choose_index(16) == 1,
                 },
             })),
             _ => PrimaryMessage::CompleteRebuild,
@@ -248,6 +255,7 @@ impl<'a> Generator<'a> {
                 digest_step_count: 1,
                 unconverted_region_count: self.choose_near(0),
                 base_lane_count: 0,
+                is_copy_paused: self.choose_index(16) == 1,
                 probe_sequence: self.choose_below(8),
                 is_disk_full: self.choose_index(16) == 1,
                 is_trim_reserve_exhausted: self.choose_index(16) == 1,
@@ -261,7 +269,6 @@ impl<'a> Generator<'a> {
                 copied_watermarks: self.generate_watermarks(),
                 is_suspect: self.choose_flag(),
             },
-            10 if self.choose_flag() => FollowerMessage::ProgressSaved { end_region: self.choose_below(4) },
             10 => FollowerMessage::BaseChunkWritten { sequences: self.choose_below(4)..self.choose_below(8) },
             11 | 12 => {
                 FollowerMessage::Digest { lsn: self.choose_lsn(), digest: self.choose_flag().then(Digest::default) }
@@ -273,6 +280,7 @@ impl<'a> Generator<'a> {
             }),
             14 | 15 => FollowerMessage::BaseProgress {
                 session: self.get_learner_session(),
+                lane_id: self.choose_below(3),
                 progress: self.choose_flag().then(|| self.generate_progress()),
             },
             _ if self.choose_flag() => FollowerMessage::HedgedBlocks {

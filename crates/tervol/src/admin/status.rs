@@ -214,6 +214,7 @@ pub fn format_rebuild(rebuild: &RebuildStatus) -> String {
     let mut parts = vec![
         format!("{} on {}", format!("{:?}", rebuild.state.phase).to_lowercase(), rebuild.server),
         format!("{} of {}", format_bytes(rebuild.state.completed_bytes), format_bytes(rebuild.state.total_bytes)),
+        format!("{} proved", format_bytes(rebuild.state.proved_bytes)),
         format!("{}/s", format_bytes(rebuild.bytes_per_second)),
         format!("limited by {}", rebuild.state.bottleneck),
         format!("{} of log retained", format_bytes(rebuild.state.retained_log_bytes)),

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tervol_harness::faults::{EventKind, FaultOptions};
-use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::process::map_in_parallel;
 use tervol_harness::status::Health;
 use tervol_harness::volume::BLOCK_SIZE;
@@ -103,26 +102,23 @@ fn resume_rebuild_after_primary_crashes() -> Result<()> {
     check_resumption(Interruption::PrimaryCrash)
 }
 
-/// Without commits the copy does not wait for the learner's checkpoints, so this fails if one takes a few tenths of a second.
 #[test]
 fn resume_rebuild_while_guest_io_waits_for_it() -> Result<()> {
-    expect_intermittent_failure("the rebuild copied everything again", || {
-        let scenario = Scenario::start(Setup { loaded_bytes: Some(MIB), ..Setup::default() })?;
-        let learner = &scenario.spares[0];
-        scenario.limit_rebuild_rate(Some(4 * MIB))?;
-        scenario.backups.iter().try_for_each(|backup| scenario.kill_node(backup))?;
-        scenario.wait_for_counter(learner, "base_lane_bytes_received", scenario.volume.size_bytes / 4)?;
-        scenario.kill_node(learner)?;
-        scenario.limit_rebuild_rate(None)?;
-        scenario.start_node(learner)?;
-        scenario.wait_for_event(0, EventKind::Promotion, learner)?;
-        let received_bytes = scenario.get_counter(learner, "base_lane_bytes_received")?;
-        ensure!(
-            received_bytes <= scenario.volume.size_bytes * 80 / 100,
-            "the rebuild copied everything again: received_bytes={received_bytes}"
-        );
-        Ok(())
-    })
+    let scenario = Scenario::start(Setup { loaded_bytes: Some(MIB), ..Setup::default() })?;
+    let learner = &scenario.spares[0];
+    scenario.limit_rebuild_rate(Some(4 * MIB))?;
+    scenario.backups.iter().try_for_each(|backup| scenario.kill_node(backup))?;
+    scenario.wait_for_counter(learner, "base_lane_bytes_received", scenario.volume.size_bytes / 4)?;
+    scenario.kill_node(learner)?;
+    scenario.limit_rebuild_rate(None)?;
+    scenario.start_node(learner)?;
+    scenario.wait_for_event(0, EventKind::Promotion, learner)?;
+    let received_bytes = scenario.get_counter(learner, "base_lane_bytes_received")?;
+    ensure!(
+        received_bytes <= scenario.volume.size_bytes * 80 / 100,
+        "the rebuild copied everything again: received_bytes={received_bytes}"
+    );
+    Ok(())
 }
 
 #[test]

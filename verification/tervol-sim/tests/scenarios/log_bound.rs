@@ -1,12 +1,19 @@
 //! A follower's log stays within its bound, whatever it receives and whenever it restarts.
 
+use std::time::Duration;
+
 use tervol_protocol::{BLOCK_BYTES, Lsn};
 use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 use tervol_storage::{DiskOperation, FileName, PAGE_SIZE};
 
 use crate::support::*;
 
-define_tests!(recover_one_large_record, drop_replayed_appends_beyond_window, respect_window_after_gap);
+define_tests!(
+    recover_one_large_record,
+    drop_replayed_appends_beyond_window,
+    respect_window_after_gap,
+    stop_waiting_for_learner_that_stalls_behind_a_long_queue
+);
 
 const RETENTION_BYTES: u64 = 64 << 10;
 const WINDOW_BLOCK_COUNT: u64 = 4;
@@ -89,5 +96,29 @@ fn respect_window_after_gap(seed: u64) -> Outcome {
     let last_lsn = simulation.get_last_lsn(a);
     wait_for_durable_lsn(&mut simulation, c, last_lsn)?;
     assert_eq!(simulation.get_count("server.log_retransmissions"), 1);
+    simulation.finish().map(drop)
+}
+
+/// D's log lane has round trips of 1.5 s, and then delivers nothing while the guest fills the log.
+fn stop_waiting_for_learner_that_stalls_behind_a_long_queue(seed: u64) -> Outcome {
+    let mut config = SimulationConfig::new(seed);
+    config.replication_limits.volume_retention_bytes = 16 * RETENTION_BYTES;
+    let (mut simulation, client, [_, _, c]) = start_cluster(config)?;
+    let chunk_rule = simulation.add_rule(RuleAction::Hold, is_base_chunk_after_first_region);
+    let d = simulation.replace_backup(c)?;
+    simulation.wait_for_held_message(chunk_rule)?;
+    let log_rule = simulation.add_rule(RuleAction::Hold, |envelope| envelope.lane == tervol_protocol::Lane::Log);
+    simulation.write_blocks(client, 0..50)?;
+    simulation.run_for(Duration::from_millis(1500))?;
+    simulation.release_messages(log_rule);
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.drop_appends_to(d);
+    for block in 0..300 {
+        let start_time = simulation.get_time();
+        simulation.write_block(client, block)?;
+        let latency = simulation.get_time() - start_time;
+        assert!(latency < Duration::from_millis(500), "block={block} latency={latency:?}");
+    }
+    assert!(simulation.get_count("server.retention_overflows") > 0);
     simulation.finish().map(drop)
 }

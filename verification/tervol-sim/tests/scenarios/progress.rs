@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tervol_protocol::{BLOCKS_PER_REGION, Lane, Message, REGION_BYTES};
-use tervol_sim::{Address, MessageKind, RuleAction, SimulationConfig};
+use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, Lane, Message, REGION_BYTES};
+use tervol_sim::{Address, Client, MessageKind, RuleAction, Simulation, SimulationConfig};
 use tervol_storage::{DiskOperation, FileName};
 
 use crate::support::*;
@@ -14,9 +14,11 @@ use crate::support::*;
 define_tests!(
     restart_session_without_progress,
     limit_copy_beyond_learner_checkpoint,
+    finish_copy_before_checkpoint_and_proof,
     finish_slow_digest,
     keep_session_behind_large_record,
-    move_base_lane_to_idle_source
+    divide_copy_between_survivors,
+    move_ranges_from_stalled_sender
 );
 
 /// Both sides answer all heartbeats, but the session never learns that the learner is complete.
@@ -33,29 +35,48 @@ fn restart_session_without_progress(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// The learner writes and proves regions, but cannot complete a checkpoint. A crash would lose all of them.
-fn limit_copy_beyond_learner_checkpoint(seed: u64) -> Outcome {
-    const REGION_COUNT: u64 = 128;
-    let config = SimulationConfig { volume_bytes: REGION_COUNT * REGION_BYTES, ..SimulationConfig::new(seed) };
-    let (mut simulation, client, [_, _, c]) = start_cluster(config)?;
-    simulation.write_blocks(client, (0..REGION_COUNT).map(|region| region * BLOCKS_PER_REGION))?;
+const THIN_REGION_COUNT: u64 = 128;
+
+/// Each region has one block.
+fn start_thin_cluster(seed: u64, max_bytes_per_second: Option<u64>) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let mut config = SimulationConfig { volume_bytes: THIN_REGION_COUNT * REGION_BYTES, ..SimulationConfig::new(seed) };
+    config.rebuild_limits.max_bytes_per_second = max_bytes_per_second;
+    let (mut simulation, client, servers) = start_cluster_with_source(config, tervol_api::BaseSource::Auto)?;
+    simulation.write_blocks(client, (0..THIN_REGION_COUNT).map(|region| region * BLOCKS_PER_REGION))?;
+    Ok((simulation, client, servers))
+}
+
+/// Returns the number of regions that the learner receives in 0.4 s in which it cannot complete a checkpoint.
+fn count_regions_during_checkpoint(seed: u64, max_bytes_per_second: Option<u64>) -> Outcome<u64> {
+    let (mut simulation, client, [_, _, c]) = start_thin_cluster(seed, max_bytes_per_second)?;
     let d = simulation.replace_backup(c)?;
-    simulation.wait_until(TIMEOUT, "the copy starts", |simulation| {
-        simulation.get_count("server.base_lane_bytes_received") > 0
-    })?;
+    let rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::Digest);
+    simulation.wait_for_kind(MessageKind::BaseChunk)?;
     simulation
         .stall_disk(d, |operation| matches!(operation, DiskOperation::Write { file: FileName::Manifest { .. }, .. }));
     // The writes show that the disk is busy, not stalled.
     for _ in 0..20 {
-        simulation.write_block(client, 0)?;
+        simulation.write_block(client, 1)?;
         simulation.run_for(Duration::from_millis(20))?;
     }
-    let verified_region = simulation.inspect_replica(d, 0).expect("the learner exists").coverage.verified_region;
-    assert!((1..=REGION_COUNT / 20).contains(&verified_region), "verified_region={verified_region}");
+    let region_count = simulation.get_count("server.base_lane_bytes_received") / BLOCK_BYTES;
     simulation.resume_disk(d);
+    simulation.release_messages(rule);
     simulation.wait_for_promotion(d)?;
     assert_eq!(simulation.get_count("controller.session_started"), 1);
-    simulation.finish().map(drop)
+    simulation.finish().map(|_| region_count)
+}
+
+/// The rate limit alone would allow 10 regions.
+fn limit_copy_beyond_learner_checkpoint(seed: u64) -> Outcome {
+    let region_count = count_regions_during_checkpoint(seed, Some(25 * BLOCK_BYTES))?;
+    assert!((1..=THIN_REGION_COUNT / 20).contains(&region_count), "region_count={region_count}");
+    Ok(())
+}
+
+fn finish_copy_before_checkpoint_and_proof(seed: u64) -> Outcome {
+    assert_eq!(count_regions_during_checkpoint(seed, None)?, THIN_REGION_COUNT);
+    Ok(())
 }
 
 /// The barrier scans the table in steps of 64 regions, and each read of the primary's table takes four timeouts.
@@ -113,32 +134,32 @@ fn keep_session_behind_large_record(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// Two survivors share four lanes, and one finishes its own while the other is delayed.
-fn move_base_lane_to_idle_source(seed: u64) -> Outcome {
-    let config = SimulationConfig {
-        server_count: 3,
-        volume_count: 4,
-        volume_bytes: 8 * REGION_BYTES,
-        ..SimulationConfig::new(seed)
-    };
-    let mut simulation = tervol_sim::Simulation::start(config)?;
-    for volume in 0..4 {
-        let client = simulation.attach_volume(0, volume, false)?;
-        simulation.write_blocks(client, (0..8 * BLOCKS_PER_REGION).step_by(32))?;
-    }
-    let busy_source = Address::Server(seed as usize % 2);
+fn count_sent_blocks(simulation: &Simulation, server: usize) -> u64 {
+    simulation.get_server_counters(server).base_lane_bytes_sent / BLOCK_BYTES
+}
+
+fn divide_copy_between_survivors(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, c]) = start_thin_cluster(seed, None)?;
+    let d = simulation.replace_backup(c)?;
+    simulation.wait_for_promotion(d)?;
+    let block_counts = [a, b].map(|server| count_sent_blocks(&simulation, server));
+    assert!(block_counts.iter().all(|count| *count > THIN_REGION_COUNT / 4), "block_counts={block_counts:?}");
+    assert_eq!(simulation.get_count("server.base_lane_bytes_received") / BLOCK_BYTES, THIN_REGION_COUNT);
+    simulation.finish().map(drop)
+}
+
+/// No chunk of one survivor arrives. The other finishes the copy long before that lane's timeout.
+fn move_ranges_from_stalled_sender(seed: u64) -> Outcome {
+    let (mut simulation, _, servers) = start_thin_cluster(seed, None)?;
+    let stalled_source = Address::Server(servers[seed as usize % 2]);
     let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
-        envelope.source == busy_source && envelope.get_kind() == MessageKind::BaseChunk
+        envelope.source == stalled_source && envelope.get_kind() == MessageKind::BaseChunk
     });
-    simulation.wipe_disk(2);
-    simulation.start_server(2);
-    simulation.wait_for_held_message(rule)?;
-    simulation.run_for(simulation.get_config().failure_timeout)?;
-    let move_count = simulation.get_count("server.base_lane_moves");
-    simulation.take_held_messages(rule).into_iter().for_each(|envelope| simulation.deliver_message(envelope));
-    simulation.disable_rule(rule);
-    simulation.wait_until_healthy(TIMEOUT)?;
-    assert!(simulation.get_count("server.base_lane_moves") > move_count);
-    assert_eq!(simulation.get_count("server.rebuilds_interrupted"), 0);
+    let d = simulation.replace_backup(servers[2])?;
+    simulation.run_for(Duration::from_secs(2))?;
+    assert!(simulation.list_members(0).contains(&d));
+    assert_eq!(simulation.get_count("server.base_lane_moves"), 1);
+    assert_eq!(simulation.get_count("controller.session_started"), 1);
+    simulation.release_messages(rule);
     simulation.finish().map(drop)
 }

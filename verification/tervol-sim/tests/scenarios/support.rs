@@ -28,10 +28,18 @@ pub fn get_block_bytes(block: u64) -> Range<u64> {
 }
 
 /// Returns a cluster whose members all hold [`INITIAL_BLOCKS`], a client on gateway 0, and the servers A, B and C.
-/// With an odd seed the primary sends each base lane, instead of a backup.
-pub fn start_cluster(mut config: SimulationConfig) -> Outcome<(Simulation, Client, [usize; 3])> {
-    config.rebuild_limits.base_source =
-        if config.seed.is_multiple_of(2) { BaseSource::Backup } else { BaseSource::Primary };
+/// With an even seed a backup sends each base image. With an odd one the primary does, or all members.
+pub fn start_cluster(config: SimulationConfig) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let base_source =
+        [BaseSource::Backup, BaseSource::Primary, BaseSource::Backup, BaseSource::Auto][(config.seed % 4) as usize];
+    start_cluster_with_source(config, base_source)
+}
+
+pub fn start_cluster_with_source(
+    mut config: SimulationConfig,
+    base_source: BaseSource,
+) -> Outcome<(Simulation, Client, [usize; 3])> {
+    config.rebuild_limits.base_source = base_source;
     let mut simulation = Simulation::start(config)?;
     let client = simulation.attach_volume(0, 0, false)?;
     simulation.write_blocks(client, INITIAL_BLOCKS)?;
