@@ -13,6 +13,8 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Control plane](control-plane.md)
 - [Controller recovery](controller-recovery.md)
 - [Formats of the controllers and the wire](control-formats.md)
+- [Rolling upgrades](rolling-upgrade.md)
+- [Adding and removing controllers](controller-membership.md)
 - [No authority for restored controllers](controller-authority.md)
 - [The CPU cost of a busy volume](cpu-cost.md)
 - [Data path speed](data-path.md)

@@ -24,6 +24,11 @@ pub struct ClusterStatus {
     pub leader: String,
     /// Set by the runtime.
     pub controllers: Vec<ControllerStatus>,
+    #[serde(default)]
+    pub cluster_version: u32,
+    /// At most 200 nodes that have connected within 10 minutes without supporting `cluster_version`. Set by the runtime.
+    #[serde(default)]
+    pub refused_nodes: Vec<super::NodeVersionStatus>,
     /// The credentials that expire within 30 days or have expired. Set by the runtime.
     #[serde(default)]
     pub expiring_credentials_count: usize,
@@ -63,6 +68,22 @@ pub struct ControllerStatus {
     pub is_reachable: bool,
     /// False from a restart or replacement until the member has everything that it may have forgotten.
     pub is_caught_up: bool,
+    /// The member was added, and votes once it has caught up.
+    #[serde(default)]
+    pub is_learner: bool,
+}
+
+/// Each response lists the API addresses of the added controllers in this header, separated by commas.
+pub const CONTROLLERS_HEADER: &str = "tervol-added-controllers";
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AddControllerRequest {
+    /// The `host:port` at which clients and controllers reach its `api_listen_address`.
+    pub api_address: String,
+    /// The `host:port` at which servers and gateways reach its `listen_address`. By default, the controller reports it.
+    #[serde(default)]
+    pub node_address: Option<String>,
 }
 
 /// Redundancy, and the work that remains to restore it.

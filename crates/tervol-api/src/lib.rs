@@ -19,6 +19,7 @@ mod server;
 mod snapshot;
 mod space;
 mod update;
+mod upgrade;
 mod verification;
 mod volume;
 
@@ -38,5 +39,6 @@ pub use self::server::*;
 pub use self::snapshot::*;
 pub use self::space::*;
 pub use self::update::*;
+pub use self::upgrade::*;
 pub use self::verification::*;
 pub use self::volume::*;

@@ -30,3 +30,12 @@ pub fn validate_name(name: &str) -> Result<(), ApiError> {
 pub fn validate_snapshot_name(name: &str) -> Result<(), ApiError> {
     validate_name(name).map_err(|_| ApiError::InvalidSnapshotName { name: name.to_owned() })
 }
+
+/// A node's name is valid in a certificate, so it needs no escaping in a URL.
+pub fn validate_node_name(name: &str) -> Result<(), ApiError> {
+    let is_valid = name.contains(|character: char| character != '.')
+        && name.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
+    is_valid
+        .then_some(())
+        .ok_or_else(|| ApiError::MalformedRequest { reason: format!("name={name:?} is not a valid node name") })
+}

@@ -339,6 +339,9 @@ pub enum ControlCommand {
         #[n(2)]
         revocations: Vec<Revocation>,
     },
+    /// Between the transports of the leader and a node.
+    #[n(40)]
+    ClusterInfo(#[n(0)] crate::ClusterInfo),
     /// Refuses `Register`: another process, at `address` on `host`, has the server's name.
     #[n(15)]
     NameInUse {

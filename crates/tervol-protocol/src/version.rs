@@ -81,3 +81,45 @@ impl VersionRange {
         Some(self.max.min(other.max)).filter(|version| *version >= self.min.max(other.min))
     }
 }
+
+/// What a node's program supports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeVersion {
+    pub supported_versions: VersionRange,
+    /// Major, minor and patch number. `None` if the peer's hello was not decoded.
+    pub release: Option<[u16; 3]>,
+}
+
+impl NodeVersion {
+    pub fn get_local() -> Self {
+        let parts = [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+        let release = Some(parts.map(|part| part.parse().expect("the package version has three small numbers")));
+        Self { supported_versions: VersionRange::get_supported(), release }
+    }
+}
+
+/// What a process must know at its next start, before it reaches a controller.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct ClusterInfo {
+    #[n(0)]
+    pub version: Option<ClusterVersion>,
+    /// Of the controllers that `tervol controller add` has added, which a configuration may lack.
+    #[n(1)]
+    pub controller_addresses: Vec<String>,
+}
+
+impl ClusterInfo {
+    pub fn validate_version(&self) -> Result<(), UnsupportedVersion> {
+        self.version.map_or(Ok(()), |version| VersionRange::get_supported().validate_version(version))
+    }
+
+    /// Returns whether `self` has changed. The addresses outlast a controller recovery, whose controllers report none.
+    pub fn merge_update(&mut self, update: Self) -> bool {
+        let previous = self.clone();
+        self.version = update.version.or(self.version);
+        if !update.controller_addresses.is_empty() {
+            self.controller_addresses = update.controller_addresses;
+        }
+        *self != previous
+    }
+}

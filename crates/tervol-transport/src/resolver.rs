@@ -62,6 +62,14 @@ async fn resolve_with_function(
     }
 }
 
+/// Returns whether `address` has the syntax of a single `host:port`.
+pub fn is_address_valid(address: &str) -> bool {
+    address.rsplit_once(':').is_some_and(|(host, port)| {
+        port.parse::<std::num::NonZeroU16>().is_ok()
+            && (address.parse::<SocketAddr>().is_ok() || rustls::pki_types::DnsName::try_from(host).is_ok())
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;

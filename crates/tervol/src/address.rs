@@ -1,10 +1,8 @@
 //! Checks the addresses in a configuration.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::num::NonZeroU16;
 
 use anyhow::{Context, Result, ensure};
-use tervol_transport::rustls::pki_types::DnsName;
 
 pub fn resolve_address(address: &str) -> Result<SocketAddr> {
     let mut addresses = address.to_socket_addrs().with_context(|| format!("cannot resolve address={address:?}"))?;
@@ -13,10 +11,10 @@ pub fn resolve_address(address: &str) -> Result<SocketAddr> {
 
 /// For an address that is dialed. Checks only the syntax, because a host name is resolved at every dial.
 pub fn validate_address(address: String) -> Result<String> {
-    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
-        port.parse::<NonZeroU16>().is_ok() && (address.parse::<SocketAddr>().is_ok() || DnsName::try_from(host).is_ok())
-    });
-    ensure!(is_valid, "address={address:?} is not a single host:port, such as \"node-1:7100\" or \"[fd00::1]:7100\"");
+    ensure!(
+        tervol_transport::is_address_valid(&address),
+        "address={address:?} is not a single host:port, such as \"node-1:7100\" or \"[fd00::1]:7100\""
+    );
     Ok(address)
 }
 

@@ -2,6 +2,7 @@
 
 mod attachment;
 mod client;
+mod controller;
 mod controller_recovery;
 mod events;
 mod gateway;
@@ -16,6 +17,7 @@ mod snapshot;
 mod space;
 mod status;
 mod top;
+mod upgrade;
 mod uri;
 mod volume;
 mod web;
@@ -23,6 +25,7 @@ mod web;
 use anyhow::Result;
 
 pub use self::client::{Client, ClientConfig};
+pub use self::controller::ControllerCommand;
 pub use self::gateway::GatewayCommand;
 pub use self::server::ServerCommand;
 pub use self::status::format_rebuild;
@@ -60,6 +63,9 @@ pub enum AdminCommand {
     /// Recover a cluster that has lost most or all of its controllers' data directories
     #[command(subcommand)]
     Recovery(controller_recovery::ControllerRecoveryCommand),
+    /// Show the nodes' versions, and end a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Control over-commit
     #[command(subcommand)]
     Space(space::SpaceCommand),
@@ -77,6 +83,7 @@ impl AdminCommand {
             Self::Web(command) => command.run_command(client).await,
             Self::Retention(command) => command.run_command(client).await,
             Self::Recovery(command) => command.run_command(client).await,
+            Self::Upgrade(command) => command.run_command(client).await,
             Self::Space(command) => command.run_command(client).await,
             Self::Rebalance => server::rebalance_cluster(client).await,
             Self::Rebuild(command) => command.run_command(client).await,

@@ -22,7 +22,7 @@ mod tests {
     /// The last word of each command that changes something or runs a process. Any other command reads.
     const ACTION_NAMES: &str = "accept admit discard discard-replicas finish resume \
         start protect purge restore undo-rollback unprotect \
-        activate add attach clone completions controller cordon create create-authority delete \
+        activate add attach clone completions finalize cordon create create-authority delete \
         demo detach down drain export gateway grant handoff import issue maintenance multi-writer rebalance recover \
         adopt-files flatten priority remove renew resize resolve revoke rollback rotate set-primary start-node trust up web";
 

@@ -58,8 +58,11 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     /// Give a stopped node's files to another user, as its systemd unit does
     AdoptFiles(node::ownership::AdoptCommand),
-    /// Run a controller
-    Controller,
+    /// Run a controller, or manage the cluster's controllers
+    Controller {
+        #[command(subcommand)]
+        command: Option<admin::ControllerCommand>,
+    },
     /// Run a storage server, or manage the cluster's servers
     Server {
         #[command(subcommand)]
@@ -82,7 +85,10 @@ async fn execute_command(Arguments { config, command }: Arguments) -> Result<()>
         Command::Admin(command) => command.run_command(&load_client()?).await,
         Command::Replica(command) => command.run_command().await,
         Command::Credentials(command) => command.run_command(load_client).await,
-        Command::Controller => node::run_controller(&resolve_config_path::<node::ControllerConfig>(config)?).await,
+        Command::Controller { command: Some(command) } => command.run_command(&load_client()?).await,
+        Command::Controller { command: None } => {
+            node::run_controller(&resolve_config_path::<node::ControllerConfig>(config)?).await
+        }
         Command::Server { command: None } => {
             node::run_server(&resolve_config_path::<node::ServerConfig>(config)?).await
         }

@@ -17,10 +17,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tervol_controller::ControllerOptions;
 use tervol_gateway::GatewayOptions;
 use tervol_metrics::MetricsEndpoint;
-use tervol_protocol::{BootId, DiskId, MAX_SHARD_COUNT, ShardOptions};
+use tervol_protocol::{BootId, ClusterVersion, DiskId, MAX_SHARD_COUNT, ShardOptions, VersionRange};
 use tervol_server::{ReplicationLimits, ServerOptions};
 use tervol_storage::StoreOptions;
-use tervol_transport::{Credentials, Network, NetworkOptions, RevocationStore, Role};
+use tervol_transport::{ClusterInfoFile, Credentials, Network, NetworkOptions, RevocationStore, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::allocator::limit_freed_memory;
@@ -35,6 +35,9 @@ pub use self::config::*;
 
 /// Takes 128 KiB of kernel memory.
 const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 14;
+
+/// For tests of mixed versions. If the named file exists, the node acts as a release with only the cluster version in it.
+const VERSION_FILE_VARIABLE: &str = "TERVOL_TEST_VERSION_FILE";
 
 const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(600);
 
@@ -109,6 +112,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     };
     let data_directory = resolve_data_directory(directory, &config.data_directory)?;
     let revocation_store = RevocationStore::open(credentials.clone(), data_directory.clone());
+    let info_file = ClusterInfoFile::new(data_directory.clone(), credentials.get_identity(), &controller_addresses);
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),
         listen_address: Some(listen_address),
@@ -116,7 +120,9 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         controller_addresses,
         failure_timeout,
     });
-    let network = network.await?;
+    let mut network = network.await?;
+    network.set_cluster_info(info_file.read_info());
+    network.wait_for_admission().await?;
     let configure_network = move |network: &mut Network| {
         network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
     };
@@ -126,6 +132,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         .with_readiness_notification();
     claim_data_directory(&data_directory, credentials.get_identity())?;
     revocation_store.start_saving()?;
+    info_file.start_saving(network.watch_cluster_info())?;
     let stop_signal = watch_signals(&STOP_SIGNALS)?;
     limit_freed_memory(&data_directory, shards.count, affordable_shard_count);
     tervol_server::runtime::run_server(
@@ -183,10 +190,13 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     if let Some(source_ip) = config.source_ip {
         std::net::TcpListener::bind((source_ip, 0)).with_context(|| format!("cannot bind source_ip={source_ip}"))?;
     }
+    let info_file = ClusterInfoFile::new(state_directory.clone(), credentials.get_identity(), &controller_addresses);
+    let cluster_info = info_file.read_info();
     let Some(restarter) = tervol_gateway::runtime::Restarter::initialize(&runtime_config, credentials.clone())? else {
-        return Ok(());
+        // This process only checks a reload, which must not replace a working program with one that is refused.
+        return Ok(cluster_info.validate_version()?);
     };
-    RevocationStore::open(credentials.clone(), state_directory).start_saving()?;
+    let revocation_store = RevocationStore::open(credentials.clone(), state_directory);
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),
         listen_address: None,
@@ -194,7 +204,13 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         controller_addresses,
         failure_timeout,
     });
-    let network = network.await?;
+    let mut network = network.await?;
+    network.set_cluster_info(cluster_info);
+    if !restarter.is_successor() {
+        network.wait_for_admission().await?;
+    }
+    revocation_store.start_saving()?;
+    info_file.start_saving(network.watch_cluster_info())?;
     let metrics = start_metrics(config.metrics_address, "tervol_gateway").await;
     let shards = tervol_gateway::runtime::Shards::start(&runtime_config).await.context("cannot start the shards")?;
     if let Some(metrics) = tervol_gateway::runtime::tolerate_error(restarter.is_successor(), metrics)? {
@@ -249,6 +265,11 @@ fn initialize_node(credentials_path: &Path, expected_role: Role) -> Result<Crede
         tracing::debug!(%error, highest_descriptor, "cannot grow the file descriptor table");
     }
 
+    if let Some(Ok(text)) = std::env::var_os(VERSION_FILE_VARIABLE).map(std::fs::read_to_string) {
+        let version =
+            text.trim().parse().with_context(|| format!("{VERSION_FILE_VARIABLE} has no number: {text:?}"))?;
+        VersionRange::restrict_supported(ClusterVersion(version))?;
+    }
     let credentials = Credentials::load(credentials_path)?;
     let identity = credentials.get_identity();
     ensure!(

@@ -70,13 +70,18 @@ impl LocalCluster {
         if let Some(mtu) = cluster.options.mtu {
             run_command(cluster.network.create_command("ip").args(["link", "set", "lo", "mtu", &mtu.to_string()]))?;
         }
-        // With a private copy, a concurrent build cannot change the version of restarted nodes.
-        run_command(Command::new("cp").arg(binary).arg(cluster.root_directory.join("tervol")))?;
+        cluster.install_binary(binary)?;
         let mut command = cluster.create_cluster_command("up");
         command.args(["--servers", &cluster.options.server_count.to_string()]);
         command.args(["--replacement-delay", &format!("{}ms", cluster.options.replacement_delay.as_millis())]);
         run_command(command.args(&cluster.options.extra_arguments))?;
         Ok(cluster)
+    }
+
+    /// Replaces the cluster's private copy, as a package does. Running nodes keep their program.
+    pub fn install_binary(&self, binary: &Path) -> Result<()> {
+        run_command(Command::new("cp").arg("--remove-destination").arg(binary).arg(self.root_directory.join("tervol")))
+            .map(drop)
     }
 
     /// Removes the cluster without printing its logs. Call it after the last check has passed.
@@ -150,7 +155,8 @@ impl LocalCluster {
     /// Returns the PID of a running node. A stale PID that another process has reused is never returned.
     pub fn find_running_pid(&self, name: &str) -> Result<Option<Pid>> {
         let binary = self.root_directory.join("tervol").canonicalize()?;
-        let is_node = |pid: &i32| fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|path| path == binary);
+        let paths = [binary.with_file_name("tervol (deleted)"), binary];
+        let is_node = |pid: &i32| fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|path| paths.contains(&path));
         Ok(self.get_node(name)?.pid.filter(is_node).and_then(Pid::from_raw))
     }
 

@@ -41,6 +41,7 @@ pub mod snapshot;
 pub mod soak;
 pub mod space_churn;
 pub mod status;
+pub mod upgrade;
 pub mod volume;
 
 pub use cluster::{ClusterOptions, LocalCluster};

@@ -22,6 +22,7 @@ use tervol_harness::scale_out::{self, ScaleOutCommand};
 use tervol_harness::size_limits::{self, SizeExperiment};
 use tervol_harness::soak::{self, SoakArguments};
 use tervol_harness::space_churn::{self, SpaceChurnArguments};
+use tervol_harness::upgrade::{self, UpgradeArguments};
 
 /// Benchmarks and acceptance checks for Tervol. Results are printed last, as `name: number` lines.
 #[derive(Parser)]
@@ -64,6 +65,8 @@ enum Arguments {
     Compare(CompareArguments),
     /// Check failover, rebuild, export and crash recovery with fio, qemu-img, nbdcopy and nbdinfo
     Acceptance(AcceptanceArguments),
+    /// Upgrade a cluster between two binaries under checked load, and print the longest wait of each step
+    Upgrade(UpgradeArguments),
     /// Inject seeded random faults under load, and check for lost writes, stale reads and differing replicas
     Soak(SoakArguments),
     /// Write, trim, snapshot and clone on nearly full file systems, and fail on a guest error or too much dead space
@@ -89,6 +92,7 @@ fn main() -> Result<()> {
         Arguments::ScaleOut(command) => scale_out::run_command_line(&command),
         Arguments::CommandTimes(arguments) => command_times::run_benchmark(&arguments),
         Arguments::Compare(arguments) => compare::run_comparison(arguments),
+        Arguments::Upgrade(arguments) => upgrade::run_upgrade(&arguments),
         Arguments::Acceptance(arguments) => acceptance::run_items(&arguments),
         Arguments::SpaceChurn(arguments) => space_churn::run_benchmark(&arguments),
         Arguments::Soak(arguments) => soak::run_campaign(&arguments),

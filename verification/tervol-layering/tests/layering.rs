@@ -7,7 +7,7 @@ use tervol_layering::find_cyclic_dependencies;
 #[test]
 fn find_no_cycle_in_any_crate_of_the_workspace() {
     // Cargo runs a test in the directory of its package.
-    let mut root_files = Vec::new();
+    let mut root_files = vec![std::path::PathBuf::from("../../crates/tervol-controller/src/runtime/mod.rs")];
     for directory in ["../../crates", "../../verification"] {
         for root_file in ["lib.rs", "main.rs", "bin/*/main.rs"] {
             root_files.extend(glob::glob(&format!("{directory}/*/src/{root_file}")).unwrap().map(Result::unwrap));

@@ -53,8 +53,6 @@ impl ApiClient {
 
     /// `limits` has any of the fields of [`RebuildLimits`]. The others keep their values.
     pub async fn set_rebuild_limits(&self, limits: impl serde::Serialize) -> Result<(), ClientError> {
-        // This fails with controllers of version 0.1.0, which would remove the omitted limits.
-        self.get_status().await?;
         self.send_with_token(Method::PUT, "rebuild-limits", |request| request.json(&limits)).await
     }
 

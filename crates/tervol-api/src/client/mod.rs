@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod controller_recovery;
+mod controllers;
 mod imports;
 mod retention;
 mod servers;
@@ -12,16 +13,16 @@ mod volumes;
 
 use std::error::Error;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
-use tervol_transport::{Credentials, RevocationStore, Role};
+use tervol_transport::{ClusterInfoFile, Credentials, RevocationStore, Role};
 
-use crate::validate_name;
 use crate::{ApiError, IdempotencyQuery, REVOCATION_VERSION_HEADER};
+use crate::{validate_name, validate_node_name};
 
 const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Includes the TLS handshake, so a paused controller costs no more than this.
@@ -53,10 +54,12 @@ pub enum ClientError {
 #[derive(Clone, Debug)]
 pub struct ApiClient {
     http: reqwest::Client,
-    addresses: Arc<[String]>,
+    /// Only grows, so that `leader_index` stays valid.
+    addresses: Arc<Mutex<Vec<String>>>,
     leader_index: Arc<AtomicUsize>,
     leader_timeout: Duration,
     revocation_store: Option<RevocationStore>,
+    cluster_info_file: Option<ClusterInfoFile>,
 }
 
 impl ApiClient {
@@ -68,10 +71,11 @@ impl ApiClient {
         let http = build_http_client(credentials, None, CONNECT_TIMEOUT)?;
         Ok(Self {
             http,
-            addresses: addresses.into(),
+            addresses: Arc::new(addresses.into()),
             leader_index: Arc::default(),
             leader_timeout: DEFAULT_LEADER_TIMEOUT,
             revocation_store: None,
+            cluster_info_file: None,
         })
     }
 
@@ -83,6 +87,10 @@ impl ApiClient {
     /// Keeps `store` current. It must have this client's credentials.
     pub fn with_revocation_store(self, store: RevocationStore) -> Self {
         Self { revocation_store: Some(store), ..self }
+    }
+
+    fn lock_addresses(&self) -> MutexGuard<'_, Vec<String>> {
+        self.addresses.lock().expect("no task panics while it holds the addresses")
     }
 
     /// Returns the query that confines the retries of a request to the current volume called `name`.
@@ -125,11 +133,12 @@ impl ApiClient {
             let mut causes = Vec::new();
             let mut tls_error_count = 0;
             let first_index = self.leader_index.load(Ordering::Relaxed);
-            for index in (first_index..self.addresses.len()).chain(0..first_index) {
-                let address = &self.addresses[index];
+            let addresses = self.lock_addresses().clone();
+            for index in (first_index..addresses.len()).chain(0..first_index) {
+                let address = &addresses[index];
                 let request =
                     self.http.request(method.clone(), format!("https://{address}/v1/{path}")).timeout(timeout);
-                match execute_request(add_parameters(request), read_body).await {
+                match execute_request(self, add_parameters(request), read_body).await {
                     Ok((Err(error @ (ApiError::NotLeader | ApiError::Overloaded)), _)) => {
                         causes.push(format!("{address}: {error}"))
                     }
@@ -151,8 +160,11 @@ impl ApiClient {
                     }
                 }
             }
-            if tls_error_count == self.addresses.len() {
+            if tls_error_count == addresses.len() {
                 return Err(ClientError::Tls { causes });
+            }
+            if self.lock_addresses().len() > addresses.len() {
+                continue;
             }
             if is_last_round {
                 return Err(ClientError::NoLeader { timeout: self.leader_timeout, causes });
@@ -170,10 +182,12 @@ enum RequestError {
 
 /// Also returns the version of the controller's revocations.
 async fn execute_request<T, Body: Future<Output = reqwest::Result<T>>>(
+    client: &ApiClient,
     request: RequestBuilder,
     read_body: fn(Response) -> Body,
 ) -> Result<(Result<T, ApiError>, u64), RequestError> {
     let response = request.send().await.map_err(RequestError::Transport)?;
+    client.record_added_controllers(&response);
     let version = response.headers().get(REVOCATION_VERSION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
     // `is_decode` is also true for a truncated body.
     let classify_error = |error: reqwest::Error| match error.source() {
@@ -193,11 +207,10 @@ fn format_volume_path(name: &str, suffix: &str) -> Result<String, ApiError> {
     validate_name(name).map(|()| format!("volumes/{name}{suffix}"))
 }
 
-/// A node's name is valid in a certificate, so it needs no escaping.
 fn format_server_path(name: &str, suffix: &str) -> Result<String, ApiError> {
-    let is_valid = name.contains(|character: char| character != '.')
-        && name.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
-    is_valid.then(|| format!("servers/{name}{suffix}")).ok_or_else(|| ApiError::UnknownServer { name: name.into() })
+    validate_node_name(name)
+        .map(|()| format!("servers/{name}{suffix}"))
+        .map_err(|_| ApiError::UnknownServer { name: name.into() })
 }
 
 fn is_tls_error(error: &(dyn Error + 'static)) -> bool {
@@ -207,7 +220,7 @@ fn is_tls_error(error: &(dyn Error + 'static)) -> bool {
         || inner.map(|inner| inner as _).or(error.source()).is_some_and(is_tls_error)
 }
 
-fn describe_root_cause(mut error: &dyn Error) -> String {
+pub fn describe_root_cause(mut error: &dyn Error) -> String {
     while let Some(source) = error.source() {
         error = source;
     }

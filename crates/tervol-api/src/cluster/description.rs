@@ -61,7 +61,12 @@ impl ClusterStatus {
 
     /// Returns the problems that do not affect `health`.
     pub fn list_warnings(&self) -> Vec<String> {
-        self.describe_offline_gateways().into_iter().chain(self.describe_expiring_credentials()).collect()
+        let refusals = self
+            .refused_nodes
+            .iter()
+            .take(MAX_ADVISED_SERVER_COUNT)
+            .filter_map(|node| Some(format!("{} is refused, because {}", node.name, node.refusal.as_ref()?)));
+        refusals.chain(self.describe_offline_gateways()).chain(self.describe_expiring_credentials()).collect()
     }
 
     fn describe_offline_gateways(&self) -> Option<String> {

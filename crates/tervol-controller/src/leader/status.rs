@@ -43,6 +43,8 @@ impl<'a> StatusReader<'a> {
             witness_problem: self.describe_witness_problem().filter(|_| self.leader.has_authority()),
             leader: String::new(),
             controllers: Vec::new(),
+            cluster_version: self.state.get_cluster_version().0,
+            refused_nodes: Vec::new(),
             expiring_credentials_count: 0,
             expiring_credentials: Vec::new(),
             server_count: self.state.get_servers().values().filter(|record| is_listed(record)).count(),

@@ -11,9 +11,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
-use super::RuntimeError;
-use super::format::FORMAT_VERSION;
-use super::migration::LEGACY_FORMAT_VERSIONS;
+use super::config::RuntimeError;
+use super::format::{FORMAT_VERSION, LEGACY_FORMAT_VERSIONS};
 
 pub(super) const FILE_NAME: &str = "controller.redb";
 const FORMAT_VERSION_KEY: &str = "format_version";

@@ -1,24 +1,25 @@
 //! The loop that connects the core to the node network and to Raft.
 
-use std::sync::Arc;
-use std::time::SystemTime;
-
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 
 use tervol_metrics::MetricsEndpoint;
-use tervol_protocol::{ClusterId, Node, TimelineId, VersionRange};
+use tervol_protocol::{ClusterInfo, Node};
 use tervol_transport::NetworkEvent;
 
+use super::commit::{build_batch, build_first_batch};
+use super::config::RuntimeError;
+use super::context::{Context, Raft};
 use super::duplicates::DuplicateFilter;
+use super::format::TypeConfig;
 use super::monitoring::answer_scrape;
 use super::node_network::{EVENT_BATCH_CAPACITY, NodeNetwork, OutputBatch};
 use super::query_gate::QueryGate;
-use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
-use crate::{Command, ControllerCore};
-use tervol_api::{ApiError, Event};
+use super::shared_core::LockedCore;
+use crate::ControllerCore;
+use tervol_api::Event;
 
 /// Commands that arrive while this many entries are uncommitted wait and form a larger batch.
 const MAX_WRITES_IN_FLIGHT: usize = 4;
@@ -45,6 +46,7 @@ pub(super) async fn drive_core(
     let mut waiting_hashes = Vec::new();
     let mut completed_write = None;
     let mut published_term = None;
+    let mut published_info = ClusterInfo::default();
     let mut event_batches = Vec::<Vec<NetworkEvent>>::new();
     let mut query_gate = QueryGate::new(raft, context.timeouts.failure);
     let mut confirmed_queries = Vec::new();
@@ -64,8 +66,8 @@ pub(super) async fn drive_core(
         let mut outputs = Vec::new();
         let mut commands = Vec::new();
         let mut new_events = Vec::new();
-        let peer_reports = context.lock_recovery().list_authority_reports(context.timeouts.retry_interval);
-        let (deadline, is_leading) = {
+        let peer_reports = context.recovery.lock().list_authority_reports(context.timeouts.retry_interval);
+        let (deadline, is_leading, version) = {
             let (mut locked, now) = shared.lock();
             let LockedCore { core, admin_waiters } = &mut *locked;
             core.set_peer_reports(peer_reports);
@@ -109,7 +111,13 @@ pub(super) async fn drive_core(
             if core.is_leading() {
                 new_events = list_events_after(core, logged_sequence);
             }
-            (shared.origin + deadline.0, core.is_leading())
+            // Until the log is applied, the state is that of no cluster.
+            let is_initialized = core.get_state().get_cluster_id() != Default::default();
+            (
+                shared.origin + deadline.0,
+                core.is_leading(),
+                is_initialized.then(|| core.get_state().get_cluster_version()),
+            )
         };
 
         let duration = start_time.elapsed();
@@ -128,10 +136,13 @@ pub(super) async fn drive_core(
         }
         let leader_term = is_leading.then_some(first_index);
         let is_new_term = std::mem::replace(&mut published_term, leader_term) != leader_term;
-        if is_new_term || !outputs.is_empty() {
+        let controller_addresses = context.members.list_node_addresses();
+        let cluster_info = Some(ClusterInfo { version, controller_addresses }).filter(|info| *info != published_info);
+        published_info = cluster_info.clone().unwrap_or(published_info);
+        if is_new_term || cluster_info.is_some() || !outputs.is_empty() {
             network
                 .outputs
-                .send(OutputBatch { leader_term, is_new_term, outputs })
+                .send(OutputBatch { leader_term, is_new_term, cluster_info, outputs })
                 .await
                 .expect("the network's task outlives its handle");
         }
@@ -180,50 +191,9 @@ pub(super) async fn answer_scrapes(context: &Context, metrics: &mut MetricsEndpo
 fn find_leading_term(context: &Context, metrics: &RaftMetrics<TypeConfig>) -> Result<Option<u64>, RuntimeError> {
     metrics.running_state.clone().map_err(RuntimeError::from_raft)?;
     let quorum_timeout = context.timeouts.quorum_loss;
-    let has_quorum = context.peers.members.len() == 1
+    let has_quorum = metrics.membership_config.voter_ids().count() == 1
         || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < quorum_timeout);
     Ok((metrics.state.is_leader() && has_quorum).then_some(metrics.current_term))
-}
-
-/// Returns once idempotent `commands` are applied. They need no decision of the reconciler, so they bypass it.
-pub(super) async fn commit_commands(context: &Context, commands: Vec<Command>) -> Result<(), ApiError> {
-    let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
-    if commands.iter().any(requires_authority) {
-        let (locked, now) = context.shared.lock();
-        locked.core.validate_authority(now)?;
-    }
-    let actor = super::actor::find_actor();
-    let commands: Vec<_> = commands.into_iter().map(|command| command.with_actor(actor.as_deref())).collect();
-    let write = raft.client_write(build_batch(&commands));
-    match tokio::time::timeout(context.timeouts.commit, write).await {
-        Ok(Ok(_)) => Ok(()),
-        _ => Err(ApiError::NotLeader),
-    }
-}
-
-/// Locked controllers still record who calls them, and take the commands that end the lock.
-fn requires_authority(command: &Command) -> bool {
-    match command {
-        Command::RecordSerial { .. } | Command::RecordApiClient { .. } | Command::ResumeWithoutServers { .. } => false,
-        Command::Recover(command) => !command.is_part_of_start(),
-        _ => true,
-    }
-}
-
-/// A new cluster starts at the newest version. The log shows whether it is new, because the state may not be applied yet.
-fn build_first_batch(context: &Context, is_cold: bool) -> Arc<Batch> {
-    let is_new = context.log_store.get().is_some_and(|log_store| !log_store.has_commands());
-    let mut commands =
-        Vec::from_iter(is_new.then(|| Command::FinalizeUpgrade { version: VersionRange::get_supported().max }));
-    commands.push(Command::InitializeCluster { cluster_id: ClusterId(rand::random()) });
-    commands.push(Command::StartTimeline { timeline_id: TimelineId(rand::random()) });
-    commands.extend(is_cold.then_some(Command::LockVolumes));
-    Arc::new(Batch::Commands(commands))
-}
-
-fn build_batch(commands: &[Command]) -> Arc<Batch> {
-    let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    Arc::new(Batch::Commands([&[Command::SetClock { unix_milliseconds }], commands].concat()))
 }
 
 fn list_events_after(core: &ControllerCore, sequence: u64) -> Vec<Event> {

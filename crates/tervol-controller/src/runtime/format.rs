@@ -2,7 +2,7 @@
 //!
 //! Decoding drops nothing: a controller that ignored an unknown field would compute another state than its peers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -12,17 +12,31 @@ use minicbor::{Decode, Encode};
 use openraft::type_config::alias::{EntryOf, LeaderIdOf};
 use openraft::{Entry, EntryPayload, LogId, Membership};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tervol_protocol::encoding::{decode_tagged, decode_tagged_exact, encode_tagged};
+use tervol_protocol::encoding::{decode_tagged, decode_tagged_exact, encode_tagged, is_default};
 use tervol_protocol::{ClusterVersion, UnsupportedVersion, VersionRange};
 
 use crate::{ClusterState, Command};
 
 /// Covers the directory's files and the RPCs between controllers. A new field or command raises only the `ClusterVersion`.
 pub(super) const FORMAT_VERSION: u32 = 7;
+pub(super) const LEGACY_FORMAT_VERSIONS: [u32; 2] = [2, 5];
 /// The first byte of an encoded state.
 const STATE_PREFIX: [u8; 1] = [FORMAT_VERSION as u8];
 
-openraft::declare_raft_types!(pub(super) TypeConfig: D = Arc<Batch>, R = (), Node = openraft::EmptyNode);
+openraft::declare_raft_types!(pub(super) TypeConfig: D = Arc<Batch>, R = (), Node = ControllerNode);
+
+/// A member in Raft's membership. Empty until the first change, because the founders' configurations may differ.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[serde(default)]
+pub(super) struct ControllerNode {
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub api_address: String,
+    /// For servers and gateways. `None` for a founder, which their configurations list.
+    #[n(2)]
+    pub node_address: Option<String>,
+}
 
 /// The content of one Raft log entry.
 #[derive(Clone, Debug, PartialEq, Encode, Decode, derive_more::Display)]
@@ -88,6 +102,9 @@ enum StoredPayload {
         voter_sets: Vec<BTreeSet<u64>>,
         #[n(1)]
         member_ids: Vec<u64>,
+        /// `None` if all are empty.
+        #[n(2)]
+        nodes: Option<Vec<ControllerNode>>,
     },
 }
 
@@ -98,6 +115,8 @@ pub(super) fn encode_entry(entry: &EntryOf<TypeConfig>) -> Vec<u8> {
         EntryPayload::Membership(membership) => StoredPayload::Membership {
             voter_sets: membership.get_joint_config().clone(),
             member_ids: membership.nodes().map(|(member_id, _)| *member_id).collect(),
+            nodes: Some(Vec::from_iter(membership.nodes().map(|(_, node)| node.clone())))
+                .filter(|nodes| !nodes.iter().all(is_default)),
         },
     };
     let LogId { leader_id, index } = entry.log_id;
@@ -112,8 +131,10 @@ pub(super) fn decode_entry(bytes: &[u8]) -> io::Result<EntryOf<TypeConfig>> {
         StoredPayload::Batch(batch) => {
             EntryPayload::Normal(Arc::new(batch.validate_version().map_err(io::Error::other)?))
         }
-        StoredPayload::Membership { voter_sets, member_ids } => {
-            EntryPayload::Membership(Membership::new_with_defaults(voter_sets, member_ids))
+        StoredPayload::Membership { voter_sets, member_ids, nodes } => {
+            let nodes = nodes.into_iter().flatten().chain(std::iter::repeat_with(ControllerNode::default));
+            let nodes = BTreeMap::from_iter(member_ids.into_iter().zip(nodes));
+            EntryPayload::Membership(Membership::new(voter_sets, nodes).map_err(io::Error::other)?)
         }
     };
     Ok(Entry { log_id: LogId::new(LeaderIdOf::<TypeConfig> { term, node_id: leader_id }, index), payload })
@@ -173,11 +194,17 @@ mod tests {
     fn match_golden_bytes_of_entries() {
         let batch = Batch::Commands(vec![Command::SetClock { unix_milliseconds: 9 }]);
         let membership = Membership::new_with_defaults(vec![[4].into()], [4, 5]);
+        let node = ControllerNode { name: "n".into(), api_address: "a".into(), node_address: Some("b".into()) };
+        let changed_membership = Membership::new(vec![[4].into()], BTreeMap::from([(4, node)])).unwrap();
         for (payload, payload_bytes) in [
             (EntryPayload::Blank, vec![0, 0x80]),
             (EntryPayload::Normal(Arc::new(batch)), [&[1, 0x81], GOLDEN_BATCH].concat()),
             (EntryPayload::Normal(Arc::new(Batch::Legacy("[]".into()))), b"\x01\x81\x82\x01\x81\x62[]".into()),
             (EntryPayload::Membership(membership), vec![2, 0x82, 0x81, 0x81, 4, 0x82, 4, 5]),
+            (
+                EntryPayload::Membership(changed_membership),
+                b"\x02\x83\x81\x81\x04\x81\x04\x81\x83\x61n\x61a\x61b".into(),
+            ),
         ] {
             let entry = Entry { log_id: openraft::testing::log_id::<TypeConfig>(1, 2, 3), payload };
             let expected = [GOLDEN_ENTRY_PREFIX, &payload_bytes].concat();

@@ -8,7 +8,7 @@ use tervol_protocol::NodeId;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use super::{Context, Raft, compute_member_id};
+use super::context::{Context, Raft};
 use crate::Timeouts;
 
 /// Ordered by `server_count` first, because failovers need the servers.
@@ -44,7 +44,8 @@ pub(super) fn list_standby_nodes(context: &Context) -> Vec<(NodeId, bool)> {
 }
 
 pub(super) fn can_campaign(context: &Context) -> bool {
-    context.lock_recovery().is_member_caught_up(compute_member_id(&context.name))
+    let own_id = context.members.own_id;
+    context.members.list_voter_ids().contains(&own_id) && context.recovery.lock().is_member_caught_up(own_id)
 }
 
 async fn is_better_leader(context: &Context, member_id: u64) -> bool {
@@ -67,14 +68,15 @@ async fn is_better_leader(context: &Context, member_id: u64) -> bool {
 
 pub(super) async fn watch_standby_nodes(context: &Context, raft: &Raft) -> Infallible {
     let start_transfer = |member_id: u64| async move {
-        let (target, _) = &context.peers.members[&member_id];
+        let target = context.members.get_name(member_id);
         tracing::warn!(target, "transferring the leadership to a controller that more nodes reach");
         // The driver reports it if Raft has stopped.
         let _ = raft.trigger().transfer_leader(member_id).await;
     };
-    let own_id = compute_member_id(&context.name);
-    let member_ids = context.peers.members.keys().copied().filter(|id| *id != own_id).collect();
-    poll_followers(&context.timeouts, member_ids, |member_id| is_better_leader(context, member_id), start_transfer)
+    let is_candidate = |member_id| is_better_leader(context, member_id);
+    context
+        .members
+        .run_with_peers(|peer_ids| poll_followers(&context.timeouts, peer_ids, is_candidate, start_transfer))
         .await
 }
 

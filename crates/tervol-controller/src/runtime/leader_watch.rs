@@ -7,13 +7,13 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Context, Raft, compute_member_id};
+use super::context::{Context, Raft};
 
 /// This member must be allowed to campaign.
 pub(super) async fn watch_peers(context: &Context, raft: &Raft) -> Infallible {
-    let own_id = compute_member_id(&context.name);
-    let watch_peer = async |peer_id: u64| {
-        let rank = context.peers.members.keys().filter(|id| **id != peer_id && **id < own_id).count();
+    let own_id = context.members.own_id;
+    let watch_peer = |peer_id: u64| async move {
+        let rank = context.members.list_voter_ids().iter().filter(|id| **id != peer_id && **id < own_id).count();
         loop {
             let retry_time = Instant::now() + context.timeouts.member_poll_interval;
             if context.peers.has_exited(peer_id).await {
@@ -22,8 +22,7 @@ pub(super) async fn watch_peers(context: &Context, raft: &Raft) -> Infallible {
             sleep_until(retry_time).await;
         }
     };
-    join_all(context.peers.members.keys().filter(|id| **id != own_id).map(|id| watch_peer(*id))).await;
-    std::future::pending().await
+    context.members.run_with_peers(|peer_ids| join_all(peer_ids.into_iter().map(watch_peer))).await
 }
 
 /// Does nothing unless this member follows `peer_id`. `rank` staggers the campaigns of its followers.

@@ -7,8 +7,8 @@ use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
-use openraft::{EntryPayload, LogState, RaftLogReader};
+use openraft::type_config::alias::{EntryOf, LogIdOf, StoredMembershipOf, VoteOf};
+use openraft::{EntryPayload, LogState, RaftLogReader, StoredMembership};
 
 use super::database::{Change, Database, build_damage_error};
 use super::format::{TypeConfig, decode_entry, encode_entry};
@@ -75,6 +75,13 @@ impl LogStore {
         let cache = self.lock_cache();
         cache.last_purged.is_some()
             || cache.entries.values().any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
+    }
+
+    pub fn find_last_membership(&self) -> Option<StoredMembershipOf<TypeConfig>> {
+        self.lock_cache().entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(StoredMembership::new(Some(entry.log_id), membership.clone())),
+            _ => None,
+        })
     }
 
     pub fn find_log_id(&self, index: u64) -> Option<LogIdOf<TypeConfig>> {

@@ -9,5 +9,5 @@ mod replay;
 #[cfg(test)]
 mod tests;
 
-pub(super) use self::directory::{LEGACY_FORMAT_VERSIONS, migrate_directory};
-pub(super) use self::replay::ReplayedState;
+pub(super) use self::directory::migrate_directory;
+pub(super) use self::replay::{ReplayedState, replay_log};

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::MutexGuard;
 
 use enum_map::EnumMap;
 use openraft::async_runtime::WatchReceiver;
@@ -11,7 +10,7 @@ use tervol_metrics::{MetricSet, Scrape, add_fields};
 use tervol_protocol::{DelayCause, GuestLatency, SpaceUsage};
 use tokio::time::MissedTickBehavior;
 
-use super::Context;
+use super::context::Context;
 use super::http_api::add_runtime_status;
 use crate::ElectionKind;
 use crate::web::{History, SAMPLE_INTERVAL};
@@ -188,12 +187,6 @@ pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
     scrape.send_metrics(|metrics| add_controller_metrics(metrics, counters, gauges));
 }
 
-impl Context {
-    pub(super) fn lock_history(&self) -> MutexGuard<'_, History> {
-        self.history.lock().expect("no task panics while it holds the history")
-    }
-}
-
 pub(super) async fn record_history(context: &Context) -> Infallible {
     let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -201,8 +194,8 @@ pub(super) async fn record_history(context: &Context) -> Infallible {
         interval.tick().await;
         let (locked, now) = context.shared.lock();
         match locked.core.read_status(now) {
-            Ok(reader) => context.lock_history().record_sample(now, &reader),
-            Err(_) => *context.lock_history() = History::default(),
+            Ok(reader) => context.history.lock().record_sample(now, &reader),
+            Err(_) => *context.history.lock() = History::default(),
         }
     }
 }

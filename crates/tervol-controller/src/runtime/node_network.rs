@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{ControlRequest, Message, NetworkOutput};
+use tervol_protocol::{ClusterInfo, ControlRequest, Message, NetworkOutput};
 use tervol_transport::{Network, NetworkEvent};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval, sleep_until};
@@ -24,6 +24,8 @@ pub(super) struct OutputBatch {
     /// For [`Network::set_leader_term`].
     pub leader_term: Option<u64>,
     pub is_new_term: bool,
+    /// `None` if it is unchanged.
+    pub cluster_info: Option<ClusterInfo>,
     pub outputs: Vec<NetworkOutput>,
 }
 
@@ -83,6 +85,9 @@ fn is_heartbeat(event: &NetworkEvent) -> bool {
 }
 
 fn queue_outputs(network: &mut Network, batch: OutputBatch) {
+    if let Some(info) = batch.cluster_info {
+        network.set_cluster_info(info);
+    }
     network.set_leader_term(batch.leader_term);
     for output in batch.outputs {
         // A controller dials no node, so it has no other output.

@@ -9,7 +9,7 @@ use openraft::ReadPolicy;
 use tervol_protocol::{ControlRequest, Message};
 use tervol_transport::NetworkEvent;
 
-use super::Raft;
+use super::context::Raft;
 
 /// Further queries are dropped, and their gateways repeat them.
 const MAX_WAITING_QUERY_COUNT: usize = 1 << 16;

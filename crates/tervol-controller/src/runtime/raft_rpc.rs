@@ -1,196 +1,38 @@
-//! Both ends of the RPCs between controllers: JSON over the API listener, for the controller role only.
+//! The serving end of the RPCs between controllers, for the controller role only.
 
-use std::collections::BTreeMap;
-use std::error::Error;
-use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
+use openraft::Vote;
 use openraft::async_runtime::WatchReceiver;
-use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
-use openraft::network::v2::RaftNetworkV2;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
 };
-use openraft::type_config::alias::{LogIdOf, VoteOf};
-use openraft::{EmptyNode, RaftNetworkFactory, Vote};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use openraft::type_config::alias::{LogIdOf, StoredMembershipOf, VoteOf};
+use tervol_api::ApiError;
 use tervol_protocol::NodeId;
 use tervol_transport::{Identity, Role};
 
+use super::context::{Context, Raft};
 use super::enrollment::{Barrier, Enrollment};
-use super::format::FORMAT_VERSION;
+use super::format::{Batch, FORMAT_VERSION, TypeConfig};
+use super::history_exchange::find_history;
 use super::leader_transfer::{can_campaign, list_standby_nodes};
-use super::peer_connections::PeerConnections;
+use super::membership::Candidate;
+use super::peers::{AppendResponse, GROUP_HEADER, NODE_VERSION_HEADER, VERSION_HEADER};
 use super::recovery::History;
-use super::snapshot_file::{Snapshot, decode_with_header, encode_with_header};
-use super::{Batch, Context, Raft, RuntimeConfig, TypeConfig, compute_member_id};
-use tervol_api::ApiError;
+use super::snapshot_file::{Snapshot, decode_with_header};
 
-pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
-/// Entries and snapshots travel in their stored encoding, so the two formats share one version.
-const VERSION_HEADER: &str = "tervol-format-version";
-const GROUP_HEADER: &str = "tervol-group-id";
 pub(super) const MAX_BODY_BYTES: usize = 1 << 30;
-
-/// [`AppendResult`], which has no serde implementation.
-#[derive(Serialize, Deserialize)]
-enum AppendResponse {
-    Matched(Option<LogIdOf<TypeConfig>>),
-    Conflict { log_id: LogIdOf<TypeConfig>, hint: Option<Vec<LogIdOf<TypeConfig>>> },
-    HigherVote(VoteOf<TypeConfig>),
-}
-
-pub(super) struct Peers {
-    connections: PeerConnections,
-    timeout: Duration,
-    retry_delay: Duration,
-    /// Empty until this member is enrolled.
-    pub group_id: OnceLock<u64>,
-    /// Name and address, by Raft node ID.
-    pub members: BTreeMap<u64, (String, String)>,
-}
-
-impl Peers {
-    pub fn new(config: &RuntimeConfig, group_id: Option<u64>) -> reqwest::Result<Self> {
-        let timeouts = config.options.compute_timeouts();
-        let source_ip = Some(config.api_listen_address.ip()).filter(|ip| !ip.is_unspecified());
-        Ok(Self {
-            connections: PeerConnections::new(config.credentials.clone(), source_ip, timeouts.failure)?,
-            group_id: group_id.map(OnceLock::from).unwrap_or_default(),
-            timeout: timeouts.raft_rpc,
-            retry_delay: timeouts.raft_heartbeat_interval,
-            members: config.members.clone().into_iter().map(|member| (compute_member_id(&member.0), member)).collect(),
-        })
-    }
-
-    /// The path names the destination, so a wrong address cannot make one controller count as two.
-    fn build_request(&self, member_id: u64, method: &str) -> reqwest::RequestBuilder {
-        let (name, address) = &self.members[&member_id];
-        let request = self
-            .connections
-            .get_client()
-            .post(format!("https://{address}/raft/v1/{name}/{method}"))
-            .header(VERSION_HEADER, FORMAT_VERSION);
-        self.group_id.get().into_iter().fold(request, |request, group_id| request.header(GROUP_HEADER, *group_id))
-    }
-
-    /// Returns true if the member refuses connections. While it runs, the answer takes `Timeouts::exit_watch`.
-    pub async fn has_exited(&self, member_id: u64) -> bool {
-        let Err(error) = self.build_request(member_id, "watch").timeout(self.timeout).send().await else {
-            return false;
-        };
-        let causes = std::iter::successors(error.source(), |&cause| cause.source());
-        causes
-            .filter_map(|cause| cause.downcast_ref::<io::Error>())
-            .any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
-    }
-
-    pub async fn call<T: DeserializeOwned>(
-        &self,
-        member_id: u64,
-        method: &str,
-        body: &impl Serialize,
-    ) -> Result<T, Unreachable<TypeConfig>> {
-        self.execute_request(self.build_request(member_id, method).json(body).timeout(self.timeout)).await
-    }
-
-    async fn execute_request<T: DeserializeOwned>(
-        &self,
-        request: reqwest::RequestBuilder,
-    ) -> Result<T, Unreachable<TypeConfig>> {
-        let response = request.send().await.map_err(|error| Unreachable::new(&error))?;
-        self.connections.check_sender(&response).map_err(|error| Unreachable::new(&error))?;
-        let result = async { response.error_for_status()?.json().await };
-        result.await.map_err(|error: reqwest::Error| Unreachable::new(&error))
-    }
-}
-
-pub(super) struct PeerClient {
-    peers: Arc<Peers>,
-    member_id: u64,
-}
-
-impl RaftNetworkFactory<TypeConfig> for Arc<Peers> {
-    type Network = PeerClient;
-
-    async fn new_client(&mut self, member_id: u64, _node: &EmptyNode) -> PeerClient {
-        PeerClient { peers: self.clone(), member_id }
-    }
-}
-
-type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
-
-impl RaftNetworkV2<TypeConfig> for PeerClient {
-    type SnapshotData = Vec<u8>;
-
-    async fn append_entries(
-        &mut self,
-        request: AppendEntriesRequest<TypeConfig>,
-        _: RPCOption,
-    ) -> RpcResult<AppendResult<TypeConfig>> {
-        Ok(match self.peers.call(self.member_id, "append", &request).await? {
-            AppendResponse::Matched(log_id) => Ok(log_id),
-            AppendResponse::Conflict { log_id, hint } => {
-                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
-            }
-            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-        })
-    }
-
-    async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> RpcResult<VoteResponse<TypeConfig>> {
-        Ok(self.peers.call(self.member_id, "vote", &request).await?)
-    }
-
-    async fn pre_vote(
-        &mut self,
-        request: VoteRequest<TypeConfig>,
-        _: RPCOption,
-    ) -> RpcResult<VoteResponse<TypeConfig>> {
-        Ok(self.peers.call(self.member_id, "pre-vote", &request).await?)
-    }
-
-    async fn full_snapshot(
-        &mut self,
-        vote: VoteOf<TypeConfig>,
-        snapshot: Snapshot,
-        cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
-    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
-        let body =
-            encode_with_header(&(vote, snapshot.meta), &snapshot.snapshot).map_err(|error| Unreachable::new(&error))?;
-        let request = self.peers.build_request(self.member_id, "snapshot").body(body).timeout(SNAPSHOT_TIMEOUT);
-        tokio::select! {
-            response = self.peers.execute_request(request) => Ok(response?),
-            closed = cancellation => Err(closed.into()),
-        }
-    }
-
-    async fn transfer_leader(
-        &mut self,
-        request: TransferLeaderRequest<TypeConfig>,
-        _: RPCOption,
-    ) -> RpcResult<TransferLeaderResponse<TypeConfig>> {
-        Ok(self.peers.call(self.member_id, "transfer", &request).await?)
-    }
-
-    fn backoff(&self) -> Option<openraft::network::Backoff> {
-        // Shorter than the election timeout, so that a restarted member hears the leader before it campaigns.
-        Some(openraft::network::Backoff::new(std::iter::repeat(self.peers.retry_delay)))
-    }
-}
 
 pub(super) fn build_router(context: &Arc<Context>) -> Router<Arc<Context>> {
     let routes = Router::new()
@@ -204,11 +46,17 @@ pub(super) fn build_router(context: &Arc<Context>) -> Router<Arc<Context>> {
         .route("/transfer", post(handle_transfer))
         .route_layer(middleware::from_fn_with_state(context.clone(), admit_group_member))
         .route("/enrollment", post(handle_enrollment))
+        .route("/candidate", post(handle_candidate))
+        .route("/membership", post(handle_membership))
         .route("/watch", post(handle_watch))
         .route("/barrier", post(handle_barrier))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(middleware::from_fn(admit_controller));
+        .layer(middleware::from_fn_with_state(context.clone(), admit_controller));
     Router::new().nest(&format!("/raft/v1/{}", context.name), routes)
+}
+
+fn find_group_id(headers: &HeaderMap) -> Option<u64> {
+    headers.get(GROUP_HEADER)?.to_str().ok()?.parse().ok()
 }
 
 /// A directory from before a controller recovery has an unrelated log, which must neither vote nor be replicated.
@@ -220,7 +68,7 @@ async fn admit_group_member(
 ) -> Result<Response, StatusCode> {
     static IS_MISMATCH_LOGGED: AtomicBool = AtomicBool::new(false);
     let group_id = *context.peers.group_id.get().ok_or(UNAVAILABLE)?;
-    let peer_group_id = request.headers().get(GROUP_HEADER).and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
+    let peer_group_id = find_group_id(request.headers());
     if peer_group_id == Some(group_id) {
         return Ok(next.run(request).await);
     }
@@ -231,6 +79,7 @@ async fn admit_group_member(
 }
 
 async fn admit_controller(
+    State(context): State<Arc<Context>>,
     Extension(peer): Extension<Identity>,
     request: Request,
     next: Next,
@@ -239,6 +88,11 @@ async fn admit_controller(
     static IS_MISMATCH_LOGGED: AtomicBool = AtomicBool::new(false);
     if peer.role != Role::Controller {
         return Err(ApiError::Forbidden);
+    }
+    if let Some(Ok(version)) =
+        request.headers().get(NODE_VERSION_HEADER).map(|value| serde_json::from_slice(value.as_bytes()))
+    {
+        context.node_versions.record_version(&peer, version);
     }
     let peer_version = request.headers().get(VERSION_HEADER).and_then(|value| value.to_str().ok()).unwrap_or("none");
     if peer_version.parse() != Ok(FORMAT_VERSION) {
@@ -264,7 +118,7 @@ fn get_raft(context: &Context) -> Result<&Raft, StatusCode> {
 
 fn get_voting_raft<'a>(context: &'a Context, request: &VoteRequest<TypeConfig>) -> Result<&'a Raft, StatusCode> {
     let may_vote =
-        context.is_voter.load(Ordering::Acquire) && context.lock_recovery().is_log_sufficient(request.last_log_id);
+        context.is_voter.load(Ordering::Acquire) && context.recovery.lock().is_log_sufficient(request.last_log_id);
     context.raft.get().filter(|_| may_vote).ok_or(UNAVAILABLE)
 }
 
@@ -339,11 +193,28 @@ async fn handle_snapshot(
 }
 
 async fn handle_enrollment(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Enrollment> {
-    Json(context.get_enrollment())
+    Json(context.enrollment.lock().clone())
+}
+
+async fn handle_candidate(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Candidate> {
+    Json(Candidate::describe_controller(&context))
+}
+
+/// A member starts Raft only once most voters have answered it, and they may all have been replaced while it was down.
+async fn handle_membership(
+    State(context): State<Arc<Context>>,
+    headers: HeaderMap,
+    Json(membership): Json<StoredMembershipOf<TypeConfig>>,
+) -> Json<()> {
+    let is_own_group = context.peers.group_id.get().is_none_or(|group_id| find_group_id(&headers) == Some(*group_id));
+    if is_own_group && context.raft.get().is_none() && membership.log_id() > context.members.get_membership().log_id() {
+        context.members.set_membership(membership);
+    }
+    Json(())
 }
 
 async fn handle_history(State(context): State<Arc<Context>>, Json(()): Json<()>) -> HandlerResult<History> {
-    context.find_history().await.map(Json).ok_or(UNAVAILABLE)
+    find_history(&context).await.map(Json).ok_or(UNAVAILABLE)
 }
 
 async fn handle_standby_nodes(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Vec<(NodeId, bool)>> {

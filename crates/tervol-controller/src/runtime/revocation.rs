@@ -4,9 +4,9 @@ use std::convert::Infallible;
 
 use tervol_transport::Credentials;
 
-use super::Context;
 use super::actor::run_without_actor;
-use super::driver::commit_commands;
+use super::commit::commit_commands;
+use super::context::Context;
 use crate::{ClusterState, Command};
 use tervol_api::ApiError;
 

@@ -11,8 +11,8 @@ use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::compute_checksum;
 
-use super::TypeConfig;
 use super::database::build_damage_error;
+use super::format::TypeConfig;
 
 pub(super) const FILE_NAME: &str = "controller.snapshot";
 const TEMPORARY_FILE_NAME: &str = "controller.partial";

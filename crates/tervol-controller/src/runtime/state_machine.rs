@@ -10,9 +10,10 @@ use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::task::spawn_blocking;
 
+use super::format::{Batch, TypeConfig};
 use super::migration::ReplayedState;
+use super::shared_core::SharedCore;
 use super::snapshot_file::{Snapshot, SnapshotFile, get_next_index};
-use super::{Batch, SharedCore, TypeConfig};
 
 /// Commands between snapshots, which bounds both the log's memory and the replay after a restart.
 const MIN_SNAPSHOT_COMMAND_COUNT: usize = 4000;

@@ -6,10 +6,11 @@ use std::path::Path;
 
 use tempfile::TempDir;
 
+use super::config::RuntimeError;
 use super::database::Database;
 use super::startup_states::encode_distinct_states;
 use super::stored_state::load_stored_state;
-use super::{RuntimeError, database, snapshot_file};
+use super::{database, snapshot_file};
 
 /// Returns the encoded state after the directory's last log entry, which need not have been committed. The states that
 /// a locked leader has overwritten precede it.
@@ -20,7 +21,7 @@ pub async fn read_surviving_state(directory: &Path) -> Result<Vec<u8>, RuntimeEr
         RuntimeError::Storage { error, .. } => wrap_error(error),
         error => error,
     })?;
-    let log_state = load_stored_state(copy.path(), &database).await.map_err(wrap_error)?;
+    let (log_state, _) = load_stored_state(copy.path(), &database).await.map_err(wrap_error)?;
     encode_distinct_states(&database, log_state).map_err(wrap_error)
 }
 

@@ -68,6 +68,19 @@ impl Cluster {
         Self { authority, configs, running: BTreeMap::new(), _directory: directory }
     }
 
+    /// Configures a further controller, which no other configuration lists.
+    pub fn add_config(&mut self, name: &str) {
+        let mut config = RuntimeConfig {
+            credentials: self.issue_credentials(name, Role::Controller),
+            data_directory: self.get_directory(NAMES[0]).with_file_name(name),
+            listen_address: allocate_address(),
+            api_listen_address: allocate_address(),
+            ..self.configs[NAMES[0]].clone()
+        };
+        config.members.insert(name.into(), config.api_listen_address.to_string());
+        self.configs.insert(name.into(), config);
+    }
+
     pub fn start_controller(&mut self, name: &str) {
         let config = self.configs[name].clone();
         let (stop_sender, stop_receiver) = oneshot::channel();

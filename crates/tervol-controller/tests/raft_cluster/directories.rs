@@ -7,10 +7,10 @@ use tervol_controller::runtime;
 
 use crate::cluster::*;
 
-const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+pub const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const VALUE_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
-fn open_database(directory: &Path) -> redb::Database {
+pub fn open_database(directory: &Path) -> redb::Database {
     redb::Database::open(directory.join("controller.redb")).unwrap()
 }
 

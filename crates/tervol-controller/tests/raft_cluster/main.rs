@@ -2,6 +2,7 @@
 
 mod cluster;
 mod directories;
+mod interrupted_changes;
 mod mock_server;
 mod retries;
 mod revocations;

@@ -172,7 +172,7 @@ async fn keep_later_credentials_after_retried_revocation() {
 }
 
 #[tokio::test]
-async fn send_no_retry_and_no_limits_to_controller_of_another_version() {
+async fn send_no_retry_to_controller_of_another_version() {
     static METHODS: Mutex<Vec<Method>> = Mutex::new(Vec::new());
     let router = axum::Router::new().fallback(async |method: Method| {
         METHODS.lock().push(method);
@@ -188,7 +188,7 @@ async fn send_no_retry_and_no_limits_to_controller_of_another_version() {
         assert!(matches!(result, Err(ClientError::IncompatibleResponse { .. })), "result={result:?}");
     }
     let changes = Vec::from_iter(METHODS.lock().drain(..).filter(|method| *method != Method::GET));
-    assert_eq!(changes, [Method::POST]);
+    assert_eq!(changes, [Method::POST, Method::PUT]);
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod access;
 mod authorization;
+mod cluster_info;
 mod connect;
 mod connection;
 mod frame;
@@ -32,8 +33,8 @@ use tokio::task::JoinSet;
 
 use self::access::AccessMonitor;
 use self::authorization::is_authorized;
-pub use self::connect::StandbyNodes;
-use self::connect::{Connector, Established, accept_connections, bind_listener, maintain_connection};
+use self::connect::{Connector, Established, accept_connections, bind_listener, maintain_connections};
+pub use self::connect::{NodeVersions, StandbyNodes};
 pub use self::frame::{FrameDecoder, FrameError, MAX_FRAME_BYTES};
 use self::links::{LinkTable, Priority};
 use self::polling::{Poller, count_guest_read_bytes};
@@ -149,8 +150,8 @@ impl Network {
                 connection_sender.clone(),
             ));
         }
-        for address in controller_addresses {
-            network.tasks.spawn(maintain_connection(connector.clone(), address, connection_sender.clone()));
+        if !controller_addresses.is_empty() {
+            network.tasks.spawn(maintain_connections(connector, controller_addresses, connection_sender));
         }
         Ok(network)
     }
@@ -442,6 +443,9 @@ impl Network {
         }
         for message in self.received_messages.drain(..) {
             let Some(message) = self.access.intercept_message(link, message) else { continue };
+            if source == NodeId::Controller && cluster_info::intercept_message(&self.connector, &message) {
+                continue;
+            }
             if !is_authorized(source, &message) {
                 link.close(&"the peer sent a message that its role may not send");
                 break;
@@ -504,6 +508,7 @@ impl Network {
         }
         self.links[index].add_connection(established, &self.connector);
         self.access.send_all_revocations(&mut self.links[index]);
+        self.send_added_controllers(index);
     }
 
     /// Bounds the age of the messages that wait for a leader. Their senders repeat them.

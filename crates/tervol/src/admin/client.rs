@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tervol_api::VolumeIdentity;
 use tervol_api::client::ApiClient;
 use tervol_protocol::{ClusterId, ExportIds, ExportMode, ExportName};
-use tervol_transport::{Credentials, RevocationStore};
+use tervol_transport::{ClusterInfoFile, Credentials, RevocationStore};
 
 use super::TlsGateway;
 use crate::address::validate_controllers;
@@ -46,13 +46,17 @@ impl Client {
         let credentials_path = directory.join(config.credentials);
         let credentials = Credentials::load(&credentials_path)?;
         credentials.check_certificate(&credentials.get_certificate())?;
-        let store = RevocationStore::open(credentials.clone(), select_revocation_directory(&credentials_path));
+        let state_directory = select_revocation_directory(&credentials_path);
+        let info_file = ClusterInfoFile::new(state_directory.clone(), credentials.get_identity(), &config.controllers);
+        let store = RevocationStore::open(credentials.clone(), state_directory);
         for gateway in config.tls_gateways.values_mut() {
             gateway.certificate_directory = directory.join(&gateway.certificate_directory);
         }
         Ok(Self {
             tls_gateways: config.tls_gateways,
-            api: ApiClient::new(&credentials, validate_controllers(config.controllers)?)?.with_revocation_store(store),
+            api: ApiClient::new(&credentials, validate_controllers(config.controllers)?)?
+                .with_revocation_store(store)
+                .with_cluster_info_file(info_file),
             credentials,
             socket_paths: config.gateways.into_iter().map(|(name, path)| (name, directory.join(path))).collect(),
         })

@@ -12,7 +12,7 @@ pub const NODE_PORT: u16 = 7100;
 pub const API_PORT: u16 = 7101;
 pub const METRICS_PORT: u16 = 7102;
 pub const NBD_PORT: u16 = 7103;
-pub const CONTROLLER_COUNT: u8 = 3;
+pub const MAX_CONTROLLER_COUNT: u8 = 14;
 pub const MAX_GATEWAY_COUNT: u8 = 40;
 pub const MAX_SERVER_COUNT: u8 = 200;
 /// The 107 bytes of a Unix socket path, less `/gateway-40.sock` and a margin for the gateway's temporary names.

@@ -57,11 +57,14 @@ impl LocalCluster {
         let previous = state.settings;
         let settings = settings.merge_with(state.settings);
         ensure!(
-            settings.server_count >= previous.server_count && settings.gateway_count >= previous.gateway_count,
-            "cannot remove nodes: {} has {} servers and {} gateways",
+            settings.server_count >= previous.server_count
+                && settings.gateway_count >= previous.gateway_count
+                && usize::from(settings.controller_count.unwrap_or(0)) >= state.iter_nodes(Role::Controller).count(),
+            "cannot remove nodes: {} has {} servers and {} gateways, besides {} controllers",
             directory.display(),
             state.iter_nodes(Role::Server).count(),
-            state.iter_nodes(Role::Gateway).count()
+            state.iter_nodes(Role::Gateway).count(),
+            state.iter_nodes(Role::Controller).count()
         );
         let is_stale = !settings.has_same_node_options(previous) || state.directory != directory;
         if is_stale && state.nodes.iter().any(|node| node.find_running_process().is_some()) {

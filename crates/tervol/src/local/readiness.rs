@@ -10,7 +10,7 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::POLL_INTERVAL;
-use super::addresses::METRICS_PORT;
+use super::addresses::{API_PORT, METRICS_PORT};
 use super::files::get_socket_path;
 use super::state::{ClusterState, NodeState};
 use crate::admin::Client;
@@ -44,6 +44,15 @@ pub async fn wait_for_cluster(state: &ClusterState, client: &Client) -> Result<(
     };
     if let Err(error) = wait_until(&[], ELECTION_TIMEOUT, check_volumes).await {
         eprintln!("warning: {error:#}");
+    }
+    let members = client.api.get_status().await?.controllers;
+    for node in state.iter_nodes(Role::Controller).filter(|node| members.iter().all(|member| member.name != node.name))
+    {
+        eprintln!(
+            "{0} is not a member. To add it: tervol controller add {0} {1}",
+            node.name,
+            node.format_address(API_PORT)
+        );
     }
     Ok(())
 }

@@ -7,10 +7,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tervol_transport::Role;
 
-use super::addresses::{CONTROLLER_COUNT, MAX_GATEWAY_COUNT, MAX_SERVER_COUNT, METRICS_PORT, get_node_ip};
+use super::addresses::{MAX_CONTROLLER_COUNT, MAX_GATEWAY_COUNT, MAX_SERVER_COUNT, METRICS_PORT, get_node_ip};
 use super::process::Process;
 use crate::node::parse_failure_timeout;
 
+const DEFAULT_CONTROLLER_COUNT: u8 = 3;
 const DEFAULT_SERVER_COUNT: u8 = 4;
 
 /// An omitted option keeps the value of an existing cluster.
@@ -19,6 +20,9 @@ pub struct Settings {
     /// Number of storage servers; an existing cluster can grow [default: 4]
     #[arg(long = "servers", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_SERVER_COUNT.into()))]
     pub server_count: Option<u8>,
+    /// Number of controllers; further ones of an existing cluster wait for `tervol controller add` [default: 3]
+    #[arg(long = "controllers", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_CONTROLLER_COUNT.into()))]
+    pub controller_count: Option<u8>,
     /// Number of gateways [default: 1]
     #[arg(long = "gateways", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_GATEWAY_COUNT.into()))]
     pub gateway_count: Option<u8>,
@@ -48,6 +52,7 @@ impl Settings {
     pub fn merge_with(self, previous: Self) -> Self {
         Self {
             server_count: self.server_count.or(previous.server_count).or(Some(DEFAULT_SERVER_COUNT)),
+            controller_count: self.controller_count.or(previous.controller_count).or(Some(DEFAULT_CONTROLLER_COUNT)),
             gateway_count: self.gateway_count.or(previous.gateway_count).or(Some(1)),
             replacement_delay: self.replacement_delay.or(previous.replacement_delay),
             failure_timeout: self.failure_timeout.or(previous.failure_timeout),
@@ -59,7 +64,8 @@ impl Settings {
     }
 
     pub fn has_same_node_options(self, other: Self) -> bool {
-        Self { server_count: other.server_count, gateway_count: other.gateway_count, ..self } == other
+        let Self { controller_count, server_count, gateway_count, .. } = other;
+        Self { controller_count, server_count, gateway_count, ..self } == other
     }
 }
 
@@ -114,7 +120,7 @@ impl ClusterState {
         let previous_nodes = std::mem::take(&mut self.nodes);
         self.directory = directory.into();
         let node_counts = [
-            (Role::Controller, Some(CONTROLLER_COUNT)),
+            (Role::Controller, self.settings.controller_count),
             (Role::Server, self.settings.server_count),
             (Role::Gateway, self.settings.gateway_count),
         ];

@@ -2,6 +2,7 @@
 
 mod audit;
 mod connections;
+mod controller_membership;
 mod controller_migration;
 mod diverged_controllers;
 mod enforcement;

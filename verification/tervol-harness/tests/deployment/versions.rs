@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tervol_harness::known_issue::expect_intermittent_failure;
+use tervol_harness::process::{locate_binary, run_command};
+use tervol_harness::upgrade::{UpgradeArguments, VersionOverride, run_upgrade};
+use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
 use tervol_protocol::compute_checksum;
 use tervol_transport::Role;
 
@@ -68,6 +71,71 @@ fn refuse_other_versions() -> Result<()> {
     transaction.commit()?;
     drop(database);
     assert_error(cluster.start_node("controller-1"), "format_version=9999 is not supported: expected");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn upgrade_and_roll_back_mixed_versions_under_load() -> Result<()> {
+    let (old_binary, new_binary) = (locate_binary()?, locate_binary()?);
+    run_upgrade(&UpgradeArguments { old_binary, new_binary, old_version: Some(5), joint_restart: false })
+}
+
+/// The stopped node `name` must exit without changing its directory, and the status must name it.
+fn check_start_refused(cluster: &LocalCluster, name: &str, expected: &str) -> Result<()> {
+    let directory = cluster.get_node(name)?.data_directory;
+    let hash_files =
+        || run_command(std::process::Command::new("find").arg(&directory).args("-type f -exec cksum {} +".split(' ')));
+    let hashes = hash_files()?;
+    assert_error(cluster.start_node(name), expected);
+    assert_eq!(hash_files()?, hashes, "name={name}");
+    let status = run_line(cluster, "status")?;
+    assert!(status.contains(&format!("{name} is refused, because {expected}")), "{status}");
+    Ok(())
+}
+
+#[test]
+fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
+    let version_override = VersionOverride::create(Some(5))?;
+    let extra_arguments = ["--wal-size", "8MiB"].map(String::from).into();
+    let cluster = LocalCluster::start(ClusterOptions {
+        environment: version_override.build_environment(),
+        extra_arguments,
+        ..Default::default()
+    })?;
+    let volume = cluster.create_volume("db", MIB)?;
+    volume.fill()?;
+    let check_each_role = |version, expected| {
+        ["controller-1", "server-1", "gateway-1"].into_iter().try_for_each(|name| {
+            wait_for_controllers(&cluster)?;
+            cluster.kill_node(name)?;
+            version_override.set_version(Some(version))?;
+            check_start_refused(&cluster, name, expected)?;
+            version_override.set_version(None)?;
+            cluster.start_node(name)
+        })
+    };
+    check_each_role(6, "cluster_version=5 is outside supported_versions=6..=6")?;
+
+    ["controller-2", "server-2", "server-3", "server-4"].into_iter().try_for_each(|name| cluster.restart_node(name))?;
+    wait_for_controllers(&cluster)?;
+    assert_error(run_line(&cluster, "upgrade finalize --ignore-offline"), "is not supported by controller-3");
+    cluster.kill_node("controller-3")?;
+    wait_until(TIMEOUT, || cluster.check_refusal(&["upgrade", "finalize"], "start controller-3"))?;
+    run_line(&cluster, "upgrade finalize --ignore-offline")?;
+    version_override.set_version(Some(5))?;
+    cluster.start_node("controller-3")?;
+    wait_for_log(&cluster, "controller-3", "refusing a log entry")?;
+    assert!(run_line(&cluster, "status")?.contains("controller-3 is refused"));
+    version_override.set_version(None)?;
+    cluster.restart_node("controller-3")?;
+
+    let expected = "cluster_version=6 is outside supported_versions=5..=5";
+    check_each_role(5, expected)?;
+    version_override.set_version(Some(5))?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::HUP)?;
+    wait_for_log(&cluster, "gateway-1", &format!("refuses to take over: error: {expected}"))?;
+    volume.read_back()?;
     cluster.close();
     Ok(())
 }

@@ -11,12 +11,13 @@ use openraft::async_runtime::WatchReceiver;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership};
-use crate::runtime::compute_member_id;
-use crate::runtime::recovery::confirm_member_caught_up;
+use crate::runtime::history_exchange::confirm_member_caught_up;
+use crate::runtime::members::compute_member_id;
 use tervol_api::{ClusterStatus, ControllerStatus, ExpiringCredentials};
 
 /// That of the alert `TervolCredentialsExpiring`.
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+const MAX_REFUSED_NODE_COUNT: usize = 200;
 const MAX_EXPIRING_CREDENTIALS_COUNT: usize = 200;
 
 pub(super) fn build_routes() -> Routes {
@@ -45,6 +46,9 @@ async fn get_status(State(context): SharedContext) -> ApiResult {
 pub(in crate::runtime) fn add_runtime_status(context: &Context, status: &mut ClusterStatus) {
     status.leader = context.name.clone();
     status.controllers = list_controllers(context);
+    let cluster_version = tervol_protocol::ClusterVersion(status.cluster_version);
+    status.refused_nodes =
+        super::upgrade::iter_refused_nodes(context, cluster_version).take(MAX_REFUSED_NODE_COUNT).collect();
     let now = SystemTime::now();
     let mut certificates = context.credentials.list_expiring_certificates(now + EXPIRY_WARNING_PERIOD);
     certificates.sort_by_key(|certificate| (certificate.expires_at, certificate.serial));
@@ -58,17 +62,26 @@ pub(in crate::runtime) fn add_runtime_status(context: &Context, status: &mut Clu
         .collect();
 }
 
-fn list_controllers(context: &Context) -> Vec<ControllerStatus> {
+pub(super) fn list_controllers(context: &Context) -> Vec<ControllerStatus> {
     let heartbeats =
         context.raft.get().and_then(|raft| raft.metrics().borrow_watched().heartbeat.clone()).unwrap_or_default();
-    let mut controllers: Vec<_> = (context.peers.members.iter())
-        .map(|(member_id, (name, address))| {
-            let is_leader = *name == context.name;
-            let acknowledged_at = heartbeats.get(member_id).copied().flatten();
+    let voter_ids = context.members.list_voter_ids();
+    let mut controllers: Vec<_> = (context.members.list_nodes().into_iter())
+        .map(|(member_id, node)| {
+            let is_leader = node.name == context.name;
+            let acknowledged_at = heartbeats.get(&member_id).copied().flatten();
             let is_reachable =
                 is_leader || acknowledged_at.is_some_and(|time| time.elapsed() < context.timeouts.failure);
-            let is_caught_up = context.lock_recovery().is_member_caught_up(*member_id);
-            ControllerStatus { name: name.clone(), address: address.clone(), is_leader, is_reachable, is_caught_up }
+            let is_caught_up = context.recovery.lock().is_member_caught_up(member_id);
+            let is_learner = !voter_ids.contains(&member_id);
+            ControllerStatus {
+                name: node.name,
+                address: node.api_address,
+                is_leader,
+                is_reachable,
+                is_caught_up,
+                is_learner,
+            }
         })
         .collect();
     controllers.sort_by(|left, right| left.name.cmp(&right.name));

@@ -8,7 +8,7 @@ use tervol_protocol::{ReplicaId, VolumeId};
 use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state, read_status};
-use crate::runtime::driver::commit_commands;
+use crate::runtime::commit::commit_commands;
 use crate::runtime::format::decode_states;
 use crate::runtime::raft_rpc::MAX_BODY_BYTES;
 use crate::state::validate_grant;

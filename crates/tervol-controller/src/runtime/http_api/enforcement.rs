@@ -116,7 +116,7 @@ impl AffectedVolumes {
             .or_else(|| self.deleted.as_ref().map(|volume| format!("the replicas of volume={}", volume.name)))
             .or_else(|| self.with_snapshot_reader.first().map(|name| format!("all replicas of volume={name}")))
             .or_else(|| self.node_ids.first().map(describe_node))
-            .or_else(|| self.member_ids.first().map(|id| format!("controller={}", context.peers.members[id].0)))
+            .or_else(|| self.member_ids.first().map(|id| format!("controller={}", context.members.get_name(*id))))
     }
 }
 

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use super::Context;
 use crate::Command;
-use crate::runtime::driver::commit_commands;
+use crate::runtime::commit::commit_commands;
 use tervol_api::ApiError;
 
 /// Returns a token that only a repetition of `request` has, so a reused `token` never suppresses another request.

@@ -6,6 +6,7 @@ mod activity;
 mod authorization;
 mod cluster;
 mod controller_recovery;
+mod controllers;
 mod enforcement;
 mod events;
 mod grants;
@@ -21,6 +22,7 @@ mod servers;
 mod snapshots;
 mod space;
 mod updates;
+mod upgrade;
 mod volumes;
 
 use std::sync::Arc;
@@ -36,7 +38,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 pub(super) use self::cluster::add_runtime_status;
 pub use self::openapi::build_openapi;
-use super::Context;
+use super::context::Context;
 use crate::{AdminReply, AdminRequest, StatusReader};
 use tervol_api::ApiError;
 
@@ -66,6 +68,7 @@ fn collect_routes() -> Routes {
         .merge(activity::build_routes())
         .merge(cluster::build_routes())
         .merge(controller_recovery::build_routes())
+        .merge(controllers::build_routes())
         .merge(events::build_routes())
         .merge(grants::build_routes())
         .merge(imports::build_routes())
@@ -78,6 +81,7 @@ fn collect_routes() -> Routes {
         .merge(servers::build_routes())
         .merge(snapshots::build_routes())
         .merge(updates::build_routes())
+        .merge(upgrade::build_routes())
         .merge(volumes::build_routes())
 }
 
@@ -87,6 +91,7 @@ pub(super) fn build_router(context: Arc<Context>) -> Router<Arc<Context>> {
         .layer(middleware::map_response(convert_rejection))
         .layer(middleware::from_fn_with_state(context.clone(), acknowledgment::delay_response))
         .layer(middleware::from_fn_with_state(context.clone(), revocations::add_version_header))
+        .layer(middleware::from_fn_with_state(context.clone(), controllers::add_controllers_header))
         .layer(middleware::from_fn_with_state(context, revocations::record_client))
         .layer(middleware::from_fn(authorization::authorize_request))
 }

@@ -22,7 +22,7 @@ async fn get_page(State(context): SharedContext, Query(query): Query<PageQuery>)
         Page::collect(&locked.core.read_status(now)?, query)?
     };
     add_runtime_status(&context, &mut page.status);
-    let history = context.lock_history().clone();
+    let history = context.history.lock().clone();
     // A large cluster takes milliseconds to render, which must not delay a failover.
     let html = tokio::task::spawn_blocking(move || page.render_html(&history)).await.expect("rendering does not panic");
     Ok((get_response_headers(), html).into_response())

@@ -15,7 +15,8 @@ use utoipa_axum::routes;
 use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached};
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state};
 use crate::runtime::actor::find_actor_certificate;
-use crate::runtime::driver::commit_commands;
+use crate::runtime::commit::commit_commands;
+use crate::runtime::format::ControllerNode;
 use crate::runtime::revocation::{publish_revocations, record_certificates};
 use crate::{ClusterState, Command};
 use tervol_api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry, ServerMode};
@@ -89,7 +90,10 @@ pub(super) async fn commit_client(context: &Context) -> Result<(), ApiError> {
 fn is_identity_known(context: &Context, state: &ClusterState, identity: &Identity) -> bool {
     let holder = identity.get_holder();
     let is_in_use = match identity.role {
-        Role::Controller => context.peers.members.values().any(|(name, _)| *name == identity.name),
+        Role::Controller => {
+            context.members.list_nodes().values().any(|node| node.name == identity.name)
+                || state.get_used_serial(&holder) > 0
+        }
         Role::Server => state.get_servers().contains_key(&ServerId::from_name(&identity.name)),
         Role::Gateway => state.find_gateway_name(GatewayId::from_name(&identity.name)).is_some(),
         _ => state.has_api_client(&holder),
@@ -154,7 +158,7 @@ fn list_accessible_volumes(context: &Context, state: &ClusterState, identity: &I
                 .node_ids
                 .extend(holder_ids.filter(|id| state.find_gateway_name(*id).is_none()).map(NodeId::Gateway));
             // A follower acts on no server's message, and has the revocation before it can lead.
-            for (member_id, (name, _)) in &context.peers.members {
+            for (member_id, ControllerNode { name, .. }) in &context.members.list_nodes() {
                 if identity.role == Role::Controller && *name != context.name && !is_revoked(name, Role::Controller) {
                     volumes.member_ids.insert(*member_id);
                 }

@@ -10,14 +10,13 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 use tervol_protocol::ClusterId;
 
+use super::replay::replay_log;
 use crate::runtime::database::{Change, Database, build_damage_error};
 use crate::runtime::enrollment::{ENROLLMENT_KEY, Enrollment};
 use crate::runtime::format::{Batch, FORMAT_VERSION, TypeConfig, encode_entry};
 use crate::runtime::log_store::LogStore;
 use crate::runtime::snapshot_file::{SnapshotFile, validate_group_id};
-use crate::runtime::stored_state::replay_log;
 
-pub(in crate::runtime) const LEGACY_FORMAT_VERSIONS: [u32; 2] = [2, 5];
 /// Format 5 writes this key once the snapshot of format 2, which names no Raft group, has been replaced.
 const GROUP_REQUIRED_KEY: &str = "is_snapshot_group_required";
 

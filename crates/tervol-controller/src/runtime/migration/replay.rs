@@ -5,8 +5,12 @@ use std::io;
 use tervol_legacy_state as legacy;
 
 use crate::ClusterState;
+use crate::runtime::database::build_damage_error;
 use crate::runtime::format::{Batch, decode_state, encode_state, is_current_state};
+use crate::runtime::log_store::LogStore;
+use crate::runtime::snapshot_file::{Snapshot, get_next_index};
 use crate::state::convert_legacy_state;
+use openraft::EntryPayload;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(in crate::runtime) enum ReplayedState {
@@ -67,4 +71,20 @@ impl ReplayedState {
             Self::Current(state) => *state,
         }
     }
+}
+
+pub(in crate::runtime) fn replay_log(snapshot: Option<&Snapshot>, log_store: &LogStore) -> io::Result<ClusterState> {
+    let next_index = snapshot.map_or(0, get_next_index);
+    let index = log_store.get_first_index();
+    if index > next_index {
+        return Err(build_damage_error(format!("the log starts at index={index}, and no snapshot precedes it")));
+    }
+    let state = snapshot.map(|snapshot| ReplayedState::decode_snapshot(&snapshot.snapshot));
+    let mut state = state.transpose()?.unwrap_or_default();
+    for entry in log_store.list_entries(next_index..) {
+        if let EntryPayload::Normal(batch) = entry.payload {
+            state = state.apply_batch(&batch)?;
+        }
+    }
+    Ok(state.into_current())
 }

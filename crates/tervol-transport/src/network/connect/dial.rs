@@ -16,8 +16,7 @@ use super::hello::Hello;
 use super::socket_options::configure_socket;
 use super::standby::{REPORT_INTERVAL, encode_report};
 use crate::network::shard::Endpoint;
-use crate::pki::Role;
-use crate::pki::get_server_name;
+use crate::pki::{CertificateInfo, Role, get_server_name};
 use crate::resolver::resolve_address;
 use crate::tls::TlsStream;
 
@@ -35,29 +34,38 @@ impl Connector {
         let attempt = async {
             let socket = self.connect_host(address).await?;
             configure_socket(&socket, lane, &self.timeouts)?;
-            self.exchange_hellos(socket, endpoint, lane).await
+            let (stream, certificate) = self.authenticate_peer(socket, endpoint.peer).await?;
+            self.exchange_hellos(stream, certificate, endpoint, lane).await
         };
         timeout(handshake_timeout, attempt).await.unwrap_or(Err(HandshakeError::Timeout { timeout: handshake_timeout }))
     }
 
-    pub async fn exchange_hellos(
+    pub async fn authenticate_peer(
         &self,
         socket: TcpStream,
-        Endpoint { peer: expected, shard_key }: Endpoint,
-        lane: Lane,
-    ) -> Result<Established, HandshakeError> {
+        expected: NodeId,
+    ) -> Result<(TlsStream, CertificateInfo), HandshakeError> {
         let (config, role) = match expected {
             NodeId::Controller => (&self.controller_client_config, Role::Controller),
             _ => (&self.server_client_config, Role::Server),
         };
-        let (mut stream, peer) =
-            TlsStream::connect(socket, config.clone(), get_server_name(role), identify_peer).await?;
+        let (stream, peer) = TlsStream::connect(socket, config.clone(), get_server_name(role), identify_peer).await?;
         let (peer, certificate) = peer?;
         if peer != expected {
             return Err(HandshakeError::WrongPeer { expected, identity: certificate.identity });
         }
+        Ok((stream, certificate))
+    }
+
+    pub async fn exchange_hellos(
+        &self,
+        mut stream: TlsStream,
+        certificate: CertificateInfo,
+        Endpoint { peer, shard_key }: Endpoint,
+        lane: Lane,
+    ) -> Result<Established, HandshakeError> {
         stream.write_bytes(&self.build_hello(lane, shard_key).encode_to_vec()).await?;
-        if expected == NodeId::Controller {
+        if peer == NodeId::Controller {
             self.wait_for_leader_hello(&mut stream).await?;
         }
         let hello = Hello { lane, shard_key, ..Hello::read_from(&mut stream).await?? };

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::{ClientConfig, ServerConfig};
-use tervol_protocol::{ClusterId, Lane, NodeId, ShardIndex, ShardKey, VersionRange};
+use tervol_protocol::{ClusterId, ClusterInfo, Lane, NodeId, NodeVersion, ShardIndex, ShardKey, UnsupportedVersion};
 use tokio::sync::{oneshot, watch};
 
 use super::hello::{Hello, HelloError};
+use super::node_versions::NodeVersions;
 use super::standby::StandbyNodes;
 use crate::network::timeouts::Timeouts;
 use crate::pki::{CertificateInfo, Credentials, Identity, Role};
@@ -26,6 +27,8 @@ pub(crate) enum HandshakeError {
     DialedByController { identity: Identity },
     #[error("expected {expected:?}, but the address belongs to {identity}")]
     WrongPeer { expected: NodeId, identity: Identity },
+    #[error("{identity} is refused, because {error}")]
+    Unsupported { identity: Identity, error: UnsupportedVersion },
     #[error("no handshake within timeout={timeout:?}")]
     Timeout { timeout: Duration },
     #[error(transparent)]
@@ -49,6 +52,12 @@ pub(crate) struct Connector {
     /// The open connections on which a controller has sent its hello.
     pub(super) leader_count: watch::Sender<usize>,
     pub standby_nodes: StandbyNodes,
+    /// Empty except on a controller.
+    pub node_versions: NodeVersions,
+    /// A controller has it from its state, and any other node from the leader.
+    pub cluster_info: watch::Sender<ClusterInfo>,
+    /// The last refusal of this node by a controller.
+    pub(super) version_refusal: watch::Sender<Option<UnsupportedVersion>>,
 }
 
 impl Connector {
@@ -65,6 +74,9 @@ impl Connector {
             timeouts,
             leader_count: watch::Sender::new(0),
             standby_nodes: StandbyNodes::default(),
+            node_versions: NodeVersions::default(),
+            cluster_info: watch::Sender::default(),
+            version_refusal: watch::Sender::default(),
         }
     }
 
@@ -77,8 +89,11 @@ impl Connector {
     }
 
     pub(super) fn build_hello(&self, lane: Lane, shard_key: ShardKey) -> Hello {
+        let NodeVersion { supported_versions, release } = NodeVersion::get_local();
+        let cluster_version = self.cluster_info.borrow().version.filter(|_| self.is_controller());
         Hello {
-            versions: VersionRange::get_supported(),
+            versions: cluster_version.map_or(supported_versions, Into::into),
+            release,
             cluster_id: self.get_cluster_id(),
             lane,
             shard_key,

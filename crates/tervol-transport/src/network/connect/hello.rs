@@ -43,8 +43,9 @@ pub(crate) enum HelloError {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Hello {
-    /// The connection uses the highest version that both ends support.
+    /// A leader offers only the cluster version, so that it admits exactly the nodes that support it.
     pub versions: VersionRange,
+    pub release: Option<[u16; 3]>,
     /// `None` from a controller, and from a node that has received no config yet.
     pub cluster_id: Option<ClusterId>,
     pub lane: Lane,
@@ -66,6 +67,8 @@ struct HelloBody {
     leader_term: u64,
     #[n(3)]
     cluster_id: Option<ClusterId>,
+    #[n(4)]
+    release: Option<[u16; 3]>,
 }
 
 impl Hello {
@@ -79,8 +82,9 @@ impl Hello {
     }
 
     pub fn encode_to_vec(self) -> Vec<u8> {
-        let Self { versions, cluster_id, lane, shard_key, gateway_shard, incarnation, leader_term } = self;
-        let body = encode_tagged(&HelloBody { min_version: versions.min, incarnation, leader_term, cluster_id });
+        let Self { versions, release, cluster_id, lane, shard_key, gateway_shard, incarnation, leader_term } = self;
+        let body =
+            encode_tagged(&HelloBody { min_version: versions.min, incarnation, leader_term, cluster_id, release });
         let fields: [&[u8]; 5] = [
             &MAGIC.to_be_bytes(),
             &versions.max.0.to_be_bytes(),
@@ -113,7 +117,7 @@ impl Hello {
         [route, shard_index]: [u8; 2],
         body: &[u8],
     ) -> Result<Self, HelloError> {
-        let HelloBody { min_version, incarnation, leader_term, cluster_id } = decode_tagged(body)?;
+        let HelloBody { min_version, incarnation, leader_term, cluster_id, release } = decode_tagged(body)?;
         let versions = VersionRange { min: min_version, max: max_version };
         VersionRange::get_supported()
             .negotiate_version(versions)
@@ -124,7 +128,7 @@ impl Hello {
         let shard_key = ShardKey::from_index(key_index.into()).ok_or(HelloError::UnknownShardKey { key_index })?;
         let gateway_shard =
             ShardIndex::from_index(shard_index.into()).ok_or(HelloError::UnknownGatewayShard { shard_index })?;
-        Ok(Self { versions, cluster_id, lane, shard_key, gateway_shard, incarnation, leader_term })
+        Ok(Self { versions, release, cluster_id, lane, shard_key, gateway_shard, incarnation, leader_term })
     }
 }
 
@@ -137,6 +141,7 @@ mod tests {
     fn build_hello(min_version: u32, max_version: u32) -> Hello {
         Hello {
             versions: VersionRange { min: ClusterVersion(min_version), max: ClusterVersion(max_version) },
+            release: None,
             cluster_id: Some(ClusterId(11)),
             lane: Lane::Base,
             shard_key: ShardKey::from_index(5).unwrap(),
@@ -160,7 +165,7 @@ mod tests {
 
     #[tokio::test]
     async fn accept_later_version_with_unknown_field() {
-        let bytes = b"TRVL\0\0\0\x63\x2b\x03\0\x06\x85\x05\x07\x09\x0b\x01";
+        let bytes = b"TRVL\0\0\0\x63\x2b\x03\0\x07\x86\x05\x07\x09\x0b\xf6\x01";
         assert_eq!(receive_hello(bytes).await.unwrap(), build_hello(5, 99));
     }
 

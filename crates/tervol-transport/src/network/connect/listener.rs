@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use tervol_protocol::{Lane, NodeId};
+use tervol_protocol::{Lane, NodeId, NodeVersion, UnsupportedVersion};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -70,6 +70,10 @@ async fn accept_peer(
     };
     let reply = Hello { leader_term, ..connector.build_hello(hello.lane, hello.shard_key) };
     stream.write_bytes(&reply.encode_to_vec()).await?;
+    if hello.versions.negotiate_version(reply.versions).is_none() {
+        let error = UnsupportedVersion { cluster_version: reply.versions.max, supported_versions: hello.versions };
+        return Err(HandshakeError::Unsupported { identity: certificate.identity, error });
+    }
 
     Ok(Established { stream, peer, certificate, hello, is_dialed: false, close_guard: None })
 }
@@ -94,6 +98,14 @@ async fn receive_hello(
     }
 
     let hello = Hello::read_from(&mut stream).await?;
+    if connector.is_controller()
+        && let Ok(Hello { versions, .. }) | Err(HelloError::VersionMismatch { peer_versions: versions }) = hello
+    {
+        let release = hello.as_ref().ok().and_then(|hello| hello.release);
+        connector
+            .node_versions
+            .record_version(&certificate.identity, NodeVersion { supported_versions: versions, release });
+    }
     if !connector.is_controller() && hello.as_ref().is_ok_and(|hello| hello.cluster_id.is_some()) {
         // A server without a cluster could otherwise accept a peer, and then join another cluster.
         connector.cluster_id.subscribe().wait_for(Option::is_some).await.map_err(io::Error::other)?;

@@ -5,11 +5,13 @@ mod handshake;
 mod hello;
 mod leader;
 mod listener;
+mod node_versions;
 mod socket_options;
 mod standby;
 
 pub(super) use self::handshake::{Connector, Established, HandshakeError};
 pub(super) use self::hello::Hello;
-pub(super) use self::leader::maintain_connection;
+pub(super) use self::leader::maintain_connections;
 pub(super) use self::listener::{accept_connections, bind_listener};
+pub use self::node_versions::NodeVersions;
 pub use self::standby::StandbyNodes;

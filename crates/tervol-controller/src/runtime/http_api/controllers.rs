@@ -1,0 +1,44 @@
+//! The controllers' membership.
+
+use axum::Json;
+use axum::extract::{Path, Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use tervol_api::{AddControllerRequest, CONTROLLERS_HEADER, validate_node_name};
+use utoipa_axum::routes;
+
+use super::{ApiResult, Routes, SharedContext, confirm_leadership};
+use crate::runtime::membership::{add_member, remove_member};
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new().routes(routes!(add_controller, remove_controller))
+}
+
+/// Adds a running controller, and returns when it votes.
+#[utoipa::path(put, path = "/v1/controllers/{name}", responses((status = OK, body = ())))]
+async fn add_controller(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Json(request): Json<AddControllerRequest>,
+) -> ApiResult {
+    validate_node_name(&name)?;
+    confirm_leadership(&context).await?;
+    add_member(&context, &name, request).await.map(|()| Json(()).into_response())
+}
+
+/// Removes a controller, unless the others would have no quorum. The leader first hands over, and answers `not_leader`.
+#[utoipa::path(delete, path = "/v1/controllers/{name}", responses((status = OK, body = ())))]
+async fn remove_controller(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
+    confirm_leadership(&context).await?;
+    remove_member(&context, &name).await.map(|()| Json(()).into_response())
+}
+
+pub(super) async fn add_controllers_header(State(context): SharedContext, request: Request, next: Next) -> Response {
+    let mut response = next.run(request).await;
+    let nodes = context.members.list_nodes().into_values().filter(|node| node.node_address.is_some());
+    let addresses = Vec::from_iter(nodes.map(|node| node.api_address)).join(",");
+    if let (false, Ok(value)) = (addresses.is_empty(), addresses.parse()) {
+        response.headers_mut().insert(CONTROLLERS_HEADER, value);
+    }
+    response
+}
