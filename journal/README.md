@@ -79,6 +79,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Attachment tokens, and one rule for plain names](attachment-tokens.md)
 - [Slow servers and hedged reads](slow-servers.md)
 - [Snapshots above the store](snapshots.md)
+- [Snapshot groups](snapshot-groups.md)
 - [The ledger of space](space-ledger.md)
 - [Review against specifications](specification-review.md)
 - [Storage engine](storage-engine.md)

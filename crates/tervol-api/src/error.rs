@@ -70,6 +70,12 @@ pub enum ApiError {
     UnknownVerification { verify_id: u64 },
     #[error("volume {volume:?} has no snapshot {name:?}")]
     UnknownSnapshot { volume: String, name: String },
+    #[error("no snapshot group has group_id={group_id}")]
+    UnknownSnapshotGroup { group_id: u64 },
+    #[error(
+        "snapshot group {name:?} is incomplete: missing_count={missing_count} of its snapshots or volumes are deleted"
+    )]
+    SnapshotGroupIncomplete { name: String, missing_count: usize },
     #[error("volume {volume:?} already has a snapshot {name:?}")]
     SnapshotExists { volume: String, name: String },
     #[error("snapshot name {name:?} is invalid: expected 1 to 64 of [A-Za-z0-9._-], starting with a letter or digit")]
@@ -143,6 +149,7 @@ impl ApiError {
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::UnknownVolume { .. }
             | Self::UnknownSnapshot { .. }
+            | Self::UnknownSnapshotGroup { .. }
             | Self::UnknownServer { .. }
             | Self::UnknownRetainedItem { .. }
             | Self::UnknownUnclaimedVolume { .. }
@@ -159,6 +166,7 @@ impl ApiError {
             Self::VolumeExists { .. }
             | Self::ResultDeleted { .. }
             | Self::SnapshotExists { .. }
+            | Self::SnapshotGroupIncomplete { .. }
             | Self::TooManySnapshots { .. }
             | Self::TooManyRollbacks { .. }
             | Self::ServerInUse { .. }

@@ -106,6 +106,9 @@ pub enum EventKind {
     SnapshotCreated,
     #[n(23)]
     SnapshotDeleted,
+    /// An attempt to create a snapshot group has failed, and has left no snapshot.
+    #[n(70)]
+    SnapshotGroupAborted,
     #[n(24)]
     RolledBack,
     #[n(25)]

@@ -11,10 +11,11 @@ mod timeouts;
 pub mod web;
 
 pub use controller::{AuthorityReport, ControllerCore, ControllerOptions};
-pub use leader::{AdminReply, AdminRequest, StatusReader};
+pub use leader::{AdminReply, AdminRequest, GroupRequest, StatusReader};
 pub use state::{
     Applied, AttachCommand, BalanceScope, CloneCommand, ClusterState, Command, ElectionCause, ElectionKind,
-    ImportCommand, ImportStep, MoveCause, PurgeCause, RecoveryCommand, Retention, ServerLoad, ServerRecord, SlowDelay,
-    SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
+    GroupMembership, ImportCommand, ImportStep, MemberCommand, MoveCause, PurgeCause, RecoveryCommand, Retention,
+    ServerLoad, ServerRecord, SlowDelay, SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry,
+    VolumeChange, VolumeRecord, VolumeUpdate,
 };
 pub(crate) use timeouts::Timeouts;

@@ -59,6 +59,8 @@ pub(crate) struct Timeouts {
     pub admin_operation: Duration,
     /// How long a request waits for a volume's last clients to leave.
     pub client_release: Duration,
+    /// An attempt to create a snapshot group is aborted after this time, which exceeds that of the barriers.
+    pub snapshot_group: Duration,
     pub admin_retry_interval: Duration,
     /// Between two positions that a witness stores while no client waits for them.
     pub witness_interval: Duration,
@@ -139,6 +141,7 @@ impl Timeouts {
             balancing_handover: failure_timeout * 10,
             admin_operation: failure_timeout * 20,
             client_release: failure_timeout / 2,
+            snapshot_group: period * 2,
             admin_retry_interval: period / 4,
             witness_interval: period / 10,
             report_poll_interval: period / 10,

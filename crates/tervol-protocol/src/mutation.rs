@@ -54,6 +54,8 @@ pub enum Mutation {
     RemoveDivergentReplica,
     RetireWithoutComparison,
     ReportSnapshotBeforeSave,
+    SkipGroupBarrier,
+    AcceptBrokenBarrier,
     SkipRollbackFencing,
     AttachDuringRollback,
     CoalesceAcrossSnapshot,

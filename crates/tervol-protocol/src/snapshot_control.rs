@@ -40,6 +40,9 @@ pub struct SnapshotReport {
     /// All snapshots after the operation, oldest first.
     #[n(3)]
     pub snapshots: Vec<SavedSnapshot>,
+    /// Whether this primary has created the snapshot of a group, and had logged no later write when it got this operation.
+    #[cbor(n(4), skip_if = "crate::encoding::is_default")]
+    pub is_barrier_intact: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

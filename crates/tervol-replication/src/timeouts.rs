@@ -28,6 +28,8 @@ pub struct Timeouts {
     pub membership_change: Duration,
     /// How long a handover may hold back the guest's writes.
     pub handover_pause: Duration,
+    /// How long a group snapshot may hold them back.
+    pub snapshot_barrier: Duration,
     pub full_disk_report_delay: Duration,
     /// How long writes wait for the controller to move the primary off a full disk.
     pub full_disk_handover: Duration,
@@ -87,6 +89,7 @@ impl Timeouts {
             follower_progress: failure_timeout * 10,
             membership_change: failure_timeout,
             handover_pause: period,
+            snapshot_barrier: period / 2,
             full_disk_report_delay: period / 4,
             full_disk_handover: failure_timeout * 10,
             full_disk_purge: failure_timeout * 10,

@@ -23,6 +23,7 @@ mod tests {
     const ACTION_NAMES: &str = "accept admit discard discard-replicas finish resume \
         start protect purge restore undo-rollback unprotect \
         activate add attach clone completions finalize cordon create create-authority delete \
+        clone-group create-group delete-group rollback-group \
         demo detach down drain export gateway grant handoff import issue maintenance multi-writer rebalance recover \
         adopt-files flatten priority remove renew resize resolve revoke rollback rotate set-primary start-node trust up web";
 

@@ -38,6 +38,7 @@ pub mod sector;
 pub mod size_limits;
 pub mod small_disk;
 pub mod snapshot;
+pub mod snapshot_groups;
 pub mod soak;
 pub mod space_churn;
 pub mod status;

@@ -20,6 +20,7 @@ use tervol_harness::command_times::{self, CommandTimesArguments};
 use tervol_harness::compare::{self, CompareArguments};
 use tervol_harness::scale_out::{self, ScaleOutCommand};
 use tervol_harness::size_limits::{self, SizeExperiment};
+use tervol_harness::snapshot_groups::{self, GroupArguments};
 use tervol_harness::soak::{self, SoakArguments};
 use tervol_harness::space_churn::{self, SpaceChurnArguments};
 use tervol_harness::upgrade::{self, UpgradeArguments};
@@ -51,6 +52,8 @@ enum Arguments {
     Scaling(ScalingArguments),
     /// Time snapshot operations and clones, and compare fio throughput with 100 snapshots and with none
     Snapshots(SnapshotArguments),
+    /// Check snapshot groups against dependent writes across volumes and gateways, and measure the pause
+    SnapshotGroups(GroupArguments),
     /// Run checked open-loop load against an existing cluster. This overwrites the given volumes
     Load(ExternalArguments),
     /// Measure large volumes and full servers
@@ -87,6 +90,9 @@ fn main() -> Result<()> {
         Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),
         Arguments::Scaling(arguments) => scaling::run_benchmark(&arguments),
         Arguments::Snapshots(arguments) => snapshots::run_benchmark(&arguments),
+        Arguments::SnapshotGroups(arguments) => {
+            snapshot_groups::check_groups(&arguments).map(|figures| print!("{figures}"))
+        }
         Arguments::Load(arguments) => external::run_load(&arguments),
         Arguments::SizeLimits(experiment) => size_limits::run_experiment(&experiment),
         Arguments::ScaleOut(command) => scale_out::run_command_line(&command),

@@ -116,6 +116,18 @@ impl History {
         self.captures.push(Capture { volume, generation, ticks, blocks });
     }
 
+    /// Requires the last `volume_count` snapshots to hold every write that was acknowledged before any of theirs was submitted.
+    pub fn record_snapshot_group(&mut self, volume_count: usize) {
+        let first_index = self.captures.len() - volume_count;
+        let values = self.captures[first_index..].iter().flat_map(|capture| {
+            let cells = capture.blocks.keys().flat_map(|block| get_block_cells(*block..block + 1));
+            cells.map(|cell| find_value(&capture.blocks, cell))
+        });
+        let Some(last_write) = values.max().filter(|value| *value != WriteId::ZERO) else { return };
+        let tick = self.get_operation(OperationId(last_write.0)).invocation_tick;
+        self.captures[first_index..].iter_mut().for_each(|capture| capture.ticks.0 = capture.ticks.0.max(tick));
+    }
+
     fn iter_restarts(&self, volume: usize) -> impl Iterator<Item = (AttachmentGeneration, &Restart)> {
         let restarts = self.restarts.iter().filter(move |(key, _)| key.0 == volume);
         restarts.map(|(key, restart)| (key.1, restart))

@@ -7,6 +7,7 @@ mod controllers;
 mod imports;
 mod retention;
 mod servers;
+mod snapshot_groups;
 mod snapshots;
 mod updates;
 mod volumes;

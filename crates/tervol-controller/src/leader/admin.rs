@@ -15,6 +15,7 @@ use super::volumes::{PendingCommand, VolumeReconciler};
 use crate::{ClusterState, Command, ElectionCause};
 use tervol_api::ApiError;
 
+pub(super) use self::goal::choose_creation_step;
 pub use self::request::{AdminReply, AdminRequest};
 
 struct Operation {
@@ -87,6 +88,8 @@ impl OperationTable {
                 | Command::Purge { .. }
                 | Command::SetRetention { .. }
                 | Command::CloneVolume(_)
+                | Command::CloneGroup(_)
+                | Command::StartGroupOperation(_)
                 | Command::StartSnapshotOperation { .. }
                 | Command::SetServerMode { .. }
                 | Command::UpdateVolume { .. }

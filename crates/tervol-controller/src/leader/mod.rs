@@ -35,6 +35,7 @@ mod retention;
 mod server_gate;
 mod servers;
 mod slow_replicas;
+mod snapshot_groups;
 mod snapshots;
 mod space_status;
 mod status;
@@ -69,6 +70,7 @@ use tervol_api::ApiError;
 
 pub(crate) use self::activity::HISTORY_DURATION;
 pub use self::admin::{AdminReply, AdminRequest};
+pub use self::snapshot_groups::GroupRequest;
 pub use self::status::StatusReader;
 
 pub(crate) struct Leader {
@@ -81,6 +83,7 @@ pub(crate) struct Leader {
     unlocker: volume_locks::VolumeUnlocker,
     balancer: Balancer,
     purger: retention::Purger,
+    group_timer: snapshot_groups::GroupTimer,
     operations: OperationTable,
     admin_replies: VecDeque<(u64, Result<AdminReply, ApiError>)>,
     verifications: VerificationTable,
@@ -108,6 +111,7 @@ impl Leader {
             volumes: VolumeReconciler::default(),
             balancer: Balancer::new(now, state),
             purger: retention::Purger::new(now),
+            group_timer: Default::default(),
             operations: OperationTable::default(),
             admin_replies: VecDeque::new(),
             verifications: VerificationTable::default(),
@@ -258,6 +262,7 @@ impl Leader {
             self.volumes.get_deadline(now),
             context.servers.monitor.get_deadline(),
             (self.operations.count_operations() > 0).then_some(now + context.timeouts.admin_retry_interval),
+            self.group_timer.run_due_work(context),
             self.verifications.poll_verifications(context),
             self.recoveries.poll_recoveries(context),
             self.unlocker.propose_unlocks(context),

@@ -288,7 +288,9 @@ impl Leader {
             }
             ControlRequest::SnapshotReport(report) if is_primary && report.epoch == config.epoch => {
                 config.snapshot_operation.filter(|operation| operation.id == report.operation_id)?;
-                self.outbox.propose(Command::FinishSnapshotOperation(report));
+                if !state.is_waiting_for_group(report.volume_id) {
+                    self.outbox.propose(Command::FinishSnapshotOperation(report));
+                }
             }
             ControlRequest::SizeSaved { volume_id, size_bytes }
                 if is_primary && config.pending_size_bytes == Some(size_bytes) =>

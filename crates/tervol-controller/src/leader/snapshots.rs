@@ -1,8 +1,8 @@
 //! The steps of snapshot and clone requests, and the listings of snapshots.
 
 use tervol_protocol::{
-    CloneOrigin, ControlCommand, GatewayId, NodeId, REPLICA_COUNT, ReplicaSpace, ServerId, Sharing, SnapshotListing,
-    SnapshotSummary, Timestamp, VolumeId,
+    CloneOrigin, ControlCommand, GatewayId, NodeId, REPLICA_COUNT, ReplicaSpace, ServerId, Sharing, SnapshotId,
+    SnapshotListing, SnapshotSummary, Timestamp, VolumeId,
 };
 
 use super::AdminReply;
@@ -21,12 +21,23 @@ pub(super) struct SnapshotGoal {
     pub volume_id: VolumeId,
     pub command: SnapshotCommand,
     /// A gateway releases its attachment just after its last client has left, so a rollback waits until this time.
-    pub detach_deadline: Timestamp,
+    detach_deadline: Timestamp,
+    /// The snapshot that had the name at the time of the request. A later one is neither deleted nor restored.
+    snapshot_id: Option<SnapshotId>,
 }
 
 impl SnapshotGoal {
+    pub fn new(cluster: ClusterView, record: &VolumeRecord, mut command: SnapshotCommand) -> Self {
+        if command.kind == SnapshotCommandKind::ReversibleRollback && !cluster.state.is_retention_enabled(record) {
+            command.kind = SnapshotCommandKind::Rollback;
+        }
+        let snapshot_id = record.registry.find_snapshot(&command.snapshot_name).map(|snapshot| snapshot.id);
+        let detach_deadline = cluster.now + cluster.timeouts.client_release;
+        Self { volume_id: record.config.volume_id, command, detach_deadline, snapshot_id }
+    }
+
     pub fn choose_step(&self, now: Timestamp, state: &ClusterState, name: &str) -> Result<Step, ApiError> {
-        let Self { volume_id, ref command, detach_deadline } = *self;
+        let Self { volume_id, ref command, detach_deadline, snapshot_id } = *self;
         let record = state.find_live_volume(volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
         if record.registry.has_completed(command.token) {
             return Ok(Step::Finish(match command.kind {
@@ -41,6 +52,11 @@ impl SnapshotGoal {
         }
         match state.check_snapshot_command(record, command) {
             Ok(true) => {
+                if let Some(snapshot) = record.registry.find_snapshot(&command.snapshot_name)
+                    && snapshot_id.is_some_and(|id| id != snapshot.id)
+                {
+                    return Err(ApiError::UnknownSnapshot { volume: name.into(), name: snapshot.name.clone() });
+                }
                 let previous_operation_id = record.registry.last_operation_id;
                 let command = command.clone();
                 Ok(Step::Propose(

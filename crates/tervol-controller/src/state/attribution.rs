@@ -23,17 +23,20 @@ pub(super) enum DeferredRequest {
 pub(super) type DeferredActors = BTreeMap<(VolumeId, DeferredRequest), String>;
 
 impl DeferredRequest {
-    fn find_started(command: &Command) -> Option<(VolumeId, Self)> {
+    fn list_started(command: &Command) -> Vec<(VolumeId, Self)> {
         match *command {
             Command::StartSnapshotOperation { volume_id, .. }
             | Command::UpdateVolume { volume_id, update: VolumeUpdate::Import(_), .. } => {
-                Some((volume_id, Self::Snapshot))
+                vec![(volume_id, Self::Snapshot)]
+            }
+            Command::StartGroupOperation(ref members) => {
+                members.iter().map(|member| (member.volume_id, Self::Snapshot)).collect()
             }
             Command::UpdateVolume { volume_id, update: VolumeUpdate::Resize { .. }, .. } => {
-                Some((volume_id, Self::Resize))
+                vec![(volume_id, Self::Resize)]
             }
-            Command::UpdateVolume { volume_id, update: VolumeUpdate::Flatten, .. } => Some((volume_id, Self::Flatten)),
-            _ => None,
+            Command::UpdateVolume { volume_id, update: VolumeUpdate::Flatten, .. } => vec![(volume_id, Self::Flatten)],
+            _ => Vec::new(),
         }
     }
 
@@ -86,7 +89,7 @@ fn describe_limits(limits: impl Serialize) -> String {
 impl Transaction<'_> {
     pub(super) fn execute_with_actor(&mut self, command: &Command) -> Option<()> {
         let (actor, command) = command.split_actor();
-        let started_key = DeferredRequest::find_started(command);
+        let started_keys = DeferredRequest::list_started(command);
         let reported_key = DeferredRequest::find_reported(command);
         let actor = actor.or_else(|| self.state.deferred_actors.get(&reported_key?)).cloned();
         let first_sequence = self.state.event_log.get_next_sequence();
@@ -94,7 +97,7 @@ impl Transaction<'_> {
         let Some(actor) = actor else { return result };
         if result.is_some() {
             self.log_limits(command);
-            self.state.deferred_actors.extend(started_key.map(|key| (key, actor.clone())));
+            self.state.deferred_actors.extend(started_keys.into_iter().map(|key| (key, actor.clone())));
         }
         let state = &mut *self.state;
         for event in state.event_log.iter_mut_from(first_sequence) {

@@ -8,7 +8,7 @@ use tervol_protocol::{
     CloneOrigin, CloneReport, Learner, REPLICA_COUNT, Revision, ServerId, Sharing, SnapshotAction, SnapshotId, VolumeId,
 };
 
-use super::{ClusterState, Transaction, VolumeRecord};
+use super::{ClusterState, SnapshotRecord, Transaction, VolumeRecord};
 use tervol_api::EventKind;
 
 /// Bounds the size of a config. The oldest ancestors are kept, because the most volumes share them.
@@ -79,6 +79,17 @@ impl ClusterState {
         links.map(|(_, clone_id)| &self.volumes[clone_id])
     }
 
+    /// Returns `None` if a precondition of `command` fails.
+    fn find_clone_source(&self, command: &CloneCommand) -> Option<(&VolumeRecord, &SnapshotRecord)> {
+        let CloneCommand { name, origin, servers, member_count, revision, .. } = command;
+        let source = self.find_live_volume(origin.volume_id).filter(|source| !source.is_being_deleted(*origin))?;
+        let snapshot = source.registry.snapshots.iter().find(|snapshot| snapshot.id == origin.snapshot_id)?;
+        let is_valid = (2..=servers.len()).contains(member_count)
+            && servers.len() <= REPLICA_COUNT
+            && self.can_create_volume(name, snapshot.size_bytes, servers, *revision);
+        is_valid.then_some((source, snapshot))
+    }
+
     pub(crate) fn iter_clone_ids(&self) -> impl Iterator<Item = VolumeId> {
         self.clone_links.iter().map(|(_, clone_id)| *clone_id)
     }
@@ -137,16 +148,16 @@ impl Transaction<'_> {
         self.publish_volume(record)
     }
 
+    pub(super) fn clone_group(&mut self, commands: &[CloneCommand]) -> Option<()> {
+        commands.iter().all(|command| self.state.find_clone_source(command).is_some()).then_some(())?;
+        commands.iter().try_for_each(|command| self.clone_volume(command))
+    }
+
     pub(super) fn clone_volume(&mut self, command: &CloneCommand) -> Option<()> {
         let CloneCommand { name, token, origin, servers, member_count, revision, sharing } = command;
-        let source =
-            self.state.find_live_volume(origin.volume_id).filter(|source| !source.is_being_deleted(*origin))?;
-        let snapshot = source.registry.snapshots.iter().find(|snapshot| snapshot.id == origin.snapshot_id)?;
+        let (source, snapshot) = self.state.find_clone_source(command)?;
         let size_bytes = snapshot.size_bytes;
         let detail = format!("source={} snapshot={}", source.config.name, snapshot.name);
-        if !(2..=servers.len()).contains(member_count) || servers.len() > REPLICA_COUNT {
-            return None;
-        }
 
         let lineage_id = source.config.lineage_id;
         let mut ancestor_ids = source.config.ancestor_ids.clone();

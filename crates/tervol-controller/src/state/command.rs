@@ -212,6 +212,17 @@ pub enum Command {
     FinishSnapshotOperation(#[n(0)] tervol_protocol::SnapshotReport),
     #[n(24)]
     CloneVolume(#[n(0)] super::CloneCommand),
+    /// Starts one operation on each volume, or on none. Creations form a group.
+    #[n(73)]
+    StartGroupOperation(#[n(0)] Vec<super::MemberCommand>),
+    #[n(71)]
+    AbortSnapshotGroup {
+        #[n(0)]
+        group_id: u64,
+    },
+    /// Creates all clones or none.
+    #[n(72)]
+    CloneGroup(#[n(0)] Vec<super::CloneCommand>),
     /// Deletes a clone unless it has had a primary.
     #[n(25)]
     AbandonClone {

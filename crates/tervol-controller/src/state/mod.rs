@@ -25,6 +25,7 @@ mod retention;
 mod shard_key;
 mod slowness;
 mod snapshot;
+mod snapshot_group;
 mod space;
 mod timeline;
 mod token;
@@ -61,6 +62,7 @@ pub(crate) use self::retention::RetainedItem;
 pub use self::retention::{PurgeCause, Retention};
 pub use self::slowness::SlowDelay;
 pub use self::snapshot::{SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry};
+pub use self::snapshot_group::{GroupMembership, MemberCommand};
 use self::transaction::Transaction;
 pub use self::transaction::{Applied, VolumeChange};
 pub use self::update::VolumeUpdate;
@@ -95,6 +97,8 @@ pub struct ClusterState {
     /// The IDs of a source and of its clone, for each config with an origin.
     #[n(8)]
     clone_links: BTreeSet<(VolumeId, VolumeId)>,
+    #[cbor(n(30), skip_if = "tervol_protocol::encoding::is_default")]
+    snapshot_groups: snapshot_group::SnapshotGroups,
     #[n(9)]
     limits: RebuildLimits,
     #[n(10)]
@@ -143,6 +147,7 @@ impl ClusterState {
         let mut transaction = Transaction { state: self, applied: Applied::default() };
         transaction.execute_with_actor(command);
         transaction.resolve_pending_handovers();
+        transaction.abort_interrupted_groups();
         // A witness stores only revisions, so a change without a config needs one too.
         if transaction.state.revision == revision && transaction.state.event_log.get_next_sequence() != sequence {
             transaction.allocate_id();

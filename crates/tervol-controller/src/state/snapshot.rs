@@ -13,7 +13,7 @@ use tervol_protocol::{
 };
 
 use super::retention::Retention;
-use super::{ClusterState, Transaction, VolumeRecord, validate_snapshot_name};
+use super::{ClusterState, GroupMembership, Transaction, VolumeRecord, validate_snapshot_name};
 use tervol_api::{ApiError, EXACT_INTEGER_LIMIT, EventKind};
 
 /// A request can be repeated safely until this many later operations of its volume have ended.
@@ -66,6 +66,8 @@ pub struct SnapshotRecord {
     /// The token of the request that created it, unless that was logged in format 2.
     #[n(7)]
     pub(crate) creation_token: Option<u64>,
+    #[n(8)]
+    pub group: Option<GroupMembership>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -98,6 +100,12 @@ pub enum SnapshotCommandKind {
     ReversibleRollback,
 }
 
+impl SnapshotCommandKind {
+    pub(crate) fn select_rollback(is_purged: bool) -> Self {
+        if is_purged { Self::Rollback } else { Self::ReversibleRollback }
+    }
+}
+
 impl SnapshotRegistry {
     pub fn find_snapshot(&self, name: &str) -> Option<&SnapshotRecord> {
         self.snapshots.iter().find(|snapshot| snapshot.name == name)
@@ -123,6 +131,19 @@ impl VolumeRecord {
         let volume = &self.config.name;
         let create_error = || ApiError::UnknownSnapshot { volume: volume.to_string(), name: name.to_owned() };
         self.registry.find_snapshot(name).ok_or_else(create_error)
+    }
+
+    pub(super) fn set_snapshot_operation(&mut self, id: Revision, action: SnapshotAction) {
+        self.config.snapshot_operation = Some(SnapshotOperation { id, action });
+        self.registry.last_operation_id = id;
+    }
+
+    /// Returns this volume's snapshot in a group that is being created.
+    pub(super) fn find_barrier_snapshot(&self) -> Option<SnapshotId> {
+        match self.config.snapshot_operation?.action {
+            SnapshotAction::CreateWithBarrier(id) | SnapshotAction::ReleaseBarrier(id) => Some(id),
+            _ => None,
+        }
     }
 
     /// Checks that the request with `token` can add a snapshot.
@@ -170,6 +191,19 @@ impl ClusterState {
     pub(crate) fn has_pending_clone(&self, volume_id: VolumeId, snapshot_id: Option<SnapshotId>) -> bool {
         let mut origins = self.unsettled_volumes.iter().filter_map(|id| self.volumes[id].find_pending_origin());
         origins.any(|origin| origin.volume_id == volume_id && snapshot_id.is_none_or(|id| id == origin.snapshot_id))
+    }
+
+    pub(super) fn can_start_snapshot_operation(
+        &self,
+        volume_id: VolumeId,
+        previous_operation_id: Revision,
+        command: &SnapshotCommand,
+    ) -> bool {
+        self.volumes.get(&volume_id).is_some_and(|record| {
+            record.registry.last_operation_id == previous_operation_id
+                && !record.registry.has_completed(command.token)
+                && self.check_snapshot_command(record, command) == Ok(true)
+        })
     }
 
     /// Returns whether `command` can start now, or why it is refused.
@@ -242,13 +276,8 @@ impl Transaction<'_> {
         previous_operation_id: Revision,
         command: &SnapshotCommand,
     ) -> Option<()> {
+        self.state.can_start_snapshot_operation(volume_id, previous_operation_id, command).then_some(())?;
         let mut record = self.copy_volume(volume_id)?;
-        if record.registry.last_operation_id != previous_operation_id
-            || record.registry.has_completed(command.token)
-            || self.state.check_snapshot_command(&record, command) != Ok(true)
-        {
-            return None;
-        }
         let id = Revision(self.allocate_global_id());
         let existing_id = record.registry.find_snapshot(&command.snapshot_name).map(|snapshot| snapshot.id);
         let action = match command.kind {
@@ -258,8 +287,7 @@ impl Transaction<'_> {
             SnapshotCommandKind::Delete => SnapshotAction::Delete(existing_id?),
             SnapshotCommandKind::Rollback => SnapshotAction::Rollback(existing_id?),
         };
-        record.config.snapshot_operation = Some(SnapshotOperation { id, action });
-        record.registry.last_operation_id = id;
+        record.set_snapshot_operation(id, action);
         record.registry.pending = Some(command.clone());
         self.publish_volume(record)
     }
@@ -269,6 +297,9 @@ impl Transaction<'_> {
     pub(super) fn resynchronize_snapshots(&mut self, record: &mut VolumeRecord) {
         record.import_token =
             record.import_token.map(|token| token.wrapping_add(1)).filter(|_| !record.registry.is_unwritten_by_import);
+        if let Some(id) = record.find_barrier_snapshot() {
+            record.set_snapshot_operation(Revision(self.allocate_id()), SnapshotAction::Delete(id));
+        }
         let is_cancelled = |command: &mut SnapshotCommand| command.kind != SnapshotCommandKind::Delete;
         if record.registry.pending.take_if(is_cancelled).is_some() {
             record.config.snapshot_operation = None;
@@ -279,9 +310,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn start_synchronization(&mut self, record: &mut VolumeRecord) {
-        let id = Revision(self.allocate_id());
-        record.config.snapshot_operation = Some(SnapshotOperation { id, action: SnapshotAction::Synchronize });
-        record.registry.last_operation_id = id;
+        record.set_snapshot_operation(Revision(self.allocate_id()), SnapshotAction::Synchronize);
     }
 
     /// Hides the new snapshot `id`, and starts the second operation of `command`. Fails if either snapshot is missing.
@@ -300,18 +329,32 @@ impl Transaction<'_> {
         registry.snapshots[index].retention = Some(retention);
 
         let action = SnapshotAction::Rollback(registry.find_snapshot(&command.snapshot_name)?.id);
-        registry.last_operation_id = Revision(self.allocate_id());
         registry.pending = Some(command.clone());
-        record.config.snapshot_operation = Some(SnapshotOperation { id: registry.last_operation_id, action });
+        record.set_snapshot_operation(Revision(self.allocate_id()), action);
         Some(())
     }
 
     pub(super) fn finish_snapshot_operation(&mut self, report: &SnapshotReport) -> Option<()> {
-        let mut record = self.copy_volume(report.volume_id)?;
+        let record = self.state.volumes.get(&report.volume_id)?;
         // A later primary may already have repeated a rollback, which no attachment must overtake.
         let is_current = record.config.epoch == report.epoch && report.snapshots.len() <= MAX_SNAPSHOT_COUNT;
-        let is_reported = |operation: &mut SnapshotOperation| is_current && operation.id == report.operation_id;
-        let action = record.config.snapshot_operation.take_if(is_reported)?.action;
+        let is_reported = |operation: &SnapshotOperation| is_current && operation.id == report.operation_id;
+        let action = record.config.snapshot_operation.filter(is_reported)?.action;
+        match self.state.snapshot_groups.find_pending_id(report.volume_id) {
+            Some(group_id) => self.record_group_report(group_id, report),
+            None => self.register_snapshots(record.clone(), action, report, None),
+        }
+    }
+
+    /// Ends the operation of `record`. The snapshot that `action` has created belongs to `group`.
+    pub(super) fn register_snapshots(
+        &mut self,
+        mut record: VolumeRecord,
+        action: SnapshotAction,
+        report: &SnapshotReport,
+        group: Option<GroupMembership>,
+    ) -> Option<()> {
+        record.config.snapshot_operation = None;
         let registry = &mut record.registry;
         let unix_milliseconds = self.state.unix_milliseconds;
         let command = registry.pending.take();
@@ -333,6 +376,7 @@ impl Transaction<'_> {
                     unix_milliseconds,
                     retention: None,
                     creation_token: creation.map(|command| command.token),
+                    group: creation.and(group),
                 }
             }));
         }
@@ -349,7 +393,9 @@ impl Transaction<'_> {
             SnapshotAction::Create(id) => is_saved(id).then_some(EventKind::SnapshotCreated),
             SnapshotAction::Delete(_) => Some(EventKind::SnapshotDeleted),
             SnapshotAction::Rollback(id) => is_saved(id).then_some(EventKind::RolledBack),
-            SnapshotAction::Synchronize => None,
+            SnapshotAction::Synchronize | SnapshotAction::CreateWithBarrier(_) | SnapshotAction::ReleaseBarrier(_) => {
+                None
+            }
         };
         if let Some(command) = &command {
             record.update_import(command, event_kind);
@@ -359,7 +405,9 @@ impl Transaction<'_> {
             let hidden_snapshot = registry.snapshots.iter().rfind(|snapshot| snapshot.retention.is_some());
             registry.undo_snapshot_id = rollback.and(hidden_snapshot).map(|snapshot| snapshot.id);
         }
-        registry.refused_token = command.as_ref().map(|command| command.token).filter(|_| event_kind.is_none());
+        if let Some(command) = &command {
+            registry.refused_token = event_kind.is_none().then_some(command.token);
+        }
         if let Some((kind, command)) = event_kind.zip(command) {
             registry.record_completion(command.token);
             self.log_event(kind, Some(&record.config.name), None, format!("snapshot={}", command.snapshot_name));

@@ -75,6 +75,9 @@ impl Transaction<'_> {
             Command::FinishSnapshotOperation(report) => self.finish_snapshot_operation(report),
             Command::AddReader { volume_id, gateway_id } => self.add_reader(*volume_id, *gateway_id),
             Command::CloneVolume(command) => self.clone_volume(command),
+            Command::StartGroupOperation(members) => self.start_group_operation(members),
+            Command::AbortSnapshotGroup { group_id } => self.abort_late_group(*group_id),
+            Command::CloneGroup(commands) => self.clone_group(commands),
             Command::RecordCloneReport { volume_id, report } => self.record_clone_report(*volume_id, *report),
             Command::AbandonClone { volume_id } => self.abandon_clone(*volume_id),
             Command::DeleteVolume { volume_id, with_snapshots } => self.delete_volume(*volume_id, *with_snapshots),
@@ -188,6 +191,7 @@ impl Transaction<'_> {
         record.replicas.retain(|id, _| config.iter_locations().any(|location| location.replica_id == *id));
         self.update_loads(&record, true);
         self.state.retention.index_volume(&record);
+        self.state.snapshot_groups.index_volume(&record);
         self.state.clone_links.extend(record.find_clone_link());
         if !record.is_settled() {
             self.state.unsettled_volumes.insert(volume_id);
@@ -201,6 +205,7 @@ impl Transaction<'_> {
         let record = self.state.volumes.remove(&volume_id)?;
         self.update_loads(&record, false);
         self.state.retention.unindex_volume(&record);
+        self.state.snapshot_groups.unindex_volume(&record);
         if let Some(link) = record.find_clone_link() {
             self.state.clone_links.remove(&link);
         }

@@ -87,14 +87,7 @@ impl Transaction<'_> {
         revision: Revision,
         shard_key: ShardKey,
     ) -> Option<VolumeRecord> {
-        validate_volume(name, size_bytes).ok()?;
-        let known_servers: BTreeSet<_> = servers.iter().filter(|id| self.state.servers.contains_key(id)).collect();
-        if known_servers.len() != servers.len()
-            || revision < self.state.last_deletion_revision
-            || self.state.volume_ids_by_name.contains_key(name)
-        {
-            return None;
-        }
+        self.state.can_create_volume(name, size_bytes, servers, revision).then_some(())?;
         let volume_id = VolumeId::new(Revision(self.allocate_global_id()), shard_key);
         let members: Vec<_> =
             servers.iter().map(|id| Member { location: self.allocate_replica(*id), has_vote: true }).collect();
@@ -149,6 +142,20 @@ impl Transaction<'_> {
 }
 
 impl ClusterState {
+    pub(super) fn can_create_volume(
+        &self,
+        name: &str,
+        size_bytes: u64,
+        servers: &[ServerId],
+        revision: Revision,
+    ) -> bool {
+        let known_servers: BTreeSet<_> = servers.iter().filter(|id| self.servers.contains_key(id)).collect();
+        validate_volume(name, size_bytes).is_ok()
+            && known_servers.len() == servers.len()
+            && revision >= self.last_deletion_revision
+            && !self.volume_ids_by_name.contains_key(name)
+    }
+
     pub(crate) fn is_creation_deleted(&self, name: &str, token: u64) -> bool {
         self.retention.deleted_creations.contains(&(name.to_owned(), token))
     }

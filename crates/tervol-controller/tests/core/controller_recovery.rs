@@ -187,7 +187,13 @@ fn give_recovered_snapshot_a_53_bit_content_id() {
     let VolumeConfig { volume_id, epoch, snapshot_operation, .. } = fixture.get_config();
     let operation_id = snapshot_operation.unwrap().id;
     let snapshots = vec![SavedSnapshot { id: SnapshotId(3), lsn: Lsn(2), size_bytes: VOLUME_BYTES }];
-    fixture.commit(Command::FinishSnapshotOperation(SnapshotReport { volume_id, epoch, operation_id, snapshots }));
+    fixture.commit(Command::FinishSnapshotOperation(SnapshotReport {
+        is_barrier_intact: false,
+        volume_id,
+        epoch,
+        operation_id,
+        snapshots,
+    }));
     assert!(fixture.core.get_state().find_volume("db").unwrap().registry.snapshots[0].content_id < 1 << 53);
 }
 

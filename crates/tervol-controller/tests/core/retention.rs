@@ -37,6 +37,7 @@ pub fn finish_operation(fixture: &mut Fixture) -> Option<SnapshotAction> {
         _ => {}
     }
     let report = SnapshotReport {
+        is_barrier_intact: false,
         volume_id: record.config.volume_id,
         epoch: record.config.epoch,
         operation_id: operation.id,

@@ -28,6 +28,12 @@ pub enum SnapshotAction {
     /// Changes nothing. The report tells the controller which snapshots have survived a forced recovery.
     #[n(3)]
     Synchronize,
+    /// Creates one snapshot of a group, and holds back the guest's writes until the next operation or a timeout.
+    #[n(4)]
+    CreateWithBarrier(#[n(0)] SnapshotId),
+    /// Follows when all snapshots of the group are saved. Changes nothing.
+    #[n(5)]
+    ReleaseBarrier(#[n(0)] SnapshotId),
 }
 
 /// The snapshot that a clone starts from. Its LSN is the first of the clone's log.

@@ -47,7 +47,7 @@ impl Primary {
             };
         }
         while let Some(size_bytes) = self.frontend.writes.get_next_size_bytes() {
-            if self.handover.is_some() || !self.membership.is_redundant() {
+            if self.handover.is_some() || self.has_barrier() || !self.membership.is_redundant() {
                 return None;
             }
             let verdict = if self.frontend.writes.is_next_trim() {

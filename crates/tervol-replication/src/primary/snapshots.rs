@@ -3,7 +3,7 @@
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     AttachmentGeneration, ControlRequest, Lsn, RecordBody, Revision, SavedSnapshot, Snapshot, SnapshotAction,
-    SnapshotOperation, SnapshotReport,
+    SnapshotOperation, SnapshotReport, Timestamp,
 };
 
 use super::Primary;
@@ -15,6 +15,10 @@ pub(super) struct SequencedOperation {
     id: Revision,
     last_lsn: Lsn,
     is_reported: bool,
+    /// The LSN of this primary's snapshot record, if no write has followed it before this operation.
+    barrier_lsn: Option<Lsn>,
+    /// Set while writes are held back. The timeout protects only the guest: the controller learns that it has passed.
+    barrier_deadline: Option<Timestamp>,
 }
 
 /// Deletes the image of a clone whose config no longer keeps one.
@@ -28,12 +32,22 @@ pub(super) fn release_image(local: &mut LocalState, context: &mut Context) {
 }
 
 impl Primary {
+    pub(super) fn has_barrier(&self) -> bool {
+        self.snapshot_operation.as_ref().is_some_and(|sequenced| sequenced.barrier_deadline.is_some())
+            && !mutation::is_enabled(Mutation::SkipGroupBarrier)
+    }
+
     pub(super) fn advance_snapshot_operation(
         &mut self,
         local: &mut LocalState,
         context: &mut Context,
         is_heartbeat: bool,
     ) {
+        if let Some(sequenced) = &mut self.snapshot_operation
+            && sequenced.barrier_deadline.take_if(|deadline| *deadline <= context.server.now).is_some()
+        {
+            sequenced.barrier_lsn = None;
+        }
         let Some(operation) = local.config.snapshot_operation else { return };
         let Some(sequenced) = self.snapshot_operation.as_mut().filter(|sequenced| sequenced.id == operation.id) else {
             if self.handover.is_none() {
@@ -53,6 +67,8 @@ impl Primary {
                 epoch: local.header.sealed_epoch,
                 operation_id: operation.id,
                 snapshots: catalog.iter_named_snapshots().map(describe).collect(),
+                // The record has no effect if an earlier primary has created the snapshot, and writes may lie in between.
+                is_barrier_intact: catalog.iter_snapshots().any(|snapshot| Some(snapshot.lsn) == sequenced.barrier_lsn),
             }));
         }
     }
@@ -64,7 +80,9 @@ impl Primary {
         operation: SnapshotOperation,
     ) {
         let body = match operation.action {
-            SnapshotAction::Create(id) => Some(RecordBody::CreateSnapshot { id }),
+            SnapshotAction::Create(id) | SnapshotAction::CreateWithBarrier(id) => {
+                Some(RecordBody::CreateSnapshot { id })
+            }
             SnapshotAction::Delete(id) => Some(RecordBody::DeleteSnapshot { id: id.into() }),
             SnapshotAction::Rollback(id) => {
                 // A gateway that was detached by force may still be writing.
@@ -73,12 +91,23 @@ impl Primary {
                 }
                 Some(RecordBody::Rollback { id })
             }
-            SnapshotAction::Synchronize => None,
+            SnapshotAction::Synchronize | SnapshotAction::ReleaseBarrier(_) => None,
         };
         if let Some(body) = body {
             local.log.sequence_record(context, local.header.sealed_epoch, body);
         }
         let last_lsn = local.log.get_last_lsn();
-        self.snapshot_operation = Some(SequencedOperation { id: operation.id, last_lsn, is_reported: false });
+        let (barrier_lsn, barrier_deadline) = match (operation.action, &self.snapshot_operation) {
+            (SnapshotAction::CreateWithBarrier(_), _) => {
+                (Some(last_lsn), Some(context.server.now + context.server.timeouts.snapshot_barrier))
+            }
+            // A snapshot has the ID of the operation that creates it.
+            (SnapshotAction::ReleaseBarrier(id), Some(creation)) if creation.id.0 == id.0 => {
+                (creation.barrier_lsn, None)
+            }
+            _ => (None, None),
+        };
+        self.snapshot_operation =
+            Some(SequencedOperation { id: operation.id, last_lsn, is_reported: false, barrier_lsn, barrier_deadline });
     }
 }

@@ -1,6 +1,7 @@
 //! `tervol snapshot`
 
 mod export;
+mod group;
 mod import;
 pub mod name;
 mod stream;
@@ -51,6 +52,8 @@ pub enum SnapshotCommand {
         #[command(flatten)]
         arguments: super::uri::UriArguments,
     },
+    #[command(flatten)]
+    Group(group::GroupCommand),
 }
 
 impl SnapshotCommand {
@@ -84,6 +87,7 @@ impl SnapshotCommand {
                 print_line(format_args!("Rolled {volume} back to {snapshot}"))
             }
             Self::UndoRollback { volume } => super::retention::undo_rollback(client, &volume).await,
+            Self::Group(command) => command.run_command(client).await,
             Self::Export(command) => command.run_command(client).await,
             Self::Import(command) => command.run_command(client).await,
             Self::Uri { names, arguments } => {
@@ -99,12 +103,15 @@ pub async fn get_snapshot(client: &Client, volume: &str, name: &str) -> Result<S
     Ok(snapshot.ok_or_else(|| ApiError::UnknownSnapshot { volume: volume.to_owned(), name: name.to_owned() })?)
 }
 
+fn format_creation_time(unix_milliseconds: u64) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + std::time::Duration::from_millis(unix_milliseconds))
+}
+
 fn format_snapshot_table(snapshots: &[SnapshotStatus]) -> String {
     let format_row = |SnapshotStatus { name, lsn, size_bytes, unix_milliseconds, used_bytes, .. }: &SnapshotStatus| {
-        let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(*unix_milliseconds);
         format!(
             "{name}\t{}\t{}\t{lsn}\t{}",
-            humantime::format_rfc3339_seconds(time),
+            format_creation_time(*unix_milliseconds),
             format_bytes(*size_bytes),
             format_bytes(*used_bytes)
         )

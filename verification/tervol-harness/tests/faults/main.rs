@@ -34,6 +34,7 @@ mod server_memory;
 mod shards;
 mod slow_servers;
 mod small_disks;
+mod snapshot_groups;
 mod snapshots;
 mod sparse;
 mod stalls;

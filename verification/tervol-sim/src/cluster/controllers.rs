@@ -49,11 +49,16 @@ impl Simulation {
         &self.controllers.committed
     }
 
-    /// Commits a grant for every gateway, before the first leader starts.
-    pub(super) fn grant_all_volumes(&mut self) {
-        for gateway in (0..self.config.gateway_count).map(|gateway| Address::Gateway(gateway).to_string()) {
-            let command =
-                Command::AddGrant { gateway_id: GatewayId::from_name(&gateway), gateway, pattern: "*".into() };
+    /// Commits the latest cluster version and a grant for every gateway, before the first leader starts.
+    pub(super) fn commit_initial_commands(&mut self) {
+        let gateways = (0..self.config.gateway_count).map(|gateway| Address::Gateway(gateway).to_string());
+        let grants = gateways.map(|gateway| Command::AddGrant {
+            gateway_id: GatewayId::from_name(&gateway),
+            gateway,
+            pattern: "*".into(),
+        });
+        let version = tervol_protocol::VersionRange::get_supported().max;
+        for command in grants.chain([Command::FinalizeUpgrade { version }]) {
             self.controllers.committed.apply(&command);
             self.controllers.log.push(command);
         }

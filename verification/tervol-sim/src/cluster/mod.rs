@@ -171,7 +171,7 @@ impl Simulation {
 
     fn create_volumes(&mut self) -> Result<(), Violation> {
         let timeout = self.config.failure_timeout * 20;
-        self.grant_all_volumes();
+        self.commit_initial_commands();
         self.restore_controller_quorum();
         (0..self.config.server_count).for_each(|server| self.start_server(server));
         (0..self.config.gateway_count).for_each(|gateway| self.start_gateway(gateway));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tervol_api::{CloneRequest, SnapshotRequest};
-use tervol_controller::{AdminRequest, Command, SnapshotCommandKind, SnapshotRecord};
+use tervol_controller::{AdminRequest, Command, GroupRequest, SnapshotCommandKind, SnapshotRecord};
 use tervol_protocol::{
     AttachmentGeneration, Epoch, Revision, Sharing, SnapshotAction, SnapshotId, SnapshotOperation, SnapshotRef,
     SnapshotReport, VolumeConfig, VolumeId,
@@ -26,6 +26,8 @@ pub(super) struct SnapshotChecker {
     /// The history's tick at the start of each operation.
     start_ticks: BTreeMap<Revision, u64>,
     reported_operations: BTreeSet<(Epoch, Revision)>,
+    /// The first report of each snapshot of a group.
+    creation_reports: BTreeMap<Revision, SnapshotReport>,
     token_count: u64,
 }
 
@@ -43,6 +45,16 @@ impl Simulation {
             idempotency_token: Some(self.allocate_token()),
         };
         AdminRequest::ChangeSnapshots { name: get_volume_name(volume), kind, request }
+    }
+
+    pub fn build_group_request(&mut self, request: GroupRequest) -> AdminRequest {
+        AdminRequest::ChangeSnapshotGroup { request, token: Some(self.allocate_token()) }
+    }
+
+    pub fn build_group_creation(&mut self, name: &str, volumes: impl IntoIterator<Item = usize>) -> AdminRequest {
+        let volumes = volumes.into_iter().map(get_volume_name).collect();
+        let first_content_id = self.allocate_token() << 4;
+        self.build_group_request(GroupRequest::Create { name: name.into(), volumes, first_content_id })
     }
 
     /// Returns the number that the clone will have, and the request that creates it.
@@ -86,6 +98,9 @@ impl Simulation {
     /// A report promises what the acknowledgment of a write does.
     pub(super) fn check_snapshot_report(&mut self, report: &SnapshotReport) -> Result<(), Violation> {
         let position = self.get_ledger(report.volume_id).find_last_snapshot_record(report.epoch);
+        if report.is_barrier_intact {
+            self.checker.snapshots.creation_reports.entry(report.operation_id).or_insert_with(|| report.clone());
+        }
         let is_first = self.checker.snapshots.reported_operations.insert((report.epoch, report.operation_id));
         position.filter(|_| is_first).map_or(Ok(()), |position| self.check_acknowledgment(report.volume_id, position))
     }
@@ -113,6 +128,23 @@ impl Simulation {
                 }
                 self.record_operation_start(volume, operation);
             }
+            (Command::StartGroupOperation(_), _, Some(operation)) => self.record_operation_start(volume, operation),
+            (
+                Command::FinishSnapshotOperation(_),
+                Some(SnapshotOperation { action: SnapshotAction::ReleaseBarrier(id), .. }),
+                None,
+            ) => {
+                return self.check_group_member(volume, id);
+            }
+            // A group has entered its second phase, or is aborted.
+            (
+                _,
+                Some(SnapshotOperation {
+                    action: SnapshotAction::CreateWithBarrier(_) | SnapshotAction::ReleaseBarrier(_),
+                    ..
+                }),
+                _,
+            ) => {}
             (Command::FinishSnapshotOperation(report), Some(operation), None) => {
                 self.count_circumstances("snapshot_operations", config);
                 return self.check_operation_end(volume, operation, report);
@@ -142,6 +174,21 @@ impl Simulation {
         Ok(())
     }
 
+    /// The commit of a group changes its volumes in the order of their IDs.
+    fn check_group_member(&mut self, volume: usize, id: SnapshotId) -> Result<(), Violation> {
+        let creation = SnapshotOperation { id: Revision(id.0), action: SnapshotAction::Create(id) };
+        let report = self.checker.snapshots.creation_reports[&creation.id].clone();
+        self.check_operation_end(volume, creation, &report)?;
+        let group = self.list_snapshots(volume).last().and_then(|snapshot| snapshot.group).expect("it has a group");
+        let members = self.get_cluster_state().list_group_members(group.group_id);
+        assert_eq!(members.len(), group.volume_count, "a group takes effect on all of its volumes at once");
+        if members.iter().all(|(record, _)| record.config.volume_id <= report.volume_id) {
+            self.history.record_snapshot_group(group.volume_count);
+            self.count_state("snapshot_groups");
+        }
+        Ok(())
+    }
+
     fn count_circumstances(&mut self, name: &str, config: &VolumeConfig) {
         let is_rebuilding = config.learners.iter().any(|learner| learner.session_id.is_some());
         let is_down = config.iter_locations().any(|location| self.servers[self.find_server(location)].core.is_none());
@@ -158,7 +205,7 @@ impl Simulation {
                 let blocks = checker.images[&id].blocks.clone();
                 self.history.record_rollback_start(volume, AttachmentGeneration(operation.id.0), blocks);
             }
-            SnapshotAction::Create(_) | SnapshotAction::Synchronize => {}
+            _ => {}
         }
     }
 
@@ -209,7 +256,7 @@ impl Simulation {
                     self.checker.snapshots.images.entry(id.get_content_id()).or_insert(image);
                 }
             }
-            SnapshotAction::Delete(_) => {}
+            SnapshotAction::Delete(_) | SnapshotAction::CreateWithBarrier(_) | SnapshotAction::ReleaseBarrier(_) => {}
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Random snapshot operations, clones and snapshot reads.
 
 use rand::prelude::*;
-use tervol_controller::{AdminRequest, SnapshotCommandKind};
+use tervol_controller::{AdminRequest, GroupRequest, SnapshotCommandKind};
 
 use super::{Action, FaultInjector};
 use crate::cluster::get_volume_name;
@@ -18,7 +18,8 @@ impl FaultInjector<'_> {
         let is_below_limit = snapshots.len() < MAX_SNAPSHOT_COUNT;
         let existing_name = snapshots.choose(&mut self.random).map(|snapshot| snapshot.name.clone());
         let clone_count = self.simulation.count_guests() - self.simulation.get_config().volume_count;
-        match (self.random.random_range(0..20), existing_name) {
+        match (self.random.random_range(0..24), existing_name) {
+            (20.., _) => self.use_groups(volume),
             (18..20, _) if volume >= self.simulation.get_config().volume_count => {
                 let update = tervol_controller::VolumeUpdate::Flatten;
                 self.submit_request(AdminRequest::UpdateVolume { name: get_volume_name(volume), update });
@@ -50,6 +51,29 @@ impl FaultInjector<'_> {
                 self.request_change(volume, SnapshotCommandKind::Create, &name);
             }
         }
+    }
+
+    fn use_groups(&mut self, volume: usize) {
+        let groups = self.simulation.list_snapshots(volume).iter().filter_map(|snapshot| snapshot.group);
+        let group_id = groups.choose(&mut self.random).map(|group| group.group_id);
+        let has_room = |volume: &usize| {
+            self.simulation.find_volume_config(*volume).is_some()
+                && self.simulation.list_snapshots(*volume).len() < MAX_SNAPSHOT_COUNT
+        };
+        let volumes: Vec<_> = (0..self.simulation.count_guests()).filter(has_room).collect();
+        let request = match (self.random.random_range(0..4), group_id) {
+            (0, Some(group_id)) => self.simulation.build_group_request(GroupRequest::Delete { group_id }),
+            (1, Some(group_id)) => {
+                volumes.iter().for_each(|volume| self.simulation.suspend_guest(*volume, self.failure_timeout / 2));
+                self.simulation.build_group_request(GroupRequest::Rollback { group_id, is_purged: true })
+            }
+            _ => {
+                self.simulation.start_burst(8);
+                let name = format!("snapshot-{}", self.random.random_range(0..8 * MAX_SNAPSHOT_COUNT));
+                self.simulation.build_group_creation(&name, volumes)
+            }
+        };
+        self.submit_request(request);
     }
 
     fn request_change(&mut self, volume: usize, kind: SnapshotCommandKind, name: &str) {

@@ -52,6 +52,7 @@ mod resumption;
 mod scrub_restarts;
 mod slow_servers;
 mod small_disks;
+mod snapshot_groups;
 mod snapshots;
 mod stale_sessions;
 mod support;

@@ -181,6 +181,13 @@ define_mutation_tests! {
     remove_save_before_snapshot_report: ReportSnapshotBeforeSave {
         (snapshots::report_snapshot_only_when_saved, NotDurable { .. } | SnapshotDiffers { .. });
     }
+    remove_group_barrier: SkipGroupBarrier {
+        (crate::snapshot_groups::hold_write_until_all_snapshots_exist, NotLinearizable { .. });
+    }
+    remove_check_of_group_barrier: AcceptBrokenBarrier {
+        (crate::snapshot_groups::repeat_group_after_barrier_timeout, NotLinearizable { .. });
+        (crate::snapshot_groups::repeat_group_after_failover, NotLinearizable { .. });
+    }
     remove_rollback_fencing: SkipRollbackFencing {
         (snapshots::drop_queued_write_at_rollback, NotLinearizable { .. });
     }

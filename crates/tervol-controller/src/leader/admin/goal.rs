@@ -6,6 +6,7 @@ use super::{AdminReply, Step};
 use crate::leader::placement::{PlacementRequest, choose_server, is_overcommitted};
 use crate::leader::retention::{choose_purge_step, is_purge_pending};
 use crate::leader::servers::{Reservation, Resource};
+use crate::leader::snapshot_groups::GroupGoal;
 use crate::leader::snapshots::{CloneGoal, SnapshotGoal, place_clone, validate_flattening};
 use crate::leader::view::ClusterView;
 use crate::state::SnapshotCommand;
@@ -16,6 +17,7 @@ use tervol_api::{ApiError, RebuildLimits, RetentionSettings, ServerMode, SpaceLi
 pub(super) enum Goal {
     Create { content: InitialContent, token: u64 },
     Snapshot(SnapshotGoal),
+    Group(GroupGoal),
     Delete { volume_id: VolumeId, with_snapshots: bool, is_purged: bool },
     Restore { volume_id: VolumeId, retention_id: u64 },
     Purge { retention_id: u64 },
@@ -34,7 +36,6 @@ pub(super) enum InitialContent {
 
 impl InitialContent {
     fn place_replicas(&self, cluster: ClusterView, name: &str, token: u64) -> Result<Step, ApiError> {
-        cluster.state.validate_new_name(name)?;
         match self {
             Self::Empty { size_bytes, import_token } => place_volume(cluster, name, *size_bytes, token, *import_token),
             Self::Clone(goal) => place_clone(cluster, goal, name, token),
@@ -49,6 +50,7 @@ impl Goal {
             Goal::Snapshot(SnapshotGoal { command: SnapshotCommand { kind, snapshot_name, .. }, .. }) => format!(
                 "the {kind} snapshot {snapshot_name:?}, which may still happen once volume {name:?} is available"
             ),
+            Goal::Group(goal) => goal.describe_condition(name),
             Goal::Delete { .. } => format!("the deletion of volume {name:?}"),
             Goal::Restore { .. } => format!("the restoration of volume {name:?}"),
             Goal::Purge { retention_id } => format!("the purge of retention_id={retention_id} of volume {name:?}"),
@@ -91,22 +93,10 @@ impl Goal {
         let finish_with_volume = |record: &VolumeRecord| Step::FinishWithVolume(record.config.volume_id);
         Ok(match *self {
             Goal::Snapshot(ref goal) => goal.choose_step(cluster.now, cluster.state, name)?,
-            Goal::Create { ref content, token } => match cluster.state.find_volume(name) {
-                None if cluster.state.is_creation_deleted(name, token) => {
-                    return Err(ApiError::ResultDeleted { name: name.into() });
-                }
-                None => match content.place_replicas(cluster, name, token) {
-                    Err(ApiError::PlacementImpossible { .. }) if is_purge_pending(cluster.state, cluster.servers) => {
-                        Step::Wait
-                    }
-                    result => result?,
-                },
-                Some(record) if record.creation_token != token => {
-                    return Err(ApiError::VolumeExists { name: name.into() });
-                }
-                Some(record) if record.config.primary.is_some() => finish_with_volume(record),
-                Some(_) => Step::Wait,
-            },
+            Goal::Group(ref goal) => goal.choose_step(cluster)?,
+            Goal::Create { ref content, token } => {
+                choose_creation_step(cluster, name, token, || content.place_replicas(cluster, name, token))?
+            }
             Goal::Delete { volume_id, with_snapshots, is_purged } => {
                 let Some(record) = cluster.state.find_live_volume(volume_id) else {
                     return Ok(Step::Finish(AdminReply::Done));
@@ -211,6 +201,26 @@ impl Goal {
                 Vec::new(),
             ),
         })
+    }
+}
+
+pub(in crate::leader) fn choose_creation_step(
+    cluster: ClusterView,
+    name: &str,
+    token: u64,
+    place_replicas: impl FnOnce() -> Result<Step, ApiError>,
+) -> Result<Step, ApiError> {
+    match cluster.state.find_volume(name) {
+        None if cluster.state.is_creation_deleted(name, token) => Err(ApiError::ResultDeleted { name: name.into() }),
+        None => match cluster.state.validate_new_name(name).and_then(|()| place_replicas()) {
+            Err(ApiError::PlacementImpossible { .. }) if is_purge_pending(cluster.state, cluster.servers) => {
+                Ok(Step::Wait)
+            }
+            result => result,
+        },
+        Some(record) if record.creation_token != token => Err(ApiError::VolumeExists { name: name.into() }),
+        Some(record) if record.config.primary.is_some() => Ok(Step::FinishWithVolume(record.config.volume_id)),
+        Some(_) => Ok(Step::Wait),
     }
 }
 

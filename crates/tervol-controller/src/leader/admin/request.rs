@@ -5,6 +5,7 @@ use tervol_protocol::{ServerId, Timestamp};
 use super::Operation;
 use super::goal::{Goal, InitialContent};
 use crate::leader::balancer::Balancer;
+use crate::leader::snapshot_groups::{GroupGoal, GroupRequest};
 use crate::leader::snapshots::{CloneGoal, SnapshotGoal};
 use crate::leader::view::ClusterView;
 use crate::leader::{Leader, StatusReader};
@@ -31,6 +32,8 @@ pub enum AdminRequest {
     SetRetention(RetentionSettings),
     /// Answered by `Snapshot` for a creation, and otherwise by `Done`, once the change is saved.
     ChangeSnapshots { name: String, kind: SnapshotCommandKind, request: SnapshotRequest },
+    /// Answered by `Done`, unless it is a creation. A repetition with the same `token` has no effect.
+    ChangeSnapshotGroup { request: GroupRequest, token: Option<u64> },
     /// Answered by `Volume` once the clone has a primary.
     CloneVolume { source_name: String, request: CloneRequest },
     /// Answered by `Volume` once the replica on `server` is elected.
@@ -75,6 +78,7 @@ pub enum AdminReply {
     Verify(VerifyStatus),
     Recovery(Box<RecoveryStatus>),
     Snapshot(SnapshotStatus),
+    SnapshotGroup(tervol_api::SnapshotGroupStatus),
     Rebalance(RebalanceStatus),
 }
 
@@ -139,19 +143,17 @@ impl Leader {
             }
             AdminRequest::ChangeSnapshots { name, kind, request } => {
                 let token = request.idempotency_token.unwrap_or(request_id);
-                let is_retained = state.is_retention_enabled(find_volume(&name)?);
-                let kind = match kind {
-                    SnapshotCommandKind::ReversibleRollback if !is_retained => SnapshotCommandKind::Rollback,
-                    kind => kind,
-                };
                 let command =
                     SnapshotCommand { kind, snapshot_name: request.name, content_id: request.content_id, token };
-                let volume_id = find_volume(&name)?.config.volume_id;
-                if request.volume_id.is_some_and(|expected| expected != volume_id.0) {
+                let record = find_volume(&name)?;
+                if request.volume_id.is_some_and(|expected| expected != record.config.volume_id.0) {
                     return Err(ApiError::UnknownVolume { name });
                 }
-                let detach_deadline = now + self.timeouts.client_release;
-                (Goal::Snapshot(SnapshotGoal { volume_id, command, detach_deadline }), name)
+                (Goal::Snapshot(SnapshotGoal::new(cluster, record, command)), name)
+            }
+            AdminRequest::ChangeSnapshotGroup { request, token } => {
+                let (goal, name) = GroupGoal::resolve_request(cluster, request, token.unwrap_or(request_id))?;
+                (Goal::Group(goal), name)
             }
             AdminRequest::DeleteVolume { name, query } => {
                 let volume_id = find_volume(&name)?.config.volume_id;

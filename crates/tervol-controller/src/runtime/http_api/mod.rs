@@ -19,6 +19,7 @@ mod rebuilds;
 mod retention;
 mod revocations;
 mod servers;
+mod snapshot_groups;
 mod snapshots;
 mod space;
 mod updates;
@@ -80,6 +81,7 @@ fn collect_routes() -> Routes {
         .merge(revocations::build_routes())
         .merge(servers::build_routes())
         .merge(snapshots::build_routes())
+        .merge(snapshot_groups::build_routes())
         .merge(updates::build_routes())
         .merge(upgrade::build_routes())
         .merge(volumes::build_routes())
@@ -172,6 +174,7 @@ async fn execute_checked_request(
         AdminReply::Rebalance(status) => Json(status).into_response(),
         AdminReply::Recovery(status) => Json(status).into_response(),
         AdminReply::Verify(status) => Json(status).into_response(),
+        AdminReply::SnapshotGroup(status) => Json(status).into_response(),
         AdminReply::Snapshot(status) => Json(status).into_response(),
     })
 }

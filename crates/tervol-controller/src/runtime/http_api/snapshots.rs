@@ -73,8 +73,7 @@ async fn roll_back_volume(
     Query(query): Query<RollbackQuery>,
     Json(request): Json<SnapshotRequest>,
 ) -> ApiResult {
-    let kind = if query.is_purged { SnapshotCommandKind::Rollback } else { SnapshotCommandKind::ReversibleRollback };
-    change_snapshots(context, name, kind, request).await
+    change_snapshots(context, name, SnapshotCommandKind::select_rollback(query.is_purged), request).await
 }
 
 /// Creates a writable volume from a snapshot of this one, and returns once it has a primary.

@@ -36,6 +36,7 @@ convert_structs! {
     } removed {
         has_fences, first_revision,
     } added {
+        snapshot_groups: Default::default(),
         cluster_version: tervol_protocol::ClusterVersion::FIRST,
         witnesses: Default::default(),
         volume_locks: Default::default(),
@@ -70,7 +71,8 @@ convert_structs! {
 
     SnapshotCommand { kind, snapshot_name, content_id, token };
 
-    SnapshotRecord { id, content_id, name, lsn, size_bytes, unix_milliseconds, retention, creation_token };
+    SnapshotRecord { id, content_id, name, lsn, size_bytes, unix_milliseconds, retention, creation_token }
+    added { group: None };
 
     SnapshotRegistry {
         snapshots, last_operation_id, pending, completed_tokens, refused_token, undo_snapshot_id,

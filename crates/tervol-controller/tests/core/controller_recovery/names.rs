@@ -337,7 +337,13 @@ fn hide_no_snapshot_in_second_recovery_from_older_directory() {
     let mut first_state = recover_state(None, &[InventoryEntry { volume_id, ..build_entry(1, 5) }]);
     let VolumeConfig { epoch, snapshot_operation, revision, .. } = first_state.get_volumes()[&volume_id].config;
     let snapshots = vec![SavedSnapshot { id: SnapshotId(3), lsn: Lsn(2), size_bytes: VOLUME_BYTES }];
-    let report = SnapshotReport { volume_id, epoch, operation_id: snapshot_operation.unwrap().id, snapshots };
+    let report = SnapshotReport {
+        is_barrier_intact: false,
+        volume_id,
+        epoch,
+        operation_id: snapshot_operation.unwrap().id,
+        snapshots,
+    };
     first_state.apply(&Command::FinishSnapshotOperation(report));
     record.registry = first_state.get_volumes()[&volume_id].registry.clone();
     record.registry.snapshots[0].retention = Some(Retention { id: 4, start_seconds: Some(0), unix_milliseconds: 0 });

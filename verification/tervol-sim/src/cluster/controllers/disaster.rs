@@ -96,7 +96,7 @@ impl Simulation {
         self.wait_until(self.config.failure_timeout * 60, "the servers have reported", |simulation| {
             simulation.get_cluster_state().find_required_server_count().is_none()
         })?;
-        self.grant_all_volumes();
+        self.commit_initial_commands();
         self.commit_commands(Vec::new());
         Ok(())
     }

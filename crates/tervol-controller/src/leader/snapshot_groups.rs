@@ -1,0 +1,246 @@
+//! The steps of requests for snapshot groups, their listing, and the timeout of a creation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tervol_protocol::{ClusterVersion, Timestamp};
+
+use super::admin::Step;
+use super::context::LeaderContext;
+use super::snapshots::{CloneGoal, SnapshotGoal, describe_snapshot, place_clone};
+use super::view::ClusterView;
+use super::{AdminReply, StatusReader};
+use crate::state::{MemberCommand, SnapshotCommand, SnapshotCommandKind, validate_name};
+use crate::{ClusterState, Command, SnapshotRecord, VolumeRecord};
+use tervol_api::{
+    ApiError, EXACT_INTEGER_LIMIT, GroupMemberStatus, MAX_GROUP_PAGE_SIZE, MAX_GROUP_VOLUME_COUNT, SnapshotGroupQuery,
+    SnapshotGroupStatus,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GroupRequest {
+    /// Answered by `SnapshotGroup`. The snapshots get consecutive content IDs.
+    Create {
+        name: String,
+        volumes: Vec<String>,
+        first_content_id: u64,
+    },
+    Delete {
+        group_id: u64,
+    },
+    Rollback {
+        group_id: u64,
+        is_purged: bool,
+    },
+    /// `names` maps each volume of the group to its clone.
+    Clone {
+        group_id: u64,
+        names: BTreeMap<String, String>,
+    },
+}
+
+pub(super) enum GroupGoal {
+    /// By volume name.
+    Snapshots(Vec<(String, SnapshotGoal)>),
+    /// By the name of the clone.
+    Clones { goals: Vec<(String, CloneGoal)>, token: u64 },
+}
+
+fn validate_volume_names<'a>(names: impl ExactSizeIterator<Item = &'a String>) -> Result<(), ApiError> {
+    let volume_count = names.len();
+    if !(1..=MAX_GROUP_VOLUME_COUNT).contains(&volume_count) {
+        let reason = format!("a group has 1 to {MAX_GROUP_VOLUME_COUNT} volumes, but volume_count={volume_count}");
+        return Err(ApiError::MalformedRequest { reason });
+    }
+    let mut unique_names = BTreeSet::new();
+    for name in names {
+        validate_name(name)?;
+        if !unique_names.insert(name) {
+            return Err(ApiError::MalformedRequest { reason: format!("volume {name:?} is named twice") });
+        }
+    }
+    Ok(())
+}
+
+fn list_complete_members(
+    state: &ClusterState,
+    group_id: u64,
+) -> Result<Vec<(&VolumeRecord, &SnapshotRecord)>, ApiError> {
+    let members = state.list_group_members(group_id);
+    let (_, snapshot) = members.first().ok_or(ApiError::UnknownSnapshotGroup { group_id })?;
+    let missing_count = snapshot.group.map_or(0, |group| group.volume_count - members.len());
+    if missing_count > 0 {
+        return Err(ApiError::SnapshotGroupIncomplete { name: snapshot.name.clone(), missing_count });
+    }
+    Ok(members)
+}
+
+impl GroupGoal {
+    /// Returns the goal and the group's name.
+    pub fn resolve_request(
+        cluster: ClusterView,
+        request: GroupRequest,
+        token: u64,
+    ) -> Result<(Self, String), ApiError> {
+        let state = cluster.state;
+        state.require_version(ClusterVersion::SNAPSHOT_GROUPS, "group snapshots")?;
+        let build_goal = |record: &VolumeRecord, kind, name: &str, content_id| {
+            let command = SnapshotCommand { kind, snapshot_name: name.into(), content_id, token };
+            (record.config.name.to_string(), SnapshotGoal::new(cluster, record, command))
+        };
+        let build_change = |members: Vec<(_, &SnapshotRecord)>, kind| {
+            let goals = members.iter().map(|&(record, snapshot)| build_goal(record, kind, &snapshot.name, None));
+            let name = members.first().map(|(_, snapshot)| snapshot.name.clone());
+            Ok((Self::Snapshots(goals.collect()), name.unwrap_or_default()))
+        };
+        match request {
+            GroupRequest::Create { name, volumes, first_content_id } => {
+                validate_volume_names(volumes.iter())?;
+                let goals = volumes.into_iter().zip(first_content_id..).map(|(volume, content_id)| {
+                    let record = state.find_volume(&volume).ok_or(ApiError::UnknownVolume { name: volume })?;
+                    Ok(build_goal(record, SnapshotCommandKind::Create, &name, Some(content_id % EXACT_INTEGER_LIMIT)))
+                });
+                Ok((Self::Snapshots(goals.collect::<Result<_, _>>()?), name))
+            }
+            GroupRequest::Delete { group_id } => {
+                build_change(state.list_group_members(group_id), SnapshotCommandKind::Delete)
+            }
+            GroupRequest::Rollback { group_id, is_purged } => {
+                build_change(list_complete_members(state, group_id)?, SnapshotCommandKind::select_rollback(is_purged))
+            }
+            GroupRequest::Clone { group_id, names } => {
+                let members = list_complete_members(state, group_id)?;
+                let volumes: Vec<_> = members.iter().map(|(record, _)| record.config.name.to_string()).collect();
+                if names.keys().ne(&volumes) {
+                    return Err(ApiError::MalformedRequest { reason: format!("names must have the keys {volumes:?}") });
+                }
+                validate_volume_names(names.values())?;
+                let name = &members[0].1.name;
+                let goals =
+                    names.into_iter().map(|(source, clone)| (clone, CloneGoal::new(state, source, name.clone())));
+                Ok((Self::Clones { goals: goals.collect(), token }, name.clone()))
+            }
+        }
+    }
+
+    pub fn describe_condition(&self, name: &str) -> String {
+        match self {
+            Self::Snapshots(goals) => {
+                let volumes: Vec<_> = goals.iter().map(|(volume, _)| volume).collect();
+                format!("the operation on snapshot group {name:?}, which needs all of {volumes:?} to be available")
+            }
+            Self::Clones { .. } => format!("the first primaries of the clones of snapshot group {name:?}"),
+        }
+    }
+
+    /// Combines the steps of the members, so that one command starts all of them.
+    pub fn choose_step(&self, cluster: ClusterView) -> Result<Step, ApiError> {
+        match self {
+            Self::Snapshots(goals) => choose_snapshot_step(cluster, goals),
+            Self::Clones { goals, token } => choose_clone_step(cluster, goals, *token),
+        }
+    }
+}
+
+fn choose_snapshot_step(cluster: ClusterView, goals: &[(String, SnapshotGoal)]) -> Result<Step, ApiError> {
+    let (mut members, mut is_waiting, mut group) = (Vec::new(), false, None);
+    for (volume, goal) in goals {
+        match goal.choose_step(cluster.now, cluster.state, volume)? {
+            Step::Propose(Command::StartSnapshotOperation { volume_id, previous_operation_id, command }, _) => {
+                // The other volumes would wait at their barriers, or be rolled back long before this one.
+                let view = cluster.build_view(&cluster.state.get_volumes()[&volume_id]);
+                is_waiting |= command.kind != SnapshotCommandKind::Delete && !view.is_primary_online();
+                members.push(MemberCommand { volume_id, previous_operation_id, command });
+            }
+            Step::Finish(AdminReply::Snapshot(status)) => {
+                group = cluster.state.get_volumes()[&goal.volume_id].get_snapshot(&status.name)?.group;
+            }
+            Step::Finish(_) => {}
+            _ => is_waiting = true,
+        }
+    }
+    Ok(if is_waiting {
+        Step::Wait
+    } else if members.is_empty() {
+        let status = group.and_then(|group| describe_group(cluster, group.group_id));
+        Step::Finish(status.map_or(AdminReply::Done, AdminReply::SnapshotGroup))
+    } else {
+        Step::Propose(Command::StartGroupOperation(members), Vec::new())
+    })
+}
+
+fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token: u64) -> Result<Step, ApiError> {
+    let (mut commands, mut reservations, mut is_waiting) = (Vec::new(), Vec::new(), false);
+    for (name, goal) in goals {
+        match super::admin::choose_creation_step(cluster, name, token, || place_clone(cluster, goal, name, token))? {
+            Step::Propose(Command::CloneVolume(command), member_reservations) => {
+                commands.push(command);
+                reservations.extend(member_reservations);
+            }
+            Step::FinishWithVolume(_) => {}
+            _ => is_waiting = true,
+        }
+    }
+    Ok(if is_waiting {
+        Step::Wait
+    } else if commands.is_empty() {
+        Step::Finish(AdminReply::Done)
+    } else {
+        Step::Propose(Command::CloneGroup(commands), reservations)
+    })
+}
+
+fn describe_group(cluster: ClusterView, group_id: u64) -> Option<SnapshotGroupStatus> {
+    let members = cluster.state.list_group_members(group_id);
+    let describe_member = |&(record, snapshot): &(&VolumeRecord, _)| GroupMemberStatus {
+        volume: record.config.name.to_string(),
+        volume_id: record.config.volume_id,
+        snapshot: describe_snapshot(snapshot, cluster.build_view(record).find_space()),
+    };
+    let (_, snapshot) = members.first()?;
+    Some(SnapshotGroupStatus {
+        group_id,
+        name: snapshot.name.clone(),
+        unix_milliseconds: snapshot.unix_milliseconds,
+        is_complete: snapshot.group?.volume_count == members.len(),
+        members: members.iter().map(describe_member).collect(),
+    })
+}
+
+impl StatusReader<'_> {
+    pub fn list_snapshot_groups(&self, query: &SnapshotGroupQuery) -> Result<Vec<SnapshotGroupStatus>, ApiError> {
+        let state = self.state;
+        let find_volume = |name: &String| state.find_volume(name).ok_or(ApiError::UnknownVolume { name: name.clone() });
+        let record = query.volume.as_ref().map(find_volume).transpose()?;
+        let find_next_id = |previous_id: &u64| match record {
+            Some(record) => {
+                let groups = record.registry.snapshots.iter().filter_map(|snapshot| snapshot.group);
+                groups.map(|group| group.group_id).filter(|group_id| group_id > previous_id).min()
+            }
+            None => state.find_next_group_id(*previous_id),
+        };
+        let group_ids = std::iter::successors(find_next_id(&query.after), find_next_id);
+        let groups =
+            group_ids.filter_map(|group_id| describe_group(self.leader.observe_cluster(self.now, state), group_id));
+        Ok(groups.take(MAX_GROUP_PAGE_SIZE).collect())
+    }
+}
+
+/// Aborts a creation that a volume has not answered, because it blocks the snapshot operations of the other volumes.
+#[derive(Default)]
+pub(super) struct GroupTimer {
+    deadlines: BTreeMap<u64, Timestamp>,
+}
+
+impl GroupTimer {
+    pub fn run_due_work(&mut self, context: &mut LeaderContext) -> Option<Timestamp> {
+        let previous_deadlines = std::mem::take(&mut self.deadlines);
+        for group_id in context.state.iter_pending_group_ids() {
+            let mut deadline = previous_deadlines.get(&group_id).copied();
+            if deadline.take_if(|deadline| *deadline <= context.now).is_some() {
+                context.outbox.propose(Command::AbortSnapshotGroup { group_id });
+            }
+            self.deadlines.insert(group_id, deadline.unwrap_or(context.now + context.timeouts.snapshot_group));
+        }
+        self.deadlines.values().min().copied()
+    }
+}
