@@ -59,6 +59,23 @@ impl Search<'_> {
         }
     }
 
+    /// Linearizes each pending write whose reads are all pending too, with those reads. Just before another write, that
+    /// excludes no linearization, and trying each order instead would take exponential time.
+    fn linearize_finished_values(&self, state: &mut State, target_value: WriteId, tick: u64) {
+        for &index in &self.pending {
+            let Access { kind, value, .. } = self.accesses[index];
+            if kind != AccessKind::Read
+                && value != target_value
+                && self.last_read_ticks.get(&value).is_some_and(|&read_tick| read_tick <= tick)
+                && let Err(position) = state.linearized.binary_search(&index)
+            {
+                state.linearized.insert(position, index);
+                state.value = value;
+                self.linearize_reads(state);
+            }
+        }
+    }
+
     /// Adds to `output` the successors of `state` in which the access `target` has taken effect or is dropped.
     fn complete_access(&self, mut state: State, target: usize, tick: u64, output: &mut BTreeSet<State>) {
         if let Ok(position) = state.linearized.binary_search(&target) {
@@ -74,6 +91,7 @@ impl Search<'_> {
         if self.last_read_ticks.get(&state.value).is_some_and(|&read_tick| read_tick > tick) {
             return;
         }
+        self.linearize_finished_values(&mut state, access.value, tick);
         // Pending trims differ only in their deadlines, so the most urgent one stands for all.
         let candidates = || self.pending.iter().copied().filter(|index| state.linearized.binary_search(index).is_err());
         let writes = || candidates().filter(|&index| self.accesses[index].kind != AccessKind::Read);
