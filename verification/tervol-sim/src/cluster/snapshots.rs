@@ -136,15 +136,18 @@ impl Simulation {
             ) => {
                 return self.check_group_member(volume, id);
             }
-            // A group has entered its second phase, or is aborted.
+            // A group has entered its second phase, or is aborted. The first report of an aborted operation can leave its
+            // server together with the record of the next one.
             (
                 _,
                 Some(SnapshotOperation {
+                    id,
                     action: SnapshotAction::CreateWithBarrier(_) | SnapshotAction::ReleaseBarrier(_),
-                    ..
                 }),
                 _,
-            ) => {}
+            ) => {
+                self.checker.snapshots.reported_operations.insert((config.epoch, id));
+            }
             (Command::FinishSnapshotOperation(report), Some(operation), None) => {
                 self.count_circumstances("snapshot_operations", config);
                 return self.check_operation_end(volume, operation, report);
