@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{RebuildReport, Timestamp};
+use tervol_protocol::{RebuildReport, RebuildState, Timestamp};
 
 /// Time constant of the moving averages.
 const AVERAGING_SECONDS: f64 = 3.0;
+/// A younger session's rates depend on its start and on single digests.
+const STABLE_SESSION_AGE: Duration = Duration::from_secs(10);
 
 pub(super) struct SessionProgress {
     pub report: RebuildReport,
@@ -51,17 +53,32 @@ impl SessionProgress {
         self.report.state.total_bytes.saturating_sub(self.report.state.completed_bytes)
     }
 
-    /// The proof follows the copy, so it ends later. A proof that has not started is assumed to be as fast as the copy.
-    pub fn estimate_remaining_seconds(&self) -> Option<u64> {
-        let state = &self.report.state;
-        let estimate_seconds = |byte_count: u64, rate: f64| match byte_count {
-            0 => Some(0),
-            _ => (rate >= 1.0).then(|| (byte_count as f64 / rate).ceil() as u64),
+    pub fn has_stable_rates(&self) -> bool {
+        self.reported_at - self.first_reported_at >= STABLE_SESSION_AGE
+    }
+
+    /// Returns how long the proof will run after the copy has ended.
+    fn estimate_proof_seconds(&self) -> Option<f64> {
+        let RebuildState { completed_bytes, proved_bytes, total_bytes, .. } = self.report.state;
+        let lag_bytes = completed_bytes.saturating_sub(proved_bytes) as f64;
+        // A proof that is slower than the copy falls behind in proportion to the copied data.
+        let (final_lag_bytes, rate) = match self.has_stable_rates() && proved_bytes > 0 {
+            true => (lag_bytes * total_bytes as f64 / completed_bytes.max(1) as f64, self.proof_rate),
+            // Most of a young session's lag is what one sender is ahead of another.
+            false if completed_bytes < total_bytes => return Some(0.0),
+            false => (lag_bytes, self.proof_rate.max(self.completion_rate)),
         };
-        let proof_rate = if state.proved_bytes == 0 { self.completion_rate } else { self.proof_rate };
-        let proof_seconds = estimate_seconds(state.total_bytes.saturating_sub(state.proved_bytes), proof_rate)?;
-        let copy_seconds = estimate_seconds(self.get_remaining_bytes(), self.completion_rate)?;
-        Some(copy_seconds.max(proof_seconds))
+        (rate >= 1.0).then(|| final_lag_bytes / rate)
+    }
+
+    /// Assumes that the rates stay as they are, except that the copy ends within `max_copy_seconds`.
+    pub fn estimate_remaining_seconds(&self, max_copy_seconds: Option<u64>) -> Option<u64> {
+        let copy_seconds = match self.get_remaining_bytes() {
+            0 => 0.0,
+            byte_count => (self.completion_rate >= 1.0).then(|| byte_count as f64 / self.completion_rate)?,
+        };
+        let copy_seconds = max_copy_seconds.map_or(copy_seconds, |max_seconds| copy_seconds.min(max_seconds as f64));
+        Some((copy_seconds + self.estimate_proof_seconds()?).round() as u64)
     }
 
     /// Whether a replica that missed the guest's writes for `outage` has less to copy than this session has left.

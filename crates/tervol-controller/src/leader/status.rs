@@ -1,5 +1,7 @@
 //! Read-only answers of the API.
 
+use std::cell::OnceCell;
+
 use tervol_protocol::{Learner, NodeId, ReplicaLocation, ServerId, Session, Timestamp};
 
 use super::Leader;
@@ -11,8 +13,8 @@ use super::snapshots::describe_snapshot;
 use super::view::VolumeView;
 use crate::{ClusterState, ServerRecord, VolumeRecord};
 use tervol_api::{
-    ApiError, AttachmentStatus, ClusterStatus, Health, RebuildLimits, RebuildStatus, ReplicaState, ReplicaStatus,
-    ServerDetails, ServerMode, ServerPage, ServerStatus, VerifyStatus, VolumePage, VolumeStatus,
+    ApiError, AttachmentStatus, ClusterStatus, Health, RebuildLimits, RebuildStatus, RepairSummary, ReplicaState,
+    ReplicaStatus, ServerDetails, ServerMode, ServerPage, ServerStatus, VerifyStatus, VolumePage, VolumeStatus,
 };
 
 const MAX_DEGRADED_VOLUME_COUNT: usize = 200;
@@ -22,16 +24,24 @@ pub struct StatusReader<'a> {
     pub(super) now: Timestamp,
     pub(super) state: &'a ClusterState,
     pub(super) leader: &'a Leader,
+    repair_summary: OnceCell<RepairSummary>,
 }
 
 impl<'a> StatusReader<'a> {
     pub(crate) fn new(now: Timestamp, state: &'a ClusterState, leader: &'a Leader) -> Self {
-        Self { now, state, leader }
+        Self { now, state, leader, repair_summary: OnceCell::new() }
+    }
+
+    fn get_repair_summary(&self) -> &RepairSummary {
+        self.repair_summary.get_or_init(|| {
+            self.leader.volumes.refresh_conditions(self.leader.observe_cluster(self.now, self.state));
+            self.summarize_repair(&self.leader.volumes.get_conditions())
+        })
     }
 
     /// Visits the servers, the running rebuilds, and the volumes that have changed since they were last reconciled.
     pub fn get_cluster_status(&self) -> ClusterStatus {
-        self.leader.volumes.refresh_conditions(self.leader.observe_cluster(self.now, self.state));
+        let repair = self.get_repair_summary().clone();
         let conditions = self.leader.volumes.get_conditions();
         let servers = self.state.get_servers().values().zip(self.leader.servers.iter_observations());
         let online_server_count = servers.filter(|(record, server)| is_listed(record) && server.is_online()).count();
@@ -59,7 +69,7 @@ impl<'a> StatusReader<'a> {
                 .filter(|report| report.checksum_conversion.is_some())
                 .count(),
             rebuild_count: conditions.count_volumes(|condition| condition.stage == RepairStage::Rebuilding),
-            repair: self.summarize_repair(&conditions),
+            repair,
             space: self.summarize_space(&conditions),
             offline_servers: self.list_offline_servers(),
             offline_gateways: self.count_volumes_of_offline_gateways(),
@@ -368,7 +378,11 @@ impl<'a> StatusReader<'a> {
             session_id: format!("{:x}", session.id.0),
             state: progress.map(|progress| progress.report.state).unwrap_or_default(),
             bytes_per_second: progress.map_or(0, |progress| progress.transfer_rate as u64),
-            remaining_seconds: progress.and_then(|progress| progress.estimate_remaining_seconds()),
+            remaining_seconds: progress.and_then(|progress| {
+                // A session speeds up as the others of its target end, which only the total accounts for.
+                let total_seconds = self.get_repair_summary().remaining_seconds.unwrap_or(u64::MAX);
+                Some(progress.estimate_remaining_seconds(None)?.min(total_seconds))
+            }),
         })
     }
 }

@@ -18,12 +18,13 @@ const MAX_OFFLINE_SERVER_COUNT: usize = 200;
 struct TargetWork {
     remaining_bytes: u64,
     session_count: u32,
+    stable_session_count: u32,
     /// Of the sessions that have run long enough to have one.
     completion_rates: Vec<f64>,
 }
 
 /// Returns when the last target will finish. A session that ends leaves its rate to the others of its target.
-fn estimate_remaining_seconds(targets: &BTreeMap<ServerId, TargetWork>, remaining_bytes: u64) -> Option<u64> {
+fn estimate_copy_seconds(targets: &BTreeMap<ServerId, TargetWork>, remaining_bytes: u64) -> Option<u64> {
     let rates = targets.values().flat_map(|target| &target.completion_rates).copied();
     let session_rate = rates.clone().reduce(|sum, rate| sum + rate)? / rates.count() as f64;
     let compute_rate = |target: &TargetWork| {
@@ -31,10 +32,12 @@ fn estimate_remaining_seconds(targets: &BTreeMap<ServerId, TargetWork>, remainin
         target.completion_rates.iter().sum::<f64>() + unmeasured_count * session_rate
     };
     let total_rate: f64 = targets.values().map(compute_rate).sum();
-    // A slow target usually shares its sources, and approaches the mean rate as their other sessions end.
+    // A target that starts slowly usually shares its sources, and approaches the mean rate as their other sessions end.
     let target_seconds = targets.values().map(|target| {
         let rate = compute_rate(target);
-        target.remaining_bytes as f64 / rate.max(rate.midpoint(total_rate / targets.len() as f64))
+        let is_stable = target.stable_session_count == target.session_count && rate >= 1.0;
+        let min_rate = if is_stable { rate } else { rate.midpoint(total_rate / targets.len() as f64) };
+        target.remaining_bytes as f64 / rate.max(min_rate)
     });
     Some(target_seconds.fold(remaining_bytes as f64 / total_rate, f64::max).round() as u64)
 }
@@ -65,7 +68,7 @@ impl<'a> StatusReader<'a> {
         let mut unmeasured_size: f64 = iter_groups(RepairStage::Queued).map(|group| group.size_bytes as f64).sum();
         let mut measured_size = 0.0;
         let mut measured_bytes = 0.0;
-        let mut longest_seconds = None;
+        let mut sessions = Vec::new();
         let mut targets = BTreeMap::<ServerId, TargetWork>::new();
         for volume_id in iter_groups(RepairStage::Rebuilding).flat_map(|group| &group.volume_ids) {
             let record = &self.state.get_volumes()[volume_id];
@@ -83,7 +86,8 @@ impl<'a> StatusReader<'a> {
             measured_bytes += progress.report.state.total_bytes as f64;
             summary.remaining_bytes += progress.get_remaining_bytes();
             summary.bytes_per_second += progress.transfer_rate as u64;
-            longest_seconds = longest_seconds.max(progress.estimate_remaining_seconds());
+            sessions.push(progress);
+            target.stable_session_count += u32::from(progress.has_stable_rates());
             target.remaining_bytes += progress.get_remaining_bytes();
             target.completion_rates.extend(Some(progress.completion_rate).filter(|rate| *rate >= 1.0));
         }
@@ -94,7 +98,9 @@ impl<'a> StatusReader<'a> {
             let size_bytes = self.state.get_volumes()[volume_id].config.size_bytes;
             targets.entry(target).or_default().remaining_bytes += (size_bytes as f64 * data_fraction) as u64;
         }
-        summary.remaining_seconds = estimate_remaining_seconds(&targets, summary.remaining_bytes).max(longest_seconds);
+        let copy_seconds = estimate_copy_seconds(&targets, summary.remaining_bytes);
+        let session_seconds = sessions.iter().map(|progress| progress.estimate_remaining_seconds(copy_seconds));
+        summary.remaining_seconds = session_seconds.fold(copy_seconds, Option::max);
         summary
     }
 

@@ -135,9 +135,9 @@ fn report_rate_and_remaining_time() {
 fn include_the_proof_in_the_remaining_time() {
     let (mut fixture, [primary, backup, _]) = Fixture::with_volume(3);
     fixture.propose_members(&[primary, backup]);
-    (0..=8).for_each(|step| report_proof_progress(&mut fixture, step * (128 << 20), step * (32 << 20), 0));
-    assert_eq!(fixture.get_status().rebuilds[0].remaining_seconds, Some(12));
-    assert_eq!(fixture.core.read_status(fixture.now).unwrap().get_cluster_status().repair.remaining_seconds, Some(12));
+    (0..=24).for_each(|step| report_proof_progress(&mut fixture, step * (32 << 20), step * (8 << 20), 0));
+    assert_eq!(fixture.get_status().rebuilds[0].remaining_seconds, Some(52));
+    assert_eq!(fixture.core.read_status(fixture.now).unwrap().get_cluster_status().repair.remaining_seconds, Some(52));
 }
 
 #[test]

@@ -4,15 +4,18 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tervol_api::{BaseSource, ServerMode};
 use tervol_controller::SnapshotCommandKind as Kind;
 use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, REGION_BYTES};
-use tervol_sim::{Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
+use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
 
 define_tests!(
     resume_copy_without_commits,
     resend_little_after_repeated_elections,
+    keep_move_progress_during_absences,
+    keep_ranges_of_faster_sender_across_handover,
     prove_resumed_copy,
     resume_copy_after_missed_changes,
     resume_copy_with_damaged_metadata
@@ -76,6 +79,43 @@ fn resend_little_after_repeated_elections(seed: u64) -> Outcome {
         simulation.move_primary(successor)?;
         simulation.disable_rule(rule);
     }
+    check_resent_blocks(simulation, d)
+}
+
+/// C is evicted twice while B's replica moves to D.
+fn keep_move_progress_during_absences(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, b, c]) = start_filled_cluster(seed)?;
+    simulation.request_server_mode(b, ServerMode::Draining);
+    simulation.wait_for_kind(MessageKind::BaseChunk)?;
+    let d = simulation.list_learners(0)[0];
+    for _ in 0..2 {
+        simulation.run_for(SETTLE_DURATION)?;
+        let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::BaseChunk);
+        simulation.crash_server(c, CrashKind::Process);
+        simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0).contains(&c))?;
+        simulation.start_server(c);
+        simulation.wait_for_promotion(c)?;
+        simulation.disable_rule(rule);
+        assert_eq!(simulation.list_learners(0), [d]);
+    }
+    simulation.wait_until(TIMEOUT, "B retires", |simulation| !simulation.list_members(0).contains(&b))?;
+    check_resent_blocks(simulation, d)
+}
+
+/// B's first range is missing, so the proof cannot pass it, and A has sent all that B has not taken.
+fn keep_ranges_of_faster_sender_across_handover(seed: u64) -> Outcome {
+    let config = SimulationConfig { volume_bytes: REGION_COUNT * REGION_BYTES, ..SimulationConfig::new(seed) };
+    let (mut simulation, client, [_, b, c]) = start_cluster_with_source(config, BaseSource::Auto)?;
+    simulation.write_blocks(client, (0..REGION_COUNT).map(|region| region * BLOCKS_PER_REGION))?;
+    let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::BaseChunk
+    });
+    let d = simulation.replace_backup(c)?;
+    wait_for_blocks(&mut simulation, d, REGION_COUNT * 3 / 4)?;
+    simulation.run_for(SETTLE_DURATION / 3)?;
+    assert!(simulation.get_replica(d).coverage.verified_region < REGION_COUNT / 10);
+    simulation.move_primary(b)?;
+    simulation.disable_rule(rule);
     check_resent_blocks(simulation, d)
 }
 
