@@ -16,9 +16,9 @@ pub struct ShardOptions {
 }
 
 impl Default for ShardOptions {
-    /// One core carries four busy volumes.
+    /// No two volumes share a shard while another shard is empty.
     fn default() -> Self {
-        Self { count: 1, min_replica_count: 4 }
+        Self { count: 1, min_replica_count: 1 }
     }
 }
 

@@ -43,7 +43,7 @@ pub struct Settings {
     /// Shards of each server [default: a quarter of the cores, at most 4]
     #[arg(long = "server-shards", value_name = "COUNT", value_parser = crate::node::parse_shard_count)]
     pub server_shard_count: Option<usize>,
-    /// Replicas that a shard gets before new volumes use the next one [default: 4]
+    /// Replicas that a shard gets before new volumes use the next one [default: 1]
     #[arg(long = "min-shard-replicas", value_name = "COUNT")]
     pub min_shard_replica_count: Option<u64>,
 }
