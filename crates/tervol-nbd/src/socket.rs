@@ -16,6 +16,8 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 
 /// A backlog ends after this many writes in a row that did not block, so a stream of large replies registers once.
 const BACKLOG_WRITE_COUNT: u32 = 64;
+/// With the default of 208 KiB, the gateway and the client take turns within each large reply. `net.core.wmem_max` caps it.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
 
 pub(crate) struct ClientSocket {
     stream: Arc<UnixStream>,
@@ -30,6 +32,8 @@ pub(crate) struct ClientSocket {
 impl ClientSocket {
     pub fn new(stream: tokio::net::UnixStream) -> io::Result<Self> {
         let stream = Arc::new(stream.into_std()?);
+        // A failure costs only speed.
+        let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);
         let mut socket = Self { stream, registration: None, backlog_write_count: 0, has_unread_input: false };
         socket.register_interest(Interest::READABLE)?;
         Ok(socket)

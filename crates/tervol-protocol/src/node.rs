@@ -50,6 +50,10 @@ pub enum Message {
         send_time: std::time::Duration,
         reply_time: std::time::Duration,
     },
+    /// The volume's guest waits for each reply, so the receiver should poll for its messages. The transport consumes it.
+    PollHint {
+        volume_id: VolumeId,
+    },
 }
 
 impl Message {
@@ -69,6 +73,7 @@ impl Message {
             | Self::ReaderRequest(crate::ReaderRequest { volume_id, .. })
             | Self::QueueProbe { volume_id, .. }
             | Self::QueueProbeReply { volume_id, .. }
+            | Self::PollHint { volume_id }
             | Self::Primary(Fenced { volume_id, .. })
             | Self::Follower(Fenced { volume_id, .. })
             | Self::Repair(RepairMessage::Request { volume_id, .. } | RepairMessage::Reply { volume_id, .. }) => {

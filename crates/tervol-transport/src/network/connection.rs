@@ -1,22 +1,24 @@
 //! One established TLS connection.
 
 use std::convert::Infallible;
-use std::io;
-use std::task::{Context, Poll};
 use std::time::Instant;
 
-use tervol_protocol::Message;
 use tokio::sync::oneshot;
 
 use super::connect::{Established, Hello};
-use super::receive::Receiver;
-use super::send::{SendQueue, Sender};
-use crate::tls::{RecordLayer, TlsStream};
+use super::tcp_state::get_tcp_info;
+use super::transfer::Transfer;
+
+/// TCP segments with data.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SegmentCounts {
+    pub sent_count: u32,
+    pub retransmitted_count: u32,
+}
 
 pub(crate) struct Connection {
-    pub(super) receiver: Receiver,
-    pub(super) sender: Sender,
-    records: RecordLayer,
+    pub transfer: Transfer,
+    reported_segments: SegmentCounts,
     pub peer_hello: Hello,
     pub certificate: crate::pki::CertificateInfo,
     pub is_dialed: bool,
@@ -26,15 +28,9 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new(Established { stream, certificate, hello, is_dialed, close_guard, .. }: Established) -> Self {
-        let TlsStream { socket, records, plaintext } = stream;
-        // Closing then resets the connection, so that the kernel discards unsent data instead of delivering it after a
-        // partition.
-        let _ = socket2::SockRef::from(&socket).set_linger(Some(std::time::Duration::ZERO));
-        let (read_half, write_half) = socket.into_split();
         Self {
-            receiver: Receiver::new(read_half, plaintext),
-            sender: Sender::new(write_half),
-            records,
+            transfer: Transfer::new(stream, hello.lane),
+            reported_segments: SegmentCounts::default(),
             peer_hello: hello,
             certificate,
             is_dialed,
@@ -43,25 +39,14 @@ impl Connection {
         }
     }
 
-    pub fn has_unsent_bytes(&self) -> bool {
-        !self.records.output.is_empty()
-    }
-
-    pub fn read_frames(
-        &mut self,
-        context: &mut Context,
-        buffer: &mut [u8],
-        frames: &mut Vec<Message>,
-    ) -> io::Result<usize> {
-        self.receiver.read_frames(context, &mut self.records, buffer, frames)
-    }
-
-    pub fn poll_send(
-        &mut self,
-        context: &mut Context,
-        queue: &mut SendQueue,
-        limit_bytes: usize,
-    ) -> Poll<io::Result<usize>> {
-        self.sender.poll_send(context, &mut self.records, queue, limit_bytes)
+    /// Returns the segments since the previous call.
+    pub fn take_segment_counts(&mut self) -> SegmentCounts {
+        let info = get_tcp_info(self.transfer.get_socket());
+        let total = SegmentCounts { sent_count: info.tcpi_data_segs_out, retransmitted_count: info.tcpi_total_retrans };
+        let previous = std::mem::replace(&mut self.reported_segments, total);
+        SegmentCounts {
+            sent_count: total.sent_count.wrapping_sub(previous.sent_count),
+            retransmitted_count: total.retransmitted_count.wrapping_sub(previous.retransmitted_count),
+        }
     }
 }

@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 use super::connect::{Connector, Established, HandshakeError};
 use super::connection::Connection;
 use super::frame::{MAX_FRAME_BYTES, compute_frame_bytes};
-use super::send::{FlowId, MAX_FLOW_BYTES, SendQueue};
+use super::send::{FlowId, MAX_FLOW_BYTES, SharedQueue};
 use super::shard::Endpoint;
 use super::tcp_state::get_tcp_info;
 
@@ -27,7 +27,8 @@ pub(crate) struct PeerLink {
     waker: Waker,
     /// Frames are sent only on the first, which keeps them in order. A second exists after simultaneous dials.
     connections: Vec<Connection>,
-    queue: SendQueue,
+    /// Replaced whenever the first connection is dropped, because its transfer thread may still take a batch.
+    queue: SharedQueue,
     dial: Option<JoinHandle<Result<Established, HandshakeError>>>,
     /// Delays the next dial and suppresses its log message.
     dial_failure_time: Option<Instant>,
@@ -47,7 +48,7 @@ impl PeerLink {
             peer_name: format!("{peer:?}"),
             waker,
             connections: Vec::new(),
-            queue: SendQueue::default(),
+            queue: SharedQueue::default(),
             dial: None,
             dial_failure_time: None,
             is_disconnected: false,
@@ -65,7 +66,7 @@ impl PeerLink {
     }
 
     pub fn take_segment_counts(&mut self) -> Option<super::SegmentCounts> {
-        Some(self.connections.first_mut()?.sender.take_segment_counts())
+        Some(self.connections.first_mut()?.take_segment_counts())
     }
 
     pub fn iter_certificates(&self) -> impl Iterator<Item = &crate::pki::CertificateInfo> {
@@ -82,7 +83,7 @@ impl PeerLink {
 
     /// Returns whether the network keeps losing the connection's oldest segment.
     pub fn is_blackholed(&self) -> bool {
-        let socket = self.get_connection().map(|connection| connection.receiver.get_socket());
+        let socket = self.get_connection().map(|connection| connection.transfer.get_socket());
         socket.is_some_and(|socket| get_tcp_info(socket).tcpi_retransmits >= BLACKHOLE_TIMEOUT_COUNT)
     }
 
@@ -103,21 +104,21 @@ impl PeerLink {
             tracing::error!(peer = self.peer_name, frame_bytes, MAX_FRAME_BYTES, "dropped an oversized message");
             return 0;
         }
-        let flow_bytes = self.queue.push_message(flow_id, message, frame_bytes);
+        let flow_bytes = self.queue.lock_queue().push_message(flow_id, message, frame_bytes);
         match flow_id {
             _ if flow_bytes <= MAX_FLOW_BYTES => {}
             // A controller assumes that an unbroken connection has lost nothing.
             FlowId::Control => self.close(&format!("flow_bytes={flow_bytes} exceeds the limit of {MAX_FLOW_BYTES}")),
             _ => {
                 tracing::warn!(peer = self.peer_name, ?flow_id, flow_bytes, MAX_FLOW_BYTES, "dropped queued messages");
-                self.queue.discard_flow(flow_id);
+                self.queue.lock_queue().discard_flow(flow_id);
             }
         }
         frame_bytes
     }
 
     pub fn discard_messages(&mut self, volume_id: VolumeId) {
-        self.queue.discard_flow(FlowId::Volume(volume_id));
+        self.queue.lock_queue().discard_flow(FlowId::Volume(volume_id));
     }
 
     fn handle_error(&mut self, error: &io::Error) {
@@ -142,7 +143,7 @@ impl PeerLink {
     }
 
     pub fn clear_queue(&mut self) {
-        self.queue = SendQueue::default();
+        self.queue = SharedQueue::default();
     }
 
     pub fn start_dial(&mut self, connector: &Arc<Connector>, address: String) {
@@ -210,7 +211,7 @@ impl PeerLink {
     pub fn read_frames(&mut self, buffer: &mut [u8], frames: &mut Vec<Message>) -> usize {
         let mut context = Context::from_waker(&self.waker);
         let results =
-            self.connections.iter_mut().map(|connection| connection.read_frames(&mut context, buffer, frames));
+            self.connections.iter_mut().map(|connection| connection.transfer.read_frames(&mut context, buffer, frames));
         match results.sum::<io::Result<usize>>() {
             Ok(0) => 0,
             Ok(read_bytes) => {
@@ -224,19 +225,18 @@ impl PeerLink {
         }
     }
 
-    /// Returns how much of a partly received frame is still to come.
-    pub fn get_missing_frame_bytes(&self) -> usize {
-        self.connections.iter().map(|connection| connection.receiver.get_missing_bytes()).sum()
+    pub fn record_serial_message(&mut self) {
+        self.connections.iter_mut().for_each(|connection| connection.transfer.record_serial_message());
     }
 
     pub fn has_unsent_frames(&self) -> bool {
-        self.get_connection().is_some_and(|connection| self.queue.get_size_bytes() > 0 || connection.has_unsent_bytes())
+        self.get_connection().is_some_and(|connection| !self.queue.is_empty() || connection.transfer.has_unsent_bytes())
     }
 
     /// Returns the count of bytes written, or `None` if the link wakes when it can continue.
     pub fn write_frames(&mut self, limit_bytes: usize) -> Option<usize> {
         let mut context = Context::from_waker(&self.waker);
-        match self.connections.first_mut()?.poll_send(&mut context, &mut self.queue, limit_bytes) {
+        match self.connections.first_mut()?.transfer.poll_send(&mut context, &self.queue, limit_bytes) {
             Poll::Ready(Ok(written_bytes)) => return Some(written_bytes),
             Poll::Ready(Err(error)) => self.handle_error(&error),
             Poll::Pending => {}

@@ -1,4 +1,4 @@
-//! The message network of one node. Frame I/O runs inside the caller's task.
+//! The message network of one node. Frame I/O runs inside the caller's task, unless a connection is busy.
 
 mod access;
 mod authorization;
@@ -9,11 +9,11 @@ mod frame;
 mod link;
 mod links;
 mod polling;
-mod receive;
 mod send;
 mod shard;
 mod tcp_state;
 mod timeouts;
+mod transfer;
 mod wakeups;
 
 use std::future::poll_fn;
@@ -35,13 +35,14 @@ use self::access::AccessMonitor;
 use self::authorization::is_authorized;
 use self::connect::{Connector, Established, accept_connections, bind_listener, maintain_connections};
 pub use self::connect::{NodeVersions, StandbyNodes};
+pub use self::connection::SegmentCounts;
 pub use self::frame::{FrameDecoder, FrameError, MAX_FRAME_BYTES};
 use self::links::{LinkTable, Priority};
-use self::polling::{Poller, count_guest_read_bytes};
-pub use self::send::SegmentCounts;
+use self::polling::Poller;
 pub use self::shard::ShardAcceptor;
 use self::shard::{Endpoint, ShardRouter};
 use self::timeouts::Timeouts;
+use self::wakeups::yield_to_reactor;
 use crate::pki::Credentials;
 
 /// Limit per foreground connection, direction and batch.
@@ -124,8 +125,6 @@ pub struct Network {
     poller: Option<Poller>,
     /// Queued or received since the bulk lanes were last served.
     foreground_bytes: usize,
-    /// The data of guest reads since the poller was last told of a transfer.
-    guest_read_bytes: usize,
     read_buffer: Vec<u8>,
     received_messages: Vec<Message>,
     woken_links: Vec<usize>,
@@ -203,7 +202,6 @@ impl Network {
             must_yield: false,
             poller: None,
             foreground_bytes: 0,
-            guest_read_bytes: 0,
             read_buffer: vec![0; FOREGROUND_BATCH_BYTES],
             received_messages: Vec::new(),
             woken_links: Vec::new(),
@@ -218,7 +216,7 @@ impl Network {
         self.local_address
     }
 
-    /// Under a latency-bound load, keeps the runtime's thread awake for `poll_duration` after each foreground transfer.
+    /// Keeps the runtime's thread awake for `poll_duration` after each message of a guest that waits for every reply.
     pub fn enable_polling(&mut self, poll_duration: Duration) {
         self.poller = Poller::start(poll_duration);
     }
@@ -304,7 +302,14 @@ impl Network {
                 }
             }
         }
-        self.guest_read_bytes += count_guest_read_bytes(&message);
+        if let Some(poller) = self.poller.as_mut().filter(|_| lane == Lane::Foreground)
+            && poller.record_message(&message)
+        {
+            self.links[index].record_serial_message();
+            if let Some(hint) = poller.take_hint(&message, destination) {
+                self.links[index].enqueue_message(hint);
+            }
+        }
         let frame_bytes = self.links[index].enqueue_message(message);
         self.foreground_bytes += if lane == Lane::Foreground { frame_bytes } else { 0 };
         self.links.schedule_write(index);
@@ -368,7 +373,8 @@ impl Network {
     fn poll_batch(&mut self, context: &mut Context, events: &mut Vec<NetworkEvent>) -> Poll<()> {
         if self.must_yield {
             self.must_yield = false;
-            return yield_to_reactor(context);
+            yield_to_reactor(context);
+            return Poll::Pending;
         }
         let initial_event_count = events.len();
 
@@ -394,12 +400,7 @@ impl Network {
         self.flush();
         for _ in 0..self.links.readers.count_links(Priority::Urgent) {
             let index = self.links.readers.pop_link(Priority::Urgent).expect("the loop is bounded by the length");
-            let limit_bytes =
-                self.links[index].get_missing_frame_bytes().clamp(FOREGROUND_READ_BYTES, FOREGROUND_BATCH_BYTES);
-            self.foreground_bytes += self.read_link(index, limit_bytes, events);
-        }
-        if let Some(poller) = self.poller.as_ref().filter(|_| self.foreground_bytes > 0) {
-            poller.record_transfer(self.foreground_bytes, std::mem::take(&mut self.guest_read_bytes));
+            self.foreground_bytes += self.read_link(index, FOREGROUND_READ_BYTES, events);
         }
         let is_contended = events.len() > initial_event_count;
         let min_bulk_bytes = if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES };
@@ -412,7 +413,10 @@ impl Network {
             self.must_yield = has_backlog;
             return Poll::Ready(());
         }
-        if has_backlog { yield_to_reactor(context) } else { Poll::Pending }
+        if has_backlog {
+            yield_to_reactor(context);
+        }
+        Poll::Pending
     }
 
     fn serve_bulk_links(&mut self, limit_bytes: usize, events: &mut Vec<NetworkEvent>) {
@@ -450,8 +454,14 @@ impl Network {
                 link.close(&"the peer sent a message that its role may not send");
                 break;
             }
-            self.guest_read_bytes += count_guest_read_bytes(&message);
-            events.push(NetworkEvent::Message { source, message });
+            if link.lane == Lane::Foreground
+                && self.poller.as_mut().is_some_and(|poller| poller.record_message(&message))
+            {
+                link.record_serial_message();
+            }
+            if !matches!(message, Message::PollHint { .. }) {
+                events.push(NetworkEvent::Message { source, message });
+            }
         }
         events.extend(link.take_disconnect().then_some(NetworkEvent::Disconnect { peer: source }));
         let has_timed_out = link.take_timeout();
@@ -522,10 +532,4 @@ impl Network {
             link.clear_queue();
         }
     }
-}
-
-/// Resumes after tokio has polled the sockets, so that a backlog cannot hide a new foreground message.
-fn yield_to_reactor(context: &mut Context) -> Poll<()> {
-    let _ = pin!(tokio::task::yield_now()).poll(context);
-    Poll::Pending
 }

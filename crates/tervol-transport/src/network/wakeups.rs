@@ -1,9 +1,15 @@
 //! Records which links became ready, so that one task serves thousands of connections without scanning them.
 
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
-use std::task::{Wake, Waker};
+use std::task::{Context, Wake, Waker};
 
 use futures::task::AtomicWaker;
+
+/// Resumes after tokio has polled the sockets, so that a backlog cannot hide a new foreground message.
+pub(super) fn yield_to_reactor(context: &mut Context) {
+    let _ = pin!(tokio::task::yield_now()).poll(context);
+}
 
 #[derive(Default)]
 pub(crate) struct Wakeups {

@@ -3,7 +3,6 @@
 mod record;
 mod stream;
 
-pub(crate) use self::record::RecordLayer;
 pub(crate) use self::stream::TlsStream;
 #[cfg(test)]
 pub(crate) use self::stream::tests::connect_streams;

@@ -4,6 +4,7 @@
 //! reset instead of an alert, and its receiver treats every end as an error.
 
 use std::io;
+use std::ops::Range;
 
 use rustls::Error;
 use rustls::client::UnbufferedClientConnection;
@@ -30,6 +31,34 @@ pub(crate) fn get_record_bytes(input: &[u8]) -> io::Result<usize> {
     Ok(HEADER_BYTES + ciphertext_bytes)
 }
 
+/// The records that the socket has yet to take. The buffer keeps its length, because rustls needs initialized memory.
+#[derive(Default)]
+pub(crate) struct SealedRecords {
+    buffer: Vec<u8>,
+    unsent_range: Range<usize>,
+}
+
+impl SealedRecords {
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.buffer[self.unsent_range.clone()]
+    }
+
+    pub fn consume_bytes(&mut self, byte_count: usize) {
+        self.unsent_range.start += byte_count;
+        if self.unsent_range.is_empty() {
+            self.unsent_range = 0..0;
+        }
+    }
+
+    fn get_free_space(&mut self) -> &mut [u8] {
+        &mut self.buffer[self.unsent_range.end..]
+    }
+
+    fn grow_free_space(&mut self, byte_count: usize) {
+        self.buffer.resize(self.unsent_range.end + byte_count, 0);
+    }
+}
+
 pub(crate) enum Session {
     Client(UnbufferedClientConnection),
     Server(UnbufferedServerConnection),
@@ -42,7 +71,7 @@ impl Session {
         mut input: &mut [u8],
         consume: &mut impl FnMut(&[u8]) -> io::Result<()>,
         content: &[u8],
-        output: &mut Vec<u8>,
+        output: &mut SealedRecords,
     ) -> io::Result<()> {
         loop {
             let consumed_bytes = match self {
@@ -60,25 +89,28 @@ fn handle_status<Data>(
     status: UnbufferedStatus<Data>,
     consume: &mut impl FnMut(&[u8]) -> io::Result<()>,
     content: &[u8],
-    output: &mut Vec<u8>,
+    output: &mut SealedRecords,
 ) -> io::Result<Option<usize>> {
-    let start = output.len();
     match status.state.map_err(convert_tls_error)? {
         ConnectionState::ReadTraffic(mut traffic) => {
             while let Some(record) = traffic.next_record() {
                 consume(record.map_err(convert_tls_error)?.payload)?;
             }
         }
-        ConnectionState::EncodeTlsData(mut data) => {
-            while let Err(EncodeError::InsufficientSize(size)) = data.encode(&mut output[start..]) {
-                output.resize(start + size.required_size, 0);
+        ConnectionState::EncodeTlsData(mut data) => loop {
+            match data.encode(output.get_free_space()) {
+                Err(EncodeError::InsufficientSize(size)) => output.grow_free_space(size.required_size),
+                result => break output.unsent_range.end += result.map_err(io::Error::other)?,
             }
-        }
+        },
         ConnectionState::TransmitTlsData(data) => data.done(),
         ConnectionState::WriteTraffic(mut traffic) => loop {
-            match traffic.encrypt(content, &mut output[start..]) {
-                Err(EncryptError::InsufficientSize(size)) => output.resize(start + size.required_size, 0),
-                result => return result.map(|_| None).map_err(io::Error::other),
+            match traffic.encrypt(content, output.get_free_space()) {
+                Err(EncryptError::InsufficientSize(size)) => output.grow_free_space(size.required_size),
+                result => {
+                    output.unsent_range.end += result.map_err(io::Error::other)?;
+                    return Ok(None);
+                }
             }
         },
         _ => return Err(io::ErrorKind::UnexpectedEof.into()),
@@ -92,13 +124,12 @@ pub(crate) struct RecordLayer {
     incomplete_record: Vec<u8>,
     /// Plaintext for the next record, so that small messages share one.
     staged_bytes: Vec<u8>,
-    /// Sealed records. The owner sends and removes them.
-    pub output: Vec<u8>,
+    pub output: SealedRecords,
 }
 
 impl RecordLayer {
     pub fn new(session: Session) -> Self {
-        Self { session, incomplete_record: Vec::new(), staged_bytes: Vec::new(), output: Vec::new() }
+        Self { session, incomplete_record: Vec::new(), staged_bytes: Vec::new(), output: SealedRecords::default() }
     }
 
     #[inline]

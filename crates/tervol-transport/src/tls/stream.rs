@@ -53,7 +53,10 @@ impl TlsStream {
     pub async fn write_bytes(&mut self, data: &[u8]) -> io::Result<()> {
         self.records.write_plaintext(data);
         self.records.seal_staged_bytes();
-        self.socket.write_all(&std::mem::take(&mut self.records.output)).await
+        let output = &mut self.records.output;
+        self.socket.write_all(output.get_bytes()).await?;
+        output.consume_bytes(output.get_bytes().len());
+        Ok(())
     }
 
     /// Appends to `plaintext` until it has at least `byte_count` bytes. Cancel-safe.
@@ -222,7 +225,7 @@ pub(crate) mod tests {
     fn seal_record(sender: &mut RecordLayer, content: &[u8]) -> Vec<u8> {
         sender.write_plaintext(content);
         sender.seal_staged_bytes();
-        std::mem::take(&mut sender.output)
+        std::mem::take(&mut sender.output).get_bytes().to_vec()
     }
 
     #[tokio::test]

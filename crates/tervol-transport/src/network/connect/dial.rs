@@ -8,12 +8,12 @@ use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use tervol_protocol::{Lane, NodeId};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{Connector, Established, HandshakeError, identify_peer};
 use super::hello::Hello;
-use super::socket_options::configure_socket;
+use super::socket_options::{configure_socket, create_socket};
 use super::standby::{REPORT_INTERVAL, encode_report};
 use crate::network::shard::Endpoint;
 use crate::pki::{CertificateInfo, Role, get_server_name};
@@ -108,7 +108,7 @@ impl Connector {
     }
 
     async fn connect_socket(&self, target: SocketAddr) -> io::Result<TcpStream> {
-        let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = create_socket(target)?;
         if let Some(source_ip) = self.source_ip {
             socket.bind(SocketAddr::new(source_ip, 0))?;
         }

@@ -5,13 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tervol_protocol::{Lane, NodeId, NodeVersion, UnsupportedVersion};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::handshake::{Connector, Established, HandshakeError, identify_peer};
 use super::hello::{Hello, HelloError};
-use super::socket_options::{configure_controller_socket, configure_socket};
+use super::socket_options::{configure_controller_socket, configure_socket, create_socket};
 use super::standby::{REPORT_BYTES, encode_report};
 use crate::accept::serve_tcp_connections;
 use crate::pki::CertificateInfo;
@@ -23,7 +23,7 @@ const MAX_PENDING_HANDSHAKES: usize = 65_536;
 const LISTEN_BACKLOG: u32 = 16_384;
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)

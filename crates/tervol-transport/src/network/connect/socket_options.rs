@@ -1,11 +1,12 @@
 //! The packet marks, congestion control and kernel timeouts of each lane.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tervol_protocol::Lane;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::network::timeouts::Timeouts;
 
@@ -26,7 +27,10 @@ pub(super) fn configure_controller_socket(socket: &TcpStream, timeouts: &Timeout
 pub(super) fn configure_socket(socket: &TcpStream, lane: Lane, timeouts: &Timeouts) -> io::Result<()> {
     let socket = SockRef::from(socket);
     mark_packets(&socket, lane)?;
-    select_congestion_control(&socket, lane);
+    if lane > Lane::Foreground {
+        // Rebuilds pace themselves and read a chunk's delay as a queue in the network, so TCP must not hold chunks back.
+        let _ = socket.set_tcp_congestion(b"reno");
+    }
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&KEEPALIVE)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -34,16 +38,16 @@ pub(super) fn configure_socket(socket: &TcpStream, lane: Lane, timeouts: &Timeou
     socket.set_tcp_user_timeout(Some(timeout))
 }
 
-/// Every process may select Reno. A failure costs only speed.
-fn select_congestion_control(socket: &SockRef, lane: Lane) {
-    if lane > Lane::Foreground {
-        // Rebuilds pace themselves and read a chunk's delay as a queue in the network. BBR would hold chunks back by
-        // its own estimate.
-        let _ = socket.set_tcp_congestion(b"reno");
-    } else if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
-        // BBR spreads each batch over timer interrupts. Any other choice of the administrator is kept.
-        let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+/// Returns a socket for `address` that does not use BBR, which spreads each batch over timer interrupts. Any other default of the
+/// administrator is kept. A later change would leave BBR's pacing on, and a listener's connections inherit the choice.
+pub(super) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let options = SockRef::from(&socket);
+    if options.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        // Every process may select Reno. A failure costs only speed.
+        let _ = options.set_tcp_congestion(b"cubic").or_else(|_| options.set_tcp_congestion(b"reno"));
     }
+    Ok(socket)
 }
 
 /// Lets switches (by DSCP) and this host's queueing discipline (by `SO_PRIORITY`) order the lanes.
@@ -66,6 +70,16 @@ fn mark_packets(socket: &SockRef, lane: Lane) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn establish_connections_without_bbr() {
+        let listener = super::super::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let dialed = create_socket(address).unwrap().connect(address).await.unwrap();
+        for socket in [dialed, listener.accept().await.unwrap().0] {
+            assert!(!SockRef::from(&socket).tcp_congestion().unwrap().starts_with(b"bbr"));
+        }
+    }
 
     #[test]
     fn mark_each_lane() {

@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 use tervol_protocol::{Message, decode_shared};
 
+use super::buffer::FrameBuffer;
 use super::{FRAGMENT_FLAG, FRAGMENT_HEADER_BYTES, MAX_FRAME_BYTES, WHOLE_HEADER_BYTES};
 
 #[derive(Debug, thiserror::Error)]
@@ -18,8 +19,7 @@ pub enum FrameError {
 }
 
 struct PartialFrame {
-    /// Allocated once for the whole frame, so that its payload can keep the buffer.
-    bytes: Vec<u8>,
+    buffer: FrameBuffer,
     missing_bytes: usize,
 }
 
@@ -36,6 +36,7 @@ pub struct FrameDecoder {
 
 impl FrameDecoder {
     /// Returns how much of the fragmented frames is still to come.
+    #[cfg(test)]
     pub(crate) fn get_missing_bytes(&self) -> usize {
         self.partial_frames.values().map(|frame| frame.missing_bytes).sum()
     }
@@ -79,8 +80,11 @@ impl FrameDecoder {
         }
         let frame_bytes = validate_frame_bytes(read_length(body))?;
         let fragment_bytes = (length - FRAGMENT_FLAG) as usize;
-        let channel = unit[FRAGMENT_HEADER_BYTES - 1];
-        let start_frame = || PartialFrame { bytes: Vec::with_capacity(frame_bytes), missing_bytes: frame_bytes };
+        let [padding @ .., channel] = *unit.last_chunk::<3>().expect("the unit is the header of a fragment");
+        let start_frame = || PartialFrame {
+            buffer: FrameBuffer::allocate(frame_bytes, u16::from_le_bytes(padding).into()),
+            missing_bytes: frame_bytes,
+        };
         let missing_bytes = self.partial_frames.entry(channel).or_insert_with(start_frame).missing_bytes;
         if !(1..=missing_bytes).contains(&fragment_bytes) {
             return Err(FrameError::InvalidFragment { channel, fragment_bytes, missing_bytes });
@@ -94,11 +98,12 @@ impl FrameDecoder {
         let consumed_bytes = input.len().min(self.fragment_bytes);
         self.fragment_bytes -= consumed_bytes;
         let frame = self.partial_frames.get_mut(&self.channel).expect("the fragment's header has started the frame");
-        frame.bytes.extend_from_slice(&input[..consumed_bytes]);
+        frame.buffer.append_bytes(&input[..consumed_bytes]);
         frame.missing_bytes -= consumed_bytes;
-        if frame.missing_bytes == 0 {
-            messages.push(decode_shared(std::mem::take(&mut frame.bytes).into(), decode_frame)?);
-            self.partial_frames.remove(&self.channel);
+        if frame.missing_bytes == 0
+            && let Some(frame) = self.partial_frames.remove(&self.channel)
+        {
+            messages.push(decode_shared(frame.buffer.freeze(), decode_frame)?);
         }
         Ok(consumed_bytes)
     }

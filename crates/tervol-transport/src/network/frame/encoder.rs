@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tervol_protocol::{
-    Fenced, GuestReply, GuestReplyBody, GuestRequest, GuestRequestBody, Message, Operation, OperationOutput, Payload,
-    PrimaryMessage, ReaderReply, RecordBody, RepairMessage,
+    BLOCK_SIZE, Fenced, GuestReply, GuestReplyBody, GuestRequest, GuestRequestBody, Message, Operation,
+    OperationOutput, Payload, PrimaryMessage, ReaderReply, RecordBody, RepairMessage,
 };
 
 use super::{FRAGMENT_BYTES, FRAGMENT_FLAG, FRAGMENT_HEADER_BYTES, WHOLE_HEADER_BYTES};
@@ -77,6 +77,7 @@ impl FramePart {
             Self::Fragment { frame, range } => {
                 write_bytes(&(FRAGMENT_FLAG | range.len() as u32).to_le_bytes());
                 write_bytes(&(frame.frame_bytes as u32).to_le_bytes());
+                write_bytes(&((frame.segments[0].len().wrapping_neg() % BLOCK_SIZE) as u16).to_le_bytes());
                 write_bytes(&[frame.channel]);
                 let mut segment_start = 0;
                 for segment in &frame.segments {

@@ -65,6 +65,27 @@ fn decode_corrupt_streams_independently_of_chunk_size() {
 }
 
 #[test]
+fn align_large_payloads_until_the_pool_is_exhausted() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let is_aligned = |message: &Message| {
+        matches!(message, Message::GuestRequest(GuestRequest {
+            body: GuestRequestBody::Operation { operation: Operation::Write { payload, .. }, .. }, ..
+        }) if payload.data.as_ptr().addr().is_multiple_of(4096))
+    };
+    // The second round reuses the slots.
+    for _ in 0..2 {
+        let expected: Vec<_> = (0..24).map(|_| generate_write(random, 0, 1 << 20)).collect();
+        let mut stream = Vec::new();
+        for message in &expected {
+            split_message(message.clone(), compute_frame_bytes(message), 0, |part| part.encode(&mut stream));
+        }
+        let (messages, result) = decode_chunks(&stream, 10_000);
+        assert!(result.is_ok() && messages == expected);
+        assert!((1..expected.len()).contains(&messages.iter().filter(|message| is_aligned(message)).count()));
+    }
+}
+
+#[test]
 fn refuse_oversized_frame_at_its_header() {
     let (_, result) = decode_chunks(&(MAX_FRAME_BYTES as u32 + 1).to_le_bytes(), 1);
     assert_eq!(result.unwrap_err(), "frame_bytes=16777217 exceeds the limit of 16777216");
@@ -78,6 +99,6 @@ fn refuse_invalid_fragment_at_its_header() {
         (11, 10, "fragment_bytes=11 must be from 1 to the missing_bytes=10 of channel=7"),
     ] {
         let lengths = [FRAGMENT_FLAG | fragment_bytes, frame_bytes].map(u32::to_le_bytes);
-        assert_eq!(decode_chunks(&[lengths.as_flattened(), &[7]].concat(), 1).1.unwrap_err(), expected);
+        assert_eq!(decode_chunks(&[lengths.as_flattened(), &[0, 0, 7]].concat(), 1).1.unwrap_err(), expected);
     }
 }

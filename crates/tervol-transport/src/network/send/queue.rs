@@ -3,6 +3,7 @@
 //! Each volume is a flow. A flow's messages leave in order, and flows alternate in fragments by deficit round-robin.
 
 use std::collections::hash_map::Entry;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustc_hash::FxHashMap;
 use tervol_flow::{Class, Scheduler};
@@ -71,6 +72,20 @@ impl FlowTable {
         if self.flows.is_empty() {
             self.free_channels.clear();
         }
+    }
+}
+
+/// The node's thread adds messages, and the thread that runs the connection removes them.
+#[derive(Clone, Default)]
+pub(crate) struct SharedQueue(Arc<Mutex<SendQueue>>);
+
+impl SharedQueue {
+    pub fn lock_queue(&self) -> MutexGuard<'_, SendQueue> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lock_queue().get_size_bytes() == 0
     }
 }
 
