@@ -157,6 +157,7 @@ fn main() -> anyhow::Result<()> {
             boot_id: BootId(1),
             instance: Default::default(),
             failure_timeout: FAILURE_TIMEOUT,
+            batch_interval: Default::default(),
         };
         let config = RuntimeConfig {
             options,

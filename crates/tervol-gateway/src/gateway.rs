@@ -29,6 +29,8 @@ pub struct GatewayOptions {
     pub boot_id: BootId,
     pub instance: GatewayInstance,
     pub failure_timeout: Duration,
+    /// The least time between two batches of a volume with requests in flight.
+    pub batch_interval: Duration,
 }
 
 /// The driver calls [`Node::advance`] after any batch of calls, then drains [`Node::poll_network_output`] and
@@ -60,7 +62,8 @@ impl GatewayCore {
     }
 
     fn with_common_state(options: &GatewayOptions, common: Arc<CommonState>) -> Self {
-        let timeouts = Timeouts::new(options.failure_timeout);
+        let mut timeouts = Timeouts::new(options.failure_timeout);
+        timeouts.batch_interval = options.batch_interval;
         Self {
             gateway_id: GatewayId::from_name(&options.name),
             boot_id: options.boot_id,

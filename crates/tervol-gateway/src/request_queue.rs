@@ -78,6 +78,10 @@ impl RequestQueue {
         self.in_flight_bytes
     }
 
+    pub fn count_ready_parts(&self) -> usize {
+        self.ready_parts.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }

@@ -15,6 +15,8 @@ pub(crate) struct Timeouts {
     pub size_query_timeout: Duration,
     /// How long the read of a snapshot waits for the repair of its blocks.
     pub damaged_read_timeout: Duration,
+    /// The least time between two batches of a volume with requests in flight.
+    pub batch_interval: Duration,
 }
 
 impl Timeouts {
@@ -29,6 +31,7 @@ impl Timeouts {
             min_retry_delay: period / 100,
             size_query_timeout: period * 2,
             damaged_read_timeout: failure_timeout * 30,
+            batch_interval: Duration::ZERO,
         }
     }
 

@@ -40,6 +40,7 @@ const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 14;
 const VERSION_FILE_VARIABLE: &str = "TERVOL_TEST_VERSION_FILE";
 
 const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(600);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 const DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
@@ -172,8 +173,13 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         installation_id: compute_installation_id(&socket_path)?,
         kernel_boot_id: tervol_gateway::runtime::get_kernel_boot_id(),
     };
+    let batch_interval = config.batch_interval.unwrap_or_default();
+    ensure!(
+        batch_interval <= MAX_BATCH_INTERVAL,
+        "batch_interval={batch_interval:?} must be at most {MAX_BATCH_INTERVAL:?}"
+    );
     let runtime_config = tervol_gateway::runtime::RuntimeConfig {
-        options: GatewayOptions { name, boot_id: BootId(rand::random()), instance, failure_timeout },
+        options: GatewayOptions { name, boot_id: BootId(rand::random()), instance, failure_timeout, batch_interval },
         socket_path,
         shard_count: resolve_gateway_shard_count(config.shard_count)?,
         poll_duration: config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION),

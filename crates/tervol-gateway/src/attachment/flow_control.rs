@@ -18,6 +18,8 @@ use crate::rate_limiter::RateLimiter;
 const MIN_WINDOW_BYTES: u64 = 2 * MAX_TRANSFER_BYTES;
 /// The window also holds what the volume completes in this time.
 const WINDOW_DELAY: Duration = Duration::from_millis(50);
+/// This many operations do not wait for `Timeouts::batch_interval`.
+const FULL_BATCH_COUNT: usize = 16;
 
 pub(super) struct FlowControl {
     limiter: RateLimiter,
@@ -27,6 +29,9 @@ pub(super) struct FlowControl {
     limit_deadline: Option<Timestamp>,
     /// Since when an operation has waited without interruption.
     backlog_start: Option<Timestamp>,
+    last_send_time: Timestamp,
+    /// When the operations that wait for a batch are due.
+    batch_deadline: Option<Timestamp>,
 }
 
 impl FlowControl {
@@ -38,11 +43,13 @@ impl FlowControl {
             window,
             limit_deadline: None,
             backlog_start: None,
+            last_send_time: Timestamp::default(),
+            batch_deadline: None,
         }
     }
 
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        self.limit_deadline
+        self.limit_deadline.or(self.batch_deadline)
     }
 
     pub fn is_window_full(&self) -> bool {
@@ -63,6 +70,14 @@ impl AttachedVolume {
             self.config.limits
         });
         self.flow.limit_deadline = None;
+        let is_batch_open = self.queue.get_in_flight_bytes() > 0
+            && self.flow.backlog_start.is_none()
+            && (1..FULL_BATCH_COUNT).contains(&self.queue.count_ready_parts());
+        let batch_time = self.flow.last_send_time + self.timeouts.batch_interval;
+        self.flow.batch_deadline = (is_batch_open && now < batch_time).then_some(batch_time);
+        if self.flow.batch_deadline.is_some() {
+            return;
+        }
         self.queue.byte_limit = match self.config.limits.is_sharing_disabled {
             true => MAX_STREAM_BYTES,
             false => self.flow.window.get_size(now).min(MAX_STREAM_BYTES),
@@ -77,6 +92,7 @@ impl AttachedVolume {
             }
             let Some(operation) = self.queue.start_operation(now, *request_count + 1) else { break };
             self.flow.limiter.charge_operation(now, charged_count, charged_bytes);
+            self.flow.last_send_time = now;
             *request_count += 1;
             let body = GuestRequestBody::Operation { sequence: *request_count, operation };
             self.send_request(body, outputs);

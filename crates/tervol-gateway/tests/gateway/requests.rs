@@ -27,6 +27,25 @@ fn alter_result(scenario: &mut Scenario, alter: impl Fn(&mut Result<OperationOut
 }
 
 #[test]
+fn delay_requests_for_a_batch_only_while_others_are_in_flight() {
+    let batch_interval = std::time::Duration::from_millis(1);
+    let mut scenario = Scenario::with_batch_interval(batch_interval);
+    let client_id = scenario.attach_volume("db", false).unwrap();
+    scenario.execute_request(client_id, build_write(0, 512, 1)).unwrap();
+    let Scenario { gateway, now, .. } = &mut scenario;
+    let mut count_sent_requests = |time, blocks: std::ops::Range<u64>| {
+        blocks.for_each(|block| gateway.submit_request(client_id, block, build_write(block * 4096, 4096, 1)));
+        let deadline = gateway.advance(time);
+        let is_request = |output: &_| matches!(output, NetworkOutput::Send { message: Message::GuestRequest(_), .. });
+        (std::iter::from_fn(|| gateway.poll_network_output()).filter(is_request).count(), deadline)
+    };
+    assert_eq!(count_sent_requests(*now, 0..1).0, 1);
+    assert_eq!(count_sent_requests(*now, 1..4), (0, *now + batch_interval));
+    assert_eq!(count_sent_requests(*now + batch_interval, 0..0).0, 3);
+    assert_eq!(count_sent_requests(*now + batch_interval, 4..20).0, 16);
+}
+
+#[test]
 fn requests_split_at_block_boundaries() {
     let cases = [
         (build_write(512, 2 * MIB, 1), vec![(512, MIB), (MIB, 2 * MIB), (2 * MIB, 2 * MIB + 512)]),

@@ -58,6 +58,7 @@ pub fn build_runtime_config(socket_path: &std::path::Path) -> RuntimeConfig {
         boot_id: BootId(1),
         instance: Default::default(),
         failure_timeout: FAILURE_TIMEOUT * 5,
+        batch_interval: Default::default(),
     };
     RuntimeConfig {
         options,

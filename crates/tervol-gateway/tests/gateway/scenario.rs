@@ -52,11 +52,16 @@ pub fn get_range(operation: &Operation) -> std::ops::Range<u64> {
 
 impl Scenario {
     pub fn new() -> Self {
+        Self::with_batch_interval(Duration::ZERO)
+    }
+
+    pub fn with_batch_interval(batch_interval: Duration) -> Self {
         let options = GatewayOptions {
             name: "gateway".to_owned(),
             boot_id: BootId(7),
             instance: Default::default(),
             failure_timeout: FAILURE_TIMEOUT,
+            batch_interval,
         };
         let (now, unreachable_nodes, sent_messages) = Default::default();
         let (gateway, cluster) = (GatewayCore::new(options), MockCluster::new("server:1"));

@@ -139,6 +139,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 controllers,
                 failure_timeout,
                 poll_duration: None,
+                batch_interval: None,
                 memory_limit: state.settings.memory_bytes.map(ByteSize),
                 shard_count: None,
                 force_attach: false,

@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::config_file::Config;
 
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Off, because a polling node uses a whole core for one busy volume. On a machine with a spare core per node, 500 µs
-/// lowers the latency at depth 1 by about 30%. See `journal/data-path.md`.
-pub const DEFAULT_POLL_DURATION: Duration = Duration::ZERO;
+/// Covers a flush of an SSD, or a guest's turnaround. See `journal/polling.md`.
+pub const DEFAULT_POLL_DURATION: Duration = Duration::from_micros(500);
 pub const DEFAULT_REPLACEMENT_DELAY: Duration = Duration::from_secs(300);
 
 #[derive(Serialize, Deserialize)]
@@ -49,7 +48,7 @@ pub struct ServerConfig {
     pub rack: Option<String>,
     #[serde(default, with = "crate::duration")]
     pub failure_timeout: Option<Duration>,
-    /// How long to poll for the next message under a latency-bound load. Zero disables polling.
+    /// How long to poll for the next message of a guest that waits for each reply. Zero disables polling.
     #[serde(default, with = "crate::duration")]
     pub poll_duration: Option<Duration>,
     /// Applies when the data directory is formatted.
@@ -94,9 +93,13 @@ pub struct GatewayConfig {
     pub controllers: Vec<String>,
     #[serde(default, with = "crate::duration")]
     pub failure_timeout: Option<Duration>,
-    /// How long to poll for the next message under a latency-bound load. Zero disables polling.
+    /// How long to poll for the next message of a guest that waits for each reply. Zero disables polling.
     #[serde(default, with = "crate::duration")]
     pub poll_duration: Option<Duration>,
+    /// The least time between two batches of a volume with requests in flight. Off by default, because it adds up to its value to
+    /// a request's latency. Set it to 1 ms if the servers lack CPU time. See `journal/cpu-cost.md`.
+    #[serde(default, with = "crate::duration")]
+    pub batch_interval: Option<Duration>,
     /// Threads that serve volumes. Defaults to half the cores, at least 2 and at most 8.
     pub shard_count: Option<usize>,
     /// Requests that would exceed it wait in their sockets.

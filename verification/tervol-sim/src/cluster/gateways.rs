@@ -47,6 +47,7 @@ impl Simulation {
                 boot_id,
                 instance: Default::default(),
                 failure_timeout: self.config.failure_timeout,
+                batch_interval: Default::default(),
             };
             let shards = GatewayCore::create_shards(&options, self.config.gateway_shard_count);
             self.gateways[gateway] = Gateway { shards, boot_id, ..Gateway::default() };
