@@ -105,6 +105,9 @@ impl PeerLink {
             return 0;
         }
         let flow_bytes = self.queue.lock_queue().push_message(flow_id, message, frame_bytes);
+        if let Some(connection) = self.connections.first_mut() {
+            connection.transfer.record_queued_message();
+        }
         match flow_id {
             _ if flow_bytes <= MAX_FLOW_BYTES => {}
             // A controller assumes that an unbroken connection has lost nothing.

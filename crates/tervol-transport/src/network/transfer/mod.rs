@@ -103,6 +103,10 @@ impl Transfer {
         matches!(&self.location, Location::Local(stream) if !stream.tls.records.output.get_bytes().is_empty())
     }
 
+    pub fn record_queued_message(&mut self) {
+        self.policy.message_count += 1;
+    }
+
     /// A transfer thread would add two wake-ups to each request of a guest that waits for every reply.
     pub fn record_serial_message(&mut self) {
         self.policy.has_serial_message = true;
@@ -125,7 +129,9 @@ impl Transfer {
         }
         let Location::Local(stream) = &mut self.location else { unreachable!("a move does not fail") };
         let start_time = Instant::now();
+        let initial_frame_count = frames.len();
         let read_bytes = stream.read_frames(context, buffer, frames)?;
+        self.policy.message_count += frames.len() - initial_frame_count;
         self.offload_if_busy(context, start_time, read_bytes);
         Ok(read_bytes)
     }
