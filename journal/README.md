@@ -25,6 +25,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [When data may be discarded](discarding-data.md)
 - [Pacing a rebuild's disk I/O](disk-pacing.md)
 - [Replicas that differ](divergence.md)
+- [A proof from checksums, and a catch-up that costs what was missed](catch-up.md)
 - [No reset without a common epoch](epoch-history.md)
 - [The server's event loop](event-loop.md)
 - [Failure detection](failure-detection.md)

@@ -163,11 +163,21 @@ pub struct Learner {
     /// Whether it had a member's data when its last session was admitted. That data is never copied again if it differs.
     #[n(4)]
     pub was_member: bool,
+    /// It had a vote at its eviction, and its server has not registered with an older or another disk since.
+    #[cbor(n(5), skip_if = "crate::encoding::is_default")]
+    pub is_disk_current: bool,
 }
 
 impl Learner {
     pub fn new(location: ReplicaLocation) -> Self {
-        Self { location, session_id: None, source: None, recopy_regions: None, was_member: false }
+        Self {
+            location,
+            session_id: None,
+            source: None,
+            recopy_regions: None,
+            was_member: false,
+            is_disk_current: false,
+        }
     }
 }
 

@@ -124,6 +124,7 @@ pub enum FollowerMessage {
         verified_watermarks: Vec<Watermark>,
         copied_watermarks: Vec<Watermark>,
         is_suspect: bool,
+        is_old_data_trusted: bool,
     },
     /// Cumulative. It does not wait for the disk.
     BaseChunkReceived(ChunkReceipt),

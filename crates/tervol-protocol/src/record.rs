@@ -55,14 +55,33 @@ pub enum DigestAudience {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DigestScope {
-    /// The data of the blocks in `regions` that are stamped after `watermark`, and index, stamp and checksum of each
-    /// stamped block in a region that has one.
+    /// Index, stamp and checksum of every version, in each of `regions` that has one stamped after `watermark`.
     Content { regions: Range<u64>, watermark: Lsn },
     /// The [`VolumeState`], and index, stamp and checksum of every stamped block. A replica keeps hashes of its table,
     /// and reads only the regions that have changed since they were merged into it.
     Barrier,
     /// The same digest, computed from every table page.
     TableScan,
+}
+
+/// The data that a replica reads from its disk and verifies, before it answers a digest record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadBack {
+    None,
+    /// The versions that are stamped after the watermark of a [`DigestScope::Content`].
+    NewVersions,
+    /// At the barrier, also a few blocks from all over the replica.
+    NewVersionsAndSample,
+    /// Also the older versions, from `first_region` on.
+    AllVersions {
+        first_region: u64,
+    },
+}
+
+impl ReadBack {
+    pub fn covers_old_versions(self, region: u64) -> bool {
+        matches!(self, Self::AllVersions { first_region } if region >= first_region)
+    }
 }
 
 impl Record {
@@ -202,12 +221,15 @@ pub struct Coverage {
     /// Ascending by `end_region`; applies from `verified_region` on. Regions after the last entry have watermark 0.
     #[n(2)]
     pub verified_watermarks: Vec<Watermark>,
-    /// The same for data that is copied ahead of the proof. Only the base lane skips it: the next proof hashes all of it.
+    /// The same for data that is copied ahead of the proof. Only the base lane skips it: the next proof reads all of it.
     #[n(4)]
     pub copied_watermarks: Vec<Watermark>,
     /// The replica passed its proof, or was created with the volume.
     #[n(3)]
     pub is_complete: bool,
+    /// The data through the watermarks is that of a member, so the proof does not read it.
+    #[cbor(n(5), skip_if = "crate::encoding::is_default")]
+    pub is_old_data_trusted: bool,
 }
 
 impl Coverage {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Acknowledgment, Append, ControlRequest, DigestAudience, END_REGION, EpochHistory, FollowerMessage, Lsn,
-    MAX_TRANSFER_BYTES, NodeId, PrimaryMessage, Record, RecordBody, RecordFate, SealReport, ServerId, Session,
-    SessionId, Timestamp, mutation,
+    Acknowledgment, Append, ControlRequest, DigestAudience, EpochHistory, FollowerMessage, Lsn, MAX_TRANSFER_BYTES,
+    NodeId, PrimaryMessage, ReadBack, Record, RecordBody, RecordFate, SealReport, ServerId, Session, SessionId,
+    Timestamp, mutation,
 };
 
 use crate::hedged_reads::HedgedReads;
@@ -15,6 +15,7 @@ use crate::primary::stream::redirect_gateways;
 use crate::quiescence::Liveness;
 use crate::rebuild::delegation::DelegatedLane;
 use crate::rebuild::learner::Learner;
+use crate::rebuild::trust;
 use crate::upstream::Upstream;
 use crate::{Context, Job, JobOutput, JobTag};
 
@@ -119,7 +120,8 @@ impl Follower {
             || mutation::is_enabled(Mutation::SkipLearnerSessionCheck) && self.learner.is_some();
         match body {
             PrimaryMessage::StartRebuild(start) if session > current_session => {
-                let is_resumed = self.learner.is_some() && !local.coverage.is_complete;
+                let is_resumed =
+                    self.learner.is_some() && !local.coverage.is_complete && !local.coverage.is_old_data_trusted;
                 let first_unread_region = if is_resumed { local.coverage.verified_region } else { 0 };
                 if let Some(learner) = Learner::start_session(local, context, upstream, start) {
                     *self = Self { learner: Some(learner), has_seen_primary: true, ..Self::new(context.server.now) };
@@ -260,6 +262,9 @@ impl Follower {
 
     /// Returns true if either end of a base lane waits for a pacer.
     pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
+        if trust::revoke_trust_after_damage(local, context) {
+            self.learner = None;
+        }
         if let Some(learner) = &mut self.learner {
             learner.run_due_work(local, context);
             let is_copy_paused = learner.is_copy_paused(context.server);
@@ -336,8 +341,13 @@ impl Follower {
             };
             if is_addressed && record.position.epoch == upstream.session.epoch {
                 let tag = JobTag::FollowerDigest { session: upstream.session, lsn: record.position.lsn };
-                let first_unread_region = if local.can_vote() { END_REGION } else { self.first_unread_region };
-                let job = Job::ComputeDigest { scope: scope.clone(), first_unread_region };
+                let read_back = match local.can_vote() {
+                    true => ReadBack::NewVersions,
+                    false if mutation::is_enabled(Mutation::SkipReadBack) => ReadBack::None,
+                    false if local.coverage.is_old_data_trusted => ReadBack::NewVersionsAndSample,
+                    false => ReadBack::AllVersions { first_region: self.first_unread_region },
+                };
+                let job = Job::ComputeDigest(scope.clone(), read_back);
                 context.io.start_job(tag, job);
                 self.running_digest_count += 1;
                 if let Some(learner) = &mut self.learner {

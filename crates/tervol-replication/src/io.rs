@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tervol_protocol::{
     AllocationRun, BlockVersions, Coverage, Digest, DigestScope, Epoch, GatewayId, Lane, LayerId, Lsn, Message, NodeId,
-    Payload, Position, ReaderTag, Record, ReplicaHeader, ServerId, Session, SnapshotId, SnapshotRef, Timestamp,
-    VolumeId, VolumeState,
+    Payload, Position, ReadBack, ReaderTag, Record, ReplicaHeader, ServerId, Session, SnapshotId, SnapshotRef,
+    Timestamp, VolumeId, VolumeState,
 };
 
 /// The effects of one replica. No method blocks.
@@ -34,6 +34,9 @@ pub trait ReplicaIo {
 
     /// The result returns, with `tag`, through [`crate::Replica::handle_job_result`].
     fn start_job(&mut self, tag: JobTag, job: Job);
+
+    /// Puts the replica ahead of the others in the scrub.
+    fn request_scrub(&mut self);
 
     /// A guest request has waited for `delay` before it was logged or read.
     fn record_queueing_delay(&mut self, delay: std::time::Duration);
@@ -71,13 +74,7 @@ pub enum Job {
         blocks: Range<u64>,
         stamps: RangeInclusive<Lsn>,
     },
-    /// Also verifies the checksums of the data that the digest does not cover, from `first_unread_region` on.
-    ComputeDigest {
-        scope: DigestScope,
-        first_unread_region: u64,
-    },
-    /// Does not read the given results of `ReadVersions` again.
-    ComputeSourceDigest(DigestScope, Vec<BlockVersions>),
+    ComputeDigest(DigestScope, ReadBack),
     MergeVersions(BlockVersions),
     /// Has no effect on a region whose digest has started in this session.
     MergeBaseChunk(BlockVersions),

@@ -23,6 +23,8 @@ pub(crate) struct LocalState {
     pub is_confirmed: bool,
     /// The replica counts as damaged until then: a failure timeout after its last repair, whose read-back may yet fail.
     pub damage_deadline: Timestamp,
+    /// Since the start of this process, or since a proof last read the whole replica.
+    pub has_found_damage: bool,
 }
 
 impl LocalState {

@@ -53,6 +53,7 @@ impl Replica {
             led_epoch: None,
             is_confirmed: !is_recovered,
             damage_deadline: context.server.now,
+            has_found_damage: false,
         };
         let role = Role::Follower(Box::new(Follower::new(context.server.now)));
         let mut replica = Self {
@@ -308,6 +309,7 @@ impl Replica {
     /// Starts the repair of `blocks`, which failed their checksums.
     pub fn handle_damage(&mut self, context: &mut Context, blocks: Range<u64>) {
         context.server.counters.damaged_reads += 1;
+        self.local.has_found_damage = true;
         if self.inspection.as_ref().is_some_and(|inspection| inspection.is_running(context.server)) {
             self.local.damage_deadline = context.server.now + context.server.timeouts.failure;
         } else if self.local.is_repairable() {

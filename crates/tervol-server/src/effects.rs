@@ -42,6 +42,8 @@ pub(crate) struct Effects {
     /// Log writes that are not yet durable, with their start times.
     pub pending_writes: FxHashMap<WriteTicket, (WriteOwner, Timestamp)>,
     pub jobs: TaskSet<JobResult>,
+    /// Until the scrubber takes them.
+    pub scrub_requests: Vec<VolumeId>,
     /// Since the last heartbeat.
     pub replica_delays: FxHashMap<VolumeId, tervol_protocol::ReplicaDelays>,
 }
@@ -53,6 +55,7 @@ impl Effects {
             outputs: VecDeque::new(),
             pending_writes: FxHashMap::default(),
             jobs: TaskSet::new(),
+            scrub_requests: Vec::new(),
             replica_delays: FxHashMap::default(),
         }
     }
@@ -148,11 +151,8 @@ impl ReplicaIo for ReplicaEffects<'_> {
                     self.spawn_job(tag, store.read_changes(id, base_id.into(), target, blocks), JobOutput::Allocation)
                 }
             },
-            Job::ComputeDigest { scope, first_unread_region } => {
-                self.spawn_job(tag, store.compute_read_back_digest(id, scope, first_unread_region), JobOutput::Digest)
-            }
-            Job::ComputeSourceDigest(scope, versions) => {
-                self.spawn_job(tag, store.compute_source_digest(id, scope, versions), JobOutput::Digest)
+            Job::ComputeDigest(scope, read_back) => {
+                self.spawn_job(tag, store.compute_proof_digest(id, scope, read_back), JobOutput::Digest)
             }
             Job::MergeVersions(versions) => {
                 self.spawn_job(tag, store.merge_versions(id, versions), |()| JobOutput::Done)
@@ -167,6 +167,10 @@ impl ReplicaIo for ReplicaEffects<'_> {
                 self.spawn_job(tag, futures::FutureExt::map(store.checkpoint(id), Ok), |()| JobOutput::Done)
             }
         }
+    }
+
+    fn request_scrub(&mut self) {
+        self.effects.scrub_requests.push(self.key.volume_id);
     }
 
     fn record_queueing_delay(&mut self, delay: std::time::Duration) {

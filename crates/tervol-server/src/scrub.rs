@@ -2,7 +2,7 @@
 //!
 //! A repair can be dropped, or overtaken by a write. So a region with damage is read again until it has none.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -38,6 +38,10 @@ struct Scan {
     regions: Range<u64>,
     /// `None` until the metadata has been checked.
     next_block: Option<u64>,
+    /// The replica has rejoined without reading all its data.
+    is_requested: bool,
+    /// It has overtaken other scans of the pass, so the saved position stays before those.
+    is_out_of_order: bool,
 }
 
 /// The regions of a replica in which damage was found since its last rescan started.
@@ -53,6 +57,9 @@ pub(crate) struct Scrubber {
     /// The first one whose replica is readable is in progress. Rescans precede the scans of the current pass.
     scans: VecDeque<Scan>,
     rescans: BTreeMap<VolumeId, Rescan>,
+    /// A replica gets priority once per pass, so that one that often rejoins cannot starve the others.
+    requested_ids: BTreeSet<VolumeId>,
+    has_started: bool,
     next_read_time: Timestamp,
     next_pass_time: Timestamp,
     next_save_time: Timestamp,
@@ -68,6 +75,21 @@ pub(crate) struct Scrubber {
 }
 
 impl Scan {
+    fn new(volume_id: VolumeId) -> Self {
+        Self {
+            volume_id,
+            damaged_regions: None,
+            regions: 0..END_REGION,
+            next_block: None,
+            is_requested: false,
+            is_out_of_order: false,
+        }
+    }
+
+    fn is_readable(&self, set: &ReplicaSet) -> bool {
+        set.replicas.get(&self.volume_id).is_some_and(Replica::is_readable)
+    }
+
     fn find_region(&self, store: &Store, replica_id: ReplicaId, first_region: u64) -> Option<u64> {
         let first_region = first_region.max(self.regions.start);
         let region = match &self.damaged_regions {
@@ -84,6 +106,8 @@ impl Scrubber {
             options,
             scans: VecDeque::new(),
             rescans: BTreeMap::new(),
+            requested_ids: BTreeSet::new(),
+            has_started: false,
             next_read_time: now,
             next_pass_time: now + options.initial_delay,
             next_save_time: now + options.initial_delay + MIN_SAVE_INTERVAL,
@@ -99,8 +123,14 @@ impl Scrubber {
     /// Returns when the next read may be due.
     pub fn poll_reads(&mut self, set: &mut ReplicaSet, other_load: &ShardLoad) -> Option<Timestamp> {
         let damaged_blocks = std::mem::take(&mut set.damaged_blocks);
+        let requested_ids = std::mem::take(&mut set.effects.scrub_requests);
         if self.options.bytes_per_second == 0 {
             return None;
+        }
+        for volume_id in requested_ids {
+            if self.requested_ids.insert(volume_id) && self.has_started {
+                self.request_scan(volume_id);
+            }
         }
         for (volume_id, block) in damaged_blocks {
             self.schedule_rescan(set, volume_id, block);
@@ -134,22 +164,37 @@ impl Scrubber {
         rescan
     }
 
+    fn request_scan(&mut self, volume_id: VolumeId) {
+        let is_own = |scan: &Scan| scan.volume_id == volume_id && scan.damaged_regions.is_none();
+        if !self.scans.iter().any(|scan| is_own(scan) && scan.next_block.is_none()) {
+            self.scans.push_back(Scan { is_out_of_order: true, ..Scan::new(volume_id) });
+        }
+        self.scans.iter_mut().filter(|scan| is_own(scan)).for_each(|scan| scan.is_requested = true);
+    }
+
+    /// Rescans come first, and then the requested scans.
+    fn take_next_scan(&mut self, set: &ReplicaSet) -> Option<Scan> {
+        let first_index = self.find_readable_scan(set)?;
+        let has_priority = |scan: &Scan| (scan.is_requested || scan.damaged_regions.is_some()) && scan.is_readable(set);
+        let index = self.scans.iter().position(has_priority).unwrap_or(first_index);
+        let scan = self.scans.remove(index)?;
+        Some(Scan { is_out_of_order: scan.is_out_of_order || index > first_index, ..scan })
+    }
+
     /// The scan of a replica that is catching up waits.
     fn find_readable_scan(&self, set: &ReplicaSet) -> Option<usize> {
-        self.scans.iter().position(|scan| set.replicas.get(&scan.volume_id).is_some_and(Replica::is_readable))
+        self.scans.iter().position(|scan| scan.is_readable(set))
     }
 
     /// A pass starts at the saved position and ends there, so restarts leave no block unread.
     fn queue_pass(&mut self, set: &ReplicaSet) {
-        let create_scan =
-            |volume_id| Scan { volume_id, damaged_regions: None, regions: 0..END_REGION, next_block: None };
-        self.scans = set.replicas.keys().copied().map(create_scan).collect();
+        self.scans = set.replicas.keys().copied().map(Scan::new).collect();
         self.scans.make_contiguous().sort_unstable_by_key(|scan| scan.volume_id);
         let position = set.effects.store.get_scrub_position();
         self.scans.rotate_left(self.scans.partition_point(|scan| scan.volume_id < position.volume_id));
         let Some(first) = self.scans.front_mut().filter(|scan| scan.volume_id == position.volume_id) else { return };
         first.regions.start = position.region.min(END_REGION);
-        let remainder = Scan { regions: 0..first.regions.start, next_block: Some(0), ..create_scan(first.volume_id) };
+        let remainder = Scan { regions: 0..first.regions.start, next_block: Some(0), ..Scan::new(first.volume_id) };
         self.scans.push_back(remainder);
     }
 
@@ -168,6 +213,10 @@ impl Scrubber {
         if now >= self.next_pass_time && self.find_readable_scan(set).is_none() {
             self.next_pass_time = now + self.options.interval;
             self.queue_pass(set);
+            match std::mem::replace(&mut self.has_started, true) {
+                true => self.requested_ids.clear(),
+                false => self.requested_ids.clone().into_iter().for_each(|volume_id| self.request_scan(volume_id)),
+            }
         }
         let is_due = |volume_id: &VolumeId, rescan: &mut Rescan| {
             let mut running_rescans = self.scans.iter().filter(|scan| scan.damaged_regions.is_some());
@@ -175,12 +224,7 @@ impl Scrubber {
         };
         let due_rescans = self.rescans.extract_if(.., is_due).filter(|(_, rescan)| !rescan.regions.is_empty());
         for (volume_id, Rescan { regions, backoff, .. }) in due_rescans.collect::<Vec<_>>() {
-            self.scans.push_front(Scan {
-                volume_id,
-                damaged_regions: Some(regions),
-                regions: 0..END_REGION,
-                next_block: Some(0),
-            });
+            self.scans.push_front(Scan { damaged_regions: Some(regions), next_block: Some(0), ..Scan::new(volume_id) });
             let backoff = (2 * backoff).min(self.options.interval.max(set.server.timeouts.scrub_retry_delay));
             self.rescans.insert(volume_id, Rescan { regions: RoaringBitmap::new(), due_time: now + backoff, backoff });
         }
@@ -188,8 +232,7 @@ impl Scrubber {
 
     fn start_read(&mut self, set: &ReplicaSet) {
         let store = &set.effects.store;
-        while let Some(index) = self.find_readable_scan(set) {
-            let scan = self.scans.remove(index).expect("the index was just found");
+        while let Some(scan) = self.take_next_scan(set) {
             let replica_id = set.replicas[&scan.volume_id].get_id();
             let read = match scan.next_block {
                 None => store.scrub_metadata(replica_id).map(|()| Ok((BlockVersions::default(), 0))).left_future(),
@@ -197,7 +240,7 @@ impl Scrubber {
                     let Some(region) = scan.find_region(store, replica_id, next_block / BLOCKS_PER_REGION) else {
                         continue;
                     };
-                    if scan.damaged_regions.is_none() {
+                    if scan.damaged_regions.is_none() && !scan.is_out_of_order {
                         self.save_position(set, ScrubPosition { volume_id: scan.volume_id, region });
                     }
                     let first_block = next_block.max(region * BLOCKS_PER_REGION);
@@ -234,7 +277,7 @@ impl Scrubber {
                 if set.is_new_damage(volume_id, &blocks) {
                     tracing::warn!(%volume_id, ?blocks, "scrub found blocks that fail their checksums");
                 }
-                if scan.damaged_regions.is_none() {
+                if scan.damaged_regions.is_none() && !scan.is_out_of_order {
                     let region = blocks.start / BLOCKS_PER_REGION;
                     self.damage_position.get_or_insert(ScrubPosition { volume_id, region });
                 }

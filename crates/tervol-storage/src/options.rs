@@ -70,7 +70,7 @@ impl StoreOptions {
             postponed_change_limit: POSTPONED_CHANGE_LIMIT,
             replica_delta_limit: delta_limit,
             total_delta_limit: delta_limit,
-            max_scanned_region_count: 256,
+            max_scanned_region_count: 16,
             index_rewrite_bytes: 8 << 20,
             checkpoint_interval: Duration::from_secs(30),
             min_redirect_bytes: REGION_BYTES,

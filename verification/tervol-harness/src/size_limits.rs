@@ -1,7 +1,9 @@
 //! Large volumes and full servers: what time, memory and CPU follow, and what they must not follow.
 
+pub mod catch_up;
 pub mod full_server;
 pub mod idle_replicas;
+pub mod metadata_cache;
 pub mod rebuild_size;
 pub mod rebuild_snapshots;
 mod scattered;
@@ -24,6 +26,10 @@ pub enum SizeExperiment {
     SparseVolume(sparse_volume::Arguments),
     /// Write all over many large volumes, then measure the servers' memory and restart time
     FullServer(full_server::Arguments),
+    /// Restart a server that has missed some writes, and measure its reads and its time to health
+    CatchUp(catch_up::Arguments),
+    /// Compare the rates of random I/O with the default metadata cache and with a far too small one
+    MetadataCache(metadata_cache::Arguments),
     /// Measure the CPU time of a server whose replicas get no requests
     IdleReplicas(idle_replicas::Arguments),
     /// Rebuild one full volume, and measure the time per GiB and the servers' memory
@@ -36,6 +42,8 @@ pub fn run_experiment(experiment: &SizeExperiment) -> Result<()> {
     let figures = match experiment {
         SizeExperiment::SparseVolume(arguments) => sparse_volume::measure_operations(arguments),
         SizeExperiment::FullServer(arguments) => full_server::measure_server(arguments),
+        SizeExperiment::CatchUp(arguments) => catch_up::measure_catch_ups(arguments),
+        SizeExperiment::MetadataCache(arguments) => metadata_cache::measure_rates(arguments),
         SizeExperiment::IdleReplicas(arguments) => idle_replicas::measure_idle_cost(arguments),
         SizeExperiment::RebuildSize(arguments) => rebuild_size::measure_rebuild(arguments),
         SizeExperiment::RebuildSnapshots(arguments) => rebuild_snapshots::measure_rebuild(arguments),
@@ -55,6 +63,12 @@ fn time_step<T>(figures: &mut Figures, name: &str, step: impl FnOnce() -> Result
 fn get_process_path(cluster: &LocalCluster, node: &str, file_name: &str) -> Result<String> {
     let pid = cluster.find_running_pid(node)?.with_context(|| format!("node={node} is not running"))?;
     Ok(format!("/proc/{}/{file_name}", pid.as_raw_nonzero()))
+}
+
+/// Returns what the process of `node` has read from block devices, which is nothing on tmpfs.
+fn count_disk_bytes(cluster: &LocalCluster, node: &str) -> Result<u64> {
+    let counters = fs::read_to_string(get_process_path(cluster, node, "io")?)?;
+    Ok(counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")).context("read_bytes is missing")?.parse()?)
 }
 
 /// `field` is `VmRSS` for the resident memory, or `VmHWM` for its peak.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use tervol_harness::size_limits::{full_server, idle_replicas, rebuild_size, sparse_volume};
+use tervol_harness::size_limits::{catch_up, full_server, idle_replicas, rebuild_size, sparse_volume};
 
 #[test]
 fn rebuild_only_the_data_of_a_16_tib_volume() -> Result<()> {
@@ -45,5 +45,22 @@ fn keep_idle_replicas_in_sync() -> Result<()> {
 fn rebuild_full_volume() -> Result<()> {
     let figures = rebuild_size::measure_rebuild(&rebuild_size::Arguments { volume_size: ByteSize::mib(32) })?;
     assert!(figures.get_figure("target_peak_mib").is_some_and(|mib| mib < 1024.0), "{figures}");
+    Ok(())
+}
+
+#[test]
+fn catch_up_without_reading_the_stored_data() -> Result<()> {
+    let figures = catch_up::measure_catch_ups(&catch_up::Arguments {
+        layout: catch_up::Layout::Clones,
+        stored_sizes: vec![ByteSize::mib(64)],
+        volume_count: 1,
+        missed_size: ByteSize::mib(1),
+        idle_duration: Duration::ZERO,
+        absence_duration: Duration::ZERO,
+        wal_size: ByteSize::mib(8),
+    })?;
+    let [read_mib, limit_mib] =
+        ["read_mib", "read_limit_mib"].map(|name| figures.get_figure(&format!("stored_64_mib_{name}")));
+    assert!(read_mib.is_some() && read_mib <= limit_mib, "{figures}");
     Ok(())
 }

@@ -85,6 +85,14 @@ impl Audit {
         Ok(damaged_blocks)
     }
 
+    /// Applies the replica's whole log first.
+    pub fn can_read_versions_after(&mut self, replica_id: ReplicaId, block: u64, watermark: Lsn) -> bool {
+        let Ok(last) = self.find_last_position(replica_id) else { return false };
+        self.store.apply_through(replica_id, last.lsn);
+        let read = self.store.read_versions(replica_id, block..block + 1, watermark.next()..=Lsn(u64::MAX));
+        self.disk.run_until(&self.queue, read).is_ok()
+    }
+
     /// Returns the data of every live version, by block and stamp.
     fn read_versions(&mut self, replica_id: ReplicaId) -> Result<BTreeMap<(u64, Lsn), Bytes>, Difference> {
         let mut stored = BTreeMap::new();

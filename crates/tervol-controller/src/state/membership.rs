@@ -101,7 +101,7 @@ impl Transaction<'_> {
         // An eviction ends a move. If it is not that of the retiring member, the move's learner repairs the set.
         let is_move_ended = !evicted_members.is_empty() && proposal.members.len() <= REPLICA_COUNT;
         let retiring_member = record.config.retiring_member.take_if(|_| is_move_ended);
-        for Member { location, .. } in evicted_members {
+        for Member { location, has_vote } in evicted_members {
             let detail = format!("epoch={} replica_id={}", proposal.epoch, location.replica_id);
             let is_retired = retiring_member == Some(location.replica_id) && proposal.members.len() == REPLICA_COUNT;
             if is_retired && !record.is_kept_for_operator(location.replica_id) {
@@ -117,7 +117,7 @@ impl Transaction<'_> {
             };
             self.log_event(EventKind::Eviction, Some(&record.config.name), Some(location.server_id), detail);
             if !record.replicas[&location.replica_id].is_disk_replaced {
-                record.config.learners.push(Learner::new(location));
+                record.config.learners.push(Learner { is_disk_current: has_vote, ..Learner::new(location) });
             }
         }
     }

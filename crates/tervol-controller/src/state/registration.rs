@@ -176,6 +176,7 @@ impl Transaction<'_> {
                 return self.remove_learner(record, replica_id, &disk_state.to_string());
             }
             learner.location.address = address.to_owned();
+            learner.is_disk_current &= disk_state == DiskState::Current;
             let session_id = learner.session_id.take();
             if session_id.is_some() {
                 record.increment_config_version();

@@ -25,8 +25,9 @@ mod writes;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ControlRequest, Digest, EvictionCause, Fenced, FollowerMessage, GuestReplyBody, Lane, Lsn, PrimaryMessage,
-    RecordBody, ReplicaId, ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
+    ControlRequest, Digest, DigestAudience, EvictionCause, Fenced, FollowerMessage, GuestReplyBody, Lane, Lsn,
+    PrimaryMessage, ReadBack, RecordBody, ReplicaId, ServerId, Session, SessionEndReason, SessionId, Timestamp,
+    VolumeReport,
 };
 
 use self::frontend::Frontend;
@@ -386,12 +387,12 @@ impl Primary {
         while let Some(record) = local.log.apply_until_digest(context) {
             let epoch = record.position.epoch;
             let lsn = record.position.lsn;
-            if let RecordBody::Digest { scope, .. } = &record.body
+            if let RecordBody::Digest { scope, audience } = &record.body
                 && self.iter_provers().any(|prover| prover.is_waiting_for(lsn))
             {
-                let mut rebuilds = self.peers.iter_mut().filter_map(|peer| peer.rebuild.as_mut());
-                let known_versions = rebuilds.find_map(|rebuild| rebuild.take_known_versions(lsn, scope));
-                let job = Job::ComputeSourceDigest(scope.clone(), known_versions.unwrap_or_default());
+                let read_back =
+                    if *audience == DigestAudience::Members { ReadBack::NewVersions } else { ReadBack::None };
+                let job = Job::ComputeDigest(scope.clone(), read_back);
                 context.io.start_job(JobTag::PrimaryDigest { epoch, lsn }, job);
             }
         }

@@ -12,7 +12,6 @@ use tervol_protocol::{
 };
 
 use super::base_lane::BaseLane;
-use super::known_versions::KnownVersions;
 use super::watermarks::find_watermark;
 use crate::link::FollowerEndpoint;
 use crate::local_state::LocalState;
@@ -227,11 +226,7 @@ impl BaseCopy {
 
     fn add_sender(&mut self, server: &ServerState, member: Member) {
         self.last_lane_id += 1;
-        let create_lane = || {
-            let mut lane = BaseLane::new(server, self.learner, self.image.clone());
-            lane.known_versions = Some(KnownVersions::default());
-            lane
-        };
+        let create_lane = || BaseLane::new(server, self.learner, self.image.clone());
         self.senders.push(Sender {
             member,
             lane_id: self.last_lane_id,

@@ -11,7 +11,6 @@ use tervol_protocol::{
     FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
 };
 
-use super::known_versions::KnownVersions;
 use super::versions;
 use super::wait_times::WaitTimes;
 use super::watermarks::find_watermark;
@@ -77,8 +76,6 @@ pub(crate) struct BaseLane {
     sent_bytes: u64,
     written_bytes: u64,
     sent_region_count: u64,
-    /// On the primary: what was read for each region that no digest has covered yet.
-    pub known_versions: Option<KnownVersions>,
     /// The first blocks of the reads that have found damage.
     pub failed_reads: BTreeSet<u64>,
     _counter: LaneCounter,
@@ -109,7 +106,6 @@ impl BaseLane {
             sent_bytes: 0,
             written_bytes: 0,
             sent_region_count: 0,
-            known_versions: None,
             failed_reads: BTreeSet::new(),
             _counter: server.link_shaper.lanes.clone(),
         }
@@ -254,9 +250,6 @@ impl BaseLane {
 
     pub fn handle_read_result(&mut self, first_block: u64, output: JobOutput) {
         let region = first_block / BLOCKS_PER_REGION;
-        if let (Some(known_versions), JobOutput::Versions { versions, .. }) = (&mut self.known_versions, &output) {
-            known_versions.insert_versions(region, versions);
-        }
         match (
             self.buffers.iter_mut().find(|buffer| buffer.first_block == first_block && buffer.unsent.is_none()),
             output,

@@ -88,6 +88,7 @@ impl Learner {
             verified_watermarks: watermarks,
             copied_watermarks,
             is_complete: false,
+            is_old_data_trusted: super::trust::can_trust_old_data(local, context),
         };
         local.log.reset(start.base, start.state.clone());
         local.log.extend_history(&start.history);
@@ -143,6 +144,10 @@ impl Learner {
             (Phase::Proving, PrimaryMessage::CompleteRebuild) => {
                 self.phase = Phase::Completing;
                 local.log.release_through(local.log.get_applied_lsn());
+                match local.coverage.is_old_data_trusted {
+                    true => context.io.request_scrub(),
+                    false => local.has_found_damage = false,
+                }
                 local.coverage = Coverage { session: local.coverage.session, ..Coverage::new_complete() };
                 context.io.set_coverage(local.coverage.clone());
                 if local.header.is_suspect {
@@ -186,9 +191,9 @@ impl Learner {
         let message = if self.phase == Phase::Complete {
             FollowerMessage::RebuildCompleted
         } else {
-            let Coverage { verified_watermarks, copied_watermarks, .. } = local.coverage.clone();
+            let Coverage { verified_watermarks, copied_watermarks, is_old_data_trusted, .. } = local.coverage.clone();
             let is_suspect = local.header.is_suspect;
-            FollowerMessage::RebuildStarted { verified_watermarks, copied_watermarks, is_suspect }
+            FollowerMessage::RebuildStarted { verified_watermarks, copied_watermarks, is_suspect, is_old_data_trusted }
         };
         self.upstream.send(local, context, message);
     }
@@ -260,6 +265,7 @@ fn inherit_local_snapshot(local: &mut LocalState, context: &mut Context) {
         context.server.counters.cloned_replicas += 1;
         local.coverage.verified_watermarks = vec![Watermark { end_region: END_REGION, lsn }];
         local.coverage.copied_watermarks.clear();
+        local.coverage.is_old_data_trusted = false;
         context.io.set_coverage(local.coverage.clone());
     }
 }

@@ -1,4 +1,4 @@
-//! How the base lanes, the log lane and the proof of a session share its resources. No promise depends on it.
+//! How the base lanes and the log lane of a session share its resources. No promise depends on it.
 
 use tervol_protocol::{BaseLimits, BaseProgress, END_REGION, REGION_BYTES};
 
@@ -6,9 +6,6 @@ use super::log_lane::Coalescer;
 use crate::Context;
 use crate::link::FollowerLink;
 use crate::local_state::LocalState;
-
-const MAX_PENDING_DIGESTS: usize = 6;
-const MAX_DELAYED_DIGESTS: usize = 256;
 
 const MIN_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
 const BACKLOG_STEP_BYTES: u64 = 8 << 10;
@@ -48,13 +45,6 @@ impl SessionPacer {
             is_urgent: local.config.has_rebuild_priority || !can_commit || local.config.members.len() < 2,
             is_paused: link.is_copy_paused,
         }
-    }
-
-    /// Digests queued behind a long log lane need a deeper pipeline to keep up with the copy.
-    pub fn compute_max_pending_digests(&self, local: &LocalState, context: &Context, link: &FollowerLink) -> usize {
-        let lag_bytes = local.log.count_bytes_after(link.acknowledged_lsn);
-        let is_delayed = lag_bytes > context.server.limits.window_bytes;
-        if is_delayed { MAX_DELAYED_DIGESTS } else { MAX_PENDING_DIGESTS }
     }
 
     /// Sends the log lane's records. `copy` is set from the start of the copy until the barrier matches. Only overwrites

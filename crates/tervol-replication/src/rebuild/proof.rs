@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{Digest, DigestAudience, DigestScope, END_REGION, Lsn, RecordBody, ReplicaId, Watermark};
+use tervol_protocol::{
+    Digest, DigestAudience, DigestScope, END_REGION, Lsn, RecordBody, ReplicaId, Timestamp, Watermark,
+};
 
 use super::mismatch::Mismatch;
 use super::watchdog::Watchdog;
@@ -12,9 +15,10 @@ use super::watermarks::find_watermark;
 use crate::Context;
 use crate::local_state::LocalState;
 
-const MAX_REGIONS_PER_DIGEST: u64 = 4;
-/// The learner reads unchanged regions too. This bounds what it reads again after damage or an interruption.
-const MAX_UNCHANGED_REGIONS_PER_DIGEST: u64 = 1024;
+/// Bounds the regions that a learner reads for one digest, and so reads again after damage or an interruption.
+const MAX_REGIONS_PER_DIGEST: u64 = 256;
+/// Each digest record costs all members a flush, so a digest that is smaller than it could be waits this long.
+const PARTIAL_DIGEST_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_COMPUTING_DIGESTS: usize = 6;
 /// A range of several regions in which replicas diverge is compared again in this many parts.
 const SPLIT_PART_COUNT: u64 = 16;
@@ -40,7 +44,14 @@ pub(crate) struct Prover {
     replicas: Vec<ReplicaId>,
     /// Data stamped at or before these is not read; an earlier proof or the log put it there.
     pub watermarks: Vec<Watermark>,
+    /// The follower reads that data all the same.
+    pub is_old_data_read: bool,
     next_region: u64,
+    /// The changed regions in the next digest. It doubles with each match, and restarts at 1 after a mismatch.
+    regions_per_digest: u64,
+    /// The next digest ends here, unless it is a partial one.
+    awaited_region: u64,
+    next_partial_time: Timestamp,
     comparisons: VecDeque<Comparison>,
     has_sequenced_barrier: bool,
     /// The barrier reads every table page instead of using stored hashes. It does after those have differed.
@@ -68,7 +79,11 @@ impl Prover {
             step_counts: BTreeMap::new(),
             replicas,
             watermarks: Vec::new(),
+            is_old_data_read: true,
             next_region: 0,
+            regions_per_digest: 1,
+            awaited_region: 0,
+            next_partial_time: context.server.now,
             comparisons: VecDeque::new(),
             has_sequenced_barrier: false,
             is_table_scanned: false,
@@ -98,41 +113,23 @@ impl Prover {
         end_region: u64,
         max_pending: usize,
     ) {
-        // Small volumes use small groups, so that little is copied again after an interruption.
-        // Each snapshot may add a version of every block.
-        let version_count = 1 + local.log.get_applied_state().catalog.iter_snapshots().count() as u32;
-        // A digest ends at its first damaged region, and a verification must find all of them.
-        let max_group_size = if self.audience == DigestAudience::Members { 1 } else { MAX_REGIONS_PER_DIGEST };
-        let group_size = (self.total_region_count / 256)
-            .min(MAX_REGIONS_PER_DIGEST * 8 / u64::from(version_count))
-            .clamp(1, max_group_size);
-        // A digest that waits for the disk holds back the writeback of its regions.
         let is_computing = |comparison: &&Comparison| comparison.answers.is_empty();
         while self.next_region < end_region
             && self.comparisons.len() < max_pending
             && self.comparisons.iter().filter(is_computing).count() < MAX_COMPUTING_DIGESTS
         {
-            let watermark = find_watermark(&self.watermarks, self.next_region);
-            let mut group_end = self.next_region;
-            let mut changed_count = 0;
-            let mut region_count = 0;
-            // Replicas differ in the regions that they consider changed or allocated. The base lane may therefore wait for
-            // the proof of regions that do not fill a group here, so an idle prover covers whatever is copied.
-            let is_idle = self.comparisons.is_empty();
-            let max_end = if is_idle { watermark.end_region.min(end_region) } else { watermark.end_region };
-            let first_region = context.io.find_allocated_region(self.next_region).filter(|_| watermark.lsn > Lsn(0));
-            let max_end = first_region.map_or(max_end, |region| max_end.min(region + MAX_UNCHANGED_REGIONS_PER_DIGEST));
-            let max_end =
-                self.split_regions.range(self.next_region + 1..).next().map_or(max_end, |region| max_end.min(*region));
-            while changed_count < group_size && group_end < max_end {
-                let (region, unchanged_count) = context.io.find_changed_region(group_end..max_end, watermark.lsn);
-                group_end = region.map_or(max_end, |region| region + 1);
-                changed_count += u64::from(region.is_some());
-                region_count += unchanged_count + u64::from(region.is_some());
+            let is_partial = self.comparisons.is_empty() && context.server.now >= self.next_partial_time;
+            if end_region < self.awaited_region && !is_partial {
+                return;
             }
+            let max_end = if is_partial { end_region } else { END_REGION };
+            let (group_end, region_count) = self.plan_digest(local, context, max_end);
+            self.awaited_region = group_end;
             if group_end > end_region {
                 return;
             }
+            self.next_partial_time = context.server.now + PARTIAL_DIGEST_INTERVAL;
+            let watermark = find_watermark(&self.watermarks, self.next_region);
             let regions = std::mem::replace(&mut self.next_region, group_end)..group_end;
             self.sequence_comparison(
                 local,
@@ -141,6 +138,34 @@ impl Prover {
                 region_count,
             );
         }
+    }
+
+    /// Returns the end of the next digest, and the number of its allocated regions.
+    fn plan_digest(&self, local: &LocalState, context: &Context, max_end: u64) -> (u64, u64) {
+        let state = local.log.get_applied_state();
+        // Each snapshot may add a version of every block.
+        let max_count = MAX_REGIONS_PER_DIGEST / (1 + state.catalog.iter_snapshots().count() as u64 / 8);
+        let max_changed_count = match self.audience {
+            // A digest ends at its first damaged region, and a verification must find all of them.
+            DigestAudience::Members => 1,
+            // No block is overwritten in place while a digest computes the missing checksums of its regions.
+            DigestAudience::Learner(_) if state.checksum_phase.is_in_progress() => self.regions_per_digest.min(4),
+            DigestAudience::Learner(_) => self.regions_per_digest.min(max_count),
+        };
+        let watermark = find_watermark(&self.watermarks, self.next_region);
+        let reads_unchanged_regions = self.is_old_data_read && watermark.lsn > Lsn(0);
+        let first_region = context.io.find_allocated_region(self.next_region).filter(|_| reads_unchanged_regions);
+        let split_region = self.split_regions.range(self.next_region + 1..).next().copied();
+        let bounds = [Some(watermark.end_region), first_region.map(|region| region + max_count), split_region];
+        let max_end = bounds.into_iter().flatten().fold(max_end, u64::min);
+        let (mut end_region, mut changed_count, mut region_count) = (self.next_region, 0, 0);
+        while changed_count < max_changed_count && end_region < max_end {
+            let (region, unchanged_count) = context.io.find_changed_region(end_region..max_end, watermark.lsn);
+            end_region = region.map_or(max_end, |region| region + 1);
+            changed_count += u64::from(region.is_some());
+            region_count += unchanged_count + u64::from(region.is_some());
+        }
+        (end_region, region_count)
     }
 
     /// Returns whether all regions have matched and only the barrier remains to be sequenced.
@@ -194,6 +219,7 @@ impl Prover {
             (Some(digest), false, Some(regions)) => {
                 self.verified_region_count += comparison.allocated_region_count;
                 self.verified_region = regions.end;
+                self.regions_per_digest = (2 * self.regions_per_digest).min(MAX_REGIONS_PER_DIGEST);
                 ComparisonResult::RegionsMatch { end_region: regions.end, lsn, digest }
             }
             (_, _, None) if !self.is_table_scanned => {
@@ -220,6 +246,7 @@ impl Prover {
     /// Sequences the digests again from that of `mismatch` on.
     pub fn rewind_to(&mut self, mismatch: &Mismatch) {
         self.comparisons.clear();
+        (self.regions_per_digest, self.awaited_region) = (1, 0);
         self.has_sequenced_barrier = false;
         self.next_region = mismatch.regions.as_ref().map_or(END_REGION, |regions| regions.start);
     }

@@ -14,6 +14,8 @@ use super::watermarks::{compute_copy_watermarks, find_watermark};
 use crate::Context;
 use crate::local_state::LocalState;
 
+const MAX_PENDING_DIGESTS: usize = 6;
+
 pub(super) enum ProofDecision {
     RegionsProved { end_region: u64 },
     Complete { target_lsn: Lsn, digest: Digest },
@@ -24,7 +26,7 @@ pub(crate) struct SessionProof {
     pub prover: Prover,
     learner_id: ReplicaId,
     was_member: bool,
-    /// Every version is hashed, and no earlier unproved copy counts: after a failed proof, and during a divergence.
+    /// Every region is compared and read, and no earlier unproved copy counts: after a failed proof, and during a divergence.
     is_exhaustive: bool,
     verified_watermarks: Vec<Watermark>,
     copied_watermarks: Vec<Watermark>,
@@ -79,18 +81,12 @@ impl SessionProof {
     }
 
     /// Sequences the digests of the regions before `copied_region`, and the barrier once all regions have matched.
-    pub(super) fn sequence_digests(
-        &mut self,
-        local: &mut LocalState,
-        context: &mut Context,
-        copied_region: u64,
-        max_pending_count: usize,
-    ) {
+    pub(super) fn sequence_digests(&mut self, local: &mut LocalState, context: &mut Context, copied_region: u64) {
         self.repair_wait.poll_retry(context.server.now);
         if self.repair_wait.is_waiting() {
             return;
         }
-        self.prover.sequence_digests(local, context, copied_region, max_pending_count);
+        self.prover.sequence_digests(local, context, copied_region, MAX_PENDING_DIGESTS);
         if self.prover.is_barrier_due() && self.first_divergent_regions.is_none() {
             self.prover.sequence_barrier(local, context);
         }

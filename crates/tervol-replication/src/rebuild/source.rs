@@ -4,9 +4,8 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use tervol_protocol::{
-    BaseImage, BaseProgress, BlockVersions, Bottleneck, ControlRequest, DigestScope, END_REGION, FollowerMessage, Lane,
-    Learner, Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, RebuildState, SessionEndReason,
-    StartRebuild,
+    BaseImage, BaseProgress, Bottleneck, ControlRequest, END_REGION, FollowerMessage, Lane, Learner, Lsn,
+    PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, RebuildState, SessionEndReason, StartRebuild,
 };
 
 use super::base_copy::{BackupSource, BaseCopy};
@@ -164,8 +163,14 @@ impl Rebuild {
         match (&mut self.phase, message) {
             (
                 Phase::Starting(_),
-                FollowerMessage::RebuildStarted { verified_watermarks, copied_watermarks, is_suspect },
+                FollowerMessage::RebuildStarted {
+                    verified_watermarks,
+                    copied_watermarks,
+                    is_suspect,
+                    is_old_data_trusted,
+                },
             ) => {
+                self.proof.prover.is_old_data_read = !is_old_data_trusted;
                 let watermarks = self.proof.accept_watermarks(verified_watermarks, copied_watermarks, is_suspect);
                 let backup = backup.filter(|_| !self.proof.requires_primary_source());
                 let image = BaseImage { base_lsn: self.base_lsn, watermarks };
@@ -207,15 +212,6 @@ impl Rebuild {
         {
             lane.handle_read_result(first_block, output);
         }
-    }
-
-    /// Returns what the base lane read on the primary for the digest at `lsn`, if that is one of this session.
-    pub fn take_known_versions(&mut self, lsn: Lsn, scope: &DigestScope) -> Option<Vec<BlockVersions>> {
-        let (Phase::Copying(copy), DigestScope::Content { regions, .. }) = (&mut self.phase, scope) else {
-            return None;
-        };
-        let known_versions = copy.get_local_lane()?.known_versions.as_mut()?;
-        self.proof.prover.is_waiting_for(lsn).then(|| known_versions.take_versions(regions.clone()))
     }
 
     pub fn handle_base_progress(&mut self, context: &mut Context, lane_id: u64, progress: Option<BaseProgress>) {
@@ -279,10 +275,6 @@ impl Rebuild {
     ) -> bool {
         let Phase::Copying(copy) = &mut self.phase else { return false };
         let limits = self.pacer.compute_base_limits(local, context, link, progress.can_commit, &copy.progress);
-        // Without commits the proof waits for the whole copy, so keeping the first reads would only hold memory.
-        if let Some(lane) = copy.get_local_lane().filter(|_| !progress.can_commit) {
-            lane.known_versions = None;
-        }
         let is_waiting = copy.drive_senders(local, context, limits, backups);
         copy.announce_progress(context, self.proof.prover.total_region_count);
         self.base_progress = copy.progress;
@@ -319,8 +311,7 @@ impl Rebuild {
             return self.end_session(context, link, SessionEndReason::ProofTimeout);
         }
         if progress.can_sequence {
-            let max_pending_count = self.pacer.compute_max_pending_digests(local, context, link);
-            self.proof.sequence_digests(local, context, copy.progress.copied_region, max_pending_count);
+            self.proof.sequence_digests(local, context, copy.progress.copied_region);
         }
     }
 

@@ -265,6 +265,7 @@ impl<'a> Generator<'a> {
             6 => FollowerMessage::Gap { round: self.choose_below(6), last_lsn: self.choose_lsn() },
             7 => [FollowerMessage::RebuildRequired, FollowerMessage::SessionUnknown][self.choose_index(2)].clone(),
             8 | 9 => FollowerMessage::RebuildStarted {
+                is_old_data_trusted: self.choose_flag(),
                 verified_watermarks: self.generate_watermarks(),
                 copied_watermarks: self.generate_watermarks(),
                 is_suspect: self.choose_flag(),

@@ -117,6 +117,7 @@ fn create_metadata(condition: ReplicaCondition) -> ReplicaMetadata {
         replica_id: ReplicaId(13),
         header: create_header(),
         coverage: Coverage {
+            is_old_data_trusted: false,
             session: Session { epoch: Epoch(2), id: SessionId(14) },
             verified_region: 15,
             verified_watermarks: vec![Watermark { end_region: 16, lsn: Lsn(17) }],

@@ -133,6 +133,7 @@ impl From<Coverage> for current::Coverage {
             verified_watermarks: convert_elements(old.watermarks),
             copied_watermarks: convert_elements(copied_watermarks),
             is_complete: old.is_complete,
+            is_old_data_trusted: false,
         }
     }
 }

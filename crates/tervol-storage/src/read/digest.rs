@@ -1,64 +1,43 @@
-//! Digests that depend only on the live versions of a view.
+//! Digests that depend only on the live versions of a view. They cover data through its 128-bit checksums.
 
-use std::ops::Range;
+mod barrier;
+mod read_back;
 
-use bytes::Bytes;
-use futures::{StreamExt, stream};
-use roaring::RoaringBitmap;
-use rustc_hash::FxHashMap;
-use tervol_protocol::{BLOCK_SIZE, BlockVersions, Digest, DigestScope, Lsn, SnapshotCatalog, VolumeState};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tervol_protocol::{Digest, Lsn, ReadBack, SnapshotCatalog};
 
+pub(crate) use self::barrier::{BarrierState, InheritedHashCache};
 use super::blocks::check_lost_blocks;
-use super::view::{CachePolicy, LoadedBlocks, View};
+use super::view::{CachePolicy, View};
 use crate::error::ReadError;
-use crate::geometry::{REGION_BLOCK_COUNT, Region, get_blocks};
+use crate::geometry::{REGION_BLOCK_COUNT, Region};
 use crate::io::IoClass;
-use crate::map::{GroupSummary, RegionEntry, get_group, get_group_regions};
-use crate::options::StoreOptions;
-use crate::replica::{DiskReplica, ReplicaState, limit_step};
+use crate::map::{GroupSummary, get_group_regions};
+use crate::replica::{DiskReplica, limit_step};
 use crate::table::{ALL_INDEXES, BlockEntry, RegionContent, hash_page, hash_versions};
 
-/// Bounds the data that one digest holds in memory.
-const CONCURRENT_BLOCK_COUNT: usize = 4 * REGION_BLOCK_COUNT;
-
-/// Data by block index and stamp, which together identify it.
-type KnownBlocks = FxHashMap<(u64, Lsn), Bytes>;
+/// The event loop decodes the table pages of one step at once.
+const STEP_REGION_COUNT: usize = 16;
+const CONCURRENT_STEP_COUNT: usize = 4;
+/// Each batch has at most one region of data in memory.
+const CONCURRENT_BATCH_COUNT: usize = 4;
 
 struct RegionSummary {
     region: Region,
     /// Zero for a region without live versions, so that it does not matter whether a replica has allocated it.
     live_hash: u128,
-    /// All live versions, if `live_hash` has yet to be computed because some lack the full checksums that it covers.
-    unconverted_versions: Option<Vec<BlockEntry>>,
-    /// `None` if the page is lost.
+    /// `None` if the page is lost, or if the digest is no barrier.
     page_hash: Option<u128>,
-    has_changed: bool,
-    /// The versions whose data the digest covers.
-    data_versions: Vec<BlockEntry>,
+    versions: Vec<BlockEntry>,
 }
 
-/// What a barrier needs besides its view, as of the same moment.
-#[derive(Default)]
-pub(crate) struct BarrierState {
-    volume_state: VolumeState,
-    /// The regions whose table pages may have dead versions, or `None` if no hash of a group is to be used.
-    garbage_regions: Option<RoaringBitmap>,
-}
-
-impl BarrierState {
-    pub fn capture(state: &ReplicaState, scope: &DigestScope, options: &StoreOptions) -> Option<Self> {
-        let is_large = state.map.get_allocated_regions().len() > options.max_scanned_region_count;
-        // The stored hashes cover each checksum in its stored form, and those of a clone lack what it inherits.
-        let has_comparable_hashes = state.metadata.source.is_none()
-            && !state.map.is_converting()
-            && state.metadata.volume_state.checksum_phase.get_last_crc_lsn() == Lsn(0);
-        let garbage_regions = match scope {
-            DigestScope::Content { .. } => return None,
-            DigestScope::Barrier if is_large && has_comparable_hashes => Some(state.map.list_garbage_regions()),
-            DigestScope::Barrier | DigestScope::TableScan => None,
-        };
-        Some(Self { volume_state: state.metadata.volume_state.clone(), garbage_regions })
-    }
+#[derive(Clone, Copy)]
+struct SummaryOptions {
+    /// The hash covers only the CRC32C of the versions through this stamp.
+    last_crc_lsn: Lsn,
+    /// Only a region with a later version is hashed. `None` for a barrier.
+    watermark: Option<Lsn>,
+    cache_policy: CachePolicy,
 }
 
 /// Counts each resumption of `digest` as a step. It resumes whenever one of its reads or computations advances, so no step
@@ -73,163 +52,90 @@ pub(crate) async fn count_steps<Output>(replica: &DiskReplica, digest: impl Futu
 }
 
 impl View {
-    /// Hashes the regions that have a live version stamped after `watermark`: all their live versions, and the data of
-    /// those. The data of `known_versions` is not read again.
-    pub async fn compute_content_digest(
-        &mut self,
-        watermark: Lsn,
-        known_versions: &[BlockVersions],
-    ) -> Result<Digest, ReadError> {
-        let known_blocks = &index_versions(known_versions);
-        // Separate, because the steps differ between replicas.
-        let mut hashers = [(); 2].map(|()| blake3::Hasher::new_derive_key("tervol content digest 1"));
-        let is_selective = self.can_skip_old_regions(watermark);
-        loop {
-            let is_old = |summary: GroupSummary| is_selective && summary.max_stamp <= watermark;
-            let (mut regions, end_region) = self.list_regions(|index| self.own.find_summary(index).is_some_and(is_old));
-            if regions.is_empty() {
-                break;
-            }
-            self.own.load_groups(&self.reader, &regions).await;
-            regions.retain(|region| {
-                let (entry, deltas) = self.own.get_region(*region);
-                !is_selective || entry.has_stamp_after(deltas, watermark)
-            });
-            let mut regions = &regions[..];
-            while !regions.is_empty() {
-                let mut jobs = Vec::new();
-                for summary in self
-                    .summarize_step(&mut regions, watermark)
-                    .await?
-                    .into_iter()
-                    .filter(|summary| summary.has_changed)
-                {
-                    hashers[0].update(&summary.live_hash.to_le_bytes());
-                    jobs.extend(
-                        summary
-                            .data_versions
-                            .chunks(REGION_BLOCK_COUNT)
-                            .map(|versions| (summary.region, versions.to_vec())),
-                    );
-                }
-                let max_job_size = jobs.iter().map(|(_, versions)| versions.len()).max().unwrap_or(1);
-                let view = &*self;
-                let hash_data = |(region, versions)| view.hash_data(region, versions, known_blocks);
-                let mut results = stream::iter(jobs).map(hash_data).buffered(CONCURRENT_BLOCK_COUNT / max_job_size);
-                while let Some(result) = results.next().await {
-                    hashers[1].update(view.check_deletion(result)?.as_bytes());
-                }
-            }
-            self.release_before(end_region);
-        }
-        let [mut hasher, data_hasher] = hashers;
-        Ok(Digest(hasher.update(data_hasher.finalize().as_bytes()).finalize().into()))
-    }
-
-    /// Hashes the volume state and the XOR of the hashes of all regions. A group knows that XOR for its table pages, so only
-    /// regions with deltas or dead versions are read.
-    pub async fn compute_barrier_digest(&mut self, state: BarrierState) -> Result<Digest, ReadError> {
-        let BarrierState { volume_state, garbage_regions } = state;
-        let mut hash = 0;
-        let is_garbage = |regions: Range<Region>| {
-            garbage_regions.as_ref().is_some_and(|garbage| garbage.range_cardinality(regions) > 0)
+    /// Hashes all live versions of the regions that have one stamped after `watermark`. If such a version has only a CRC32C,
+    /// its full checksum is computed from its data, whatever `read_back` is.
+    pub async fn compute_content_digest(&mut self, watermark: Lsn, read_back: ReadBack) -> Result<Digest, ReadError> {
+        let mut hasher = blake3::Hasher::new_derive_key("tervol content digest 2");
+        let options = SummaryOptions {
+            last_crc_lsn: self.last_crc_lsn.min(watermark),
+            watermark: Some(watermark),
+            cache_policy: if read_back == ReadBack::None { CachePolicy::Peek } else { CachePolicy::Refresh },
         };
+        let is_selective = self.can_skip_old_regions(watermark);
+        let can_skip = |region: Region| is_selective && !read_back.covers_old_versions(region.into());
         loop {
-            let find_page_hash = |index| self.own.find_summary(index)?.page_hash.filter(|_| garbage_regions.is_some());
+            let is_old = |summary: GroupSummary| summary.max_stamp <= watermark;
             let (mut regions, end_region) = self.list_regions(|index| {
-                let Some(page_hash) = find_page_hash(index) else { return false };
-                hash ^= u128::from_le_bytes(page_hash);
-                self.own.find_summary(index).is_some_and(|summary| summary.counts.get_cost() == 0)
-                    && !is_garbage(get_group_regions(index))
+                can_skip(get_group_regions(index).end - 1) && self.own.find_summary(index).is_some_and(is_old)
             });
             if regions.is_empty() {
-                break;
+                return Ok(Digest(hasher.finalize().into()));
             }
             self.own.load_groups(&self.reader, &regions).await;
             regions.retain(|&region| {
                 let (entry, deltas) = self.own.get_region(region);
-                let is_merged = deltas.is_none() && entry != RegionEntry::LOST && !is_garbage(region..region + 1);
-                !is_merged || find_page_hash(get_group(region)).is_none()
+                !can_skip(region) || entry.has_stamp_after(deltas, watermark)
             });
-            let mut regions = &regions[..];
-            while !regions.is_empty() {
-                for summary in self.summarize_step(&mut regions, Lsn(u64::MAX)).await? {
-                    // The group's hash includes the page, even if the deltas have replaced all its versions.
-                    let page_hash = find_page_hash(get_group(summary.region)).map_or(Some(0), |_| summary.page_hash);
-                    hash ^= summary.live_hash
-                        ^ page_hash.ok_or(ReadError::Damaged { blocks: get_blocks(summary.region) })?;
+            let hash_step = |summaries: Vec<RegionSummary>| {
+                for summary in summaries.iter().filter(|summary| summary.live_hash != 0) {
+                    hasher.update(&summary.live_hash.to_le_bytes());
                 }
-            }
+                let summaries = summaries.into_iter().filter(|_| read_back != ReadBack::None);
+                let versions = summaries.flat_map(move |RegionSummary { region, versions, .. }| {
+                    let is_read = move |version: &BlockEntry| {
+                        version.has_data()
+                            && (version.stamp > watermark || read_back.covers_old_versions(region.into()))
+                    };
+                    versions.into_iter().filter(is_read).map(move |version| (region, version))
+                });
+                stream::iter(versions).chunks(REGION_BLOCK_COUNT).map(Ok)
+            };
+            let batches = self.summarize_regions(&regions, options).map_ok(hash_step).try_flatten();
+            batches
+                .map_ok(|batch| self.read_back_versions(batch))
+                .try_buffered(CONCURRENT_BATCH_COUNT)
+                .try_collect::<()>()
+                .await?;
             self.release_before(end_region);
         }
-        let mut hasher = blake3::Hasher::new_derive_key("tervol barrier digest 1");
-        hasher.update(&postcard::to_stdvec(&volume_state).expect("encoding to memory succeeds"));
-        Ok(Digest(hasher.update(&hash.to_le_bytes()).finalize().into()))
     }
 
-    /// Removes the first of `regions`, as many as one step of a scan loads, and summarizes them.
-    async fn summarize_step(&self, regions: &mut &[Region], watermark: Lsn) -> Result<Vec<RegionSummary>, ReadError> {
-        let step = limit_step(regions.iter().copied(), |region| Some(self.own.get_region(region).0));
-        *regions = &regions[step.len()..];
-        let contents = self.load_regions(&step, IoClass::Bulk, CachePolicy::Refresh).await;
+    /// Yields the summaries in order, one step at a time. The groups of `regions` must be loaded.
+    fn summarize_regions(
+        &self,
+        mut regions: &[Region],
+        options: SummaryOptions,
+    ) -> impl Stream<Item = Result<Vec<RegionSummary>, ReadError>> {
+        let steps = std::iter::from_fn(move || {
+            let candidates = regions.iter().copied().take(STEP_REGION_COUNT);
+            let step = limit_step(candidates, |region| Some(self.own.get_region(region).0));
+            regions = &regions[step.len()..];
+            (!step.is_empty()).then_some(step)
+        });
+        stream::iter(steps).map(move |step| self.summarize_step(step, options)).buffered(CONCURRENT_STEP_COUNT)
+    }
+
+    async fn summarize_step(
+        &self,
+        regions: Vec<Region>,
+        options: SummaryOptions,
+    ) -> Result<Vec<RegionSummary>, ReadError> {
+        let contents = self.load_regions(&regions, IoClass::Bulk, options.cache_policy).await;
         let catalog = self.catalog.clone();
-        let last_crc_lsn = self.last_crc_lsn;
-        let summarize = move |(region, content)| summarize_region(region, content, &catalog, watermark, last_crc_lsn);
-        let result = self.reader.io.compute(|| step.into_iter().zip(contents).map(summarize).collect()).await;
+        let summarize = move |(region, content)| summarize_region(region, content, &catalog, options);
+        let result = self.reader.io.compute(|| regions.into_iter().zip(contents).map(summarize).collect()).await;
         let mut summaries: Vec<RegionSummary> = self.check_deletion(result)?;
-        for summary in &mut summaries {
-            if let Some(mut versions) = summary.unconverted_versions.take() {
-                self.compute_full_checksums(summary.region, &mut versions).await?;
-                summary.live_hash = hash_compared_versions(summary.region, versions, last_crc_lsn);
+        let is_unconverted =
+            |version: &BlockEntry| version.checksum.is_crc_only() && version.stamp > options.last_crc_lsn;
+        for RegionSummary { region, live_hash, versions, .. } in &mut summaries {
+            if *live_hash != 0 && versions.iter().any(is_unconverted) {
+                let mut versions = versions.clone();
+                self.compute_full_checksums(*region, &mut versions).await?;
+                *live_hash = hash_compared_versions(*region, versions, options.last_crc_lsn);
             }
         }
         Ok(summaries)
     }
-
-    async fn hash_data(
-        &self,
-        region: Region,
-        versions: Vec<BlockEntry>,
-        known_blocks: &KnownBlocks,
-    ) -> Result<blake3::Hash, ReadError> {
-        let find_known = |version: &BlockEntry| {
-            known_blocks.get(&(get_blocks(region).start + u64::from(version.index), version.stamp))
-        };
-        let known_data: Vec<_> = versions.iter().map(|version| find_known(version).cloned()).collect();
-        let unknown_versions: Vec<_> =
-            versions.iter().filter(|version| find_known(version).is_none()).copied().collect();
-        let blocks = self.load_scattered_blocks(&unknown_versions, IoClass::Bulk).await;
-        let lineage_id = self.lineage_id;
-        self.reader
-            .io
-            .compute(move || {
-                let mut data =
-                    blocks.gather_blocks(&unknown_versions).verify_region(lineage_id, region, &unknown_versions)?.data;
-                if unknown_versions.len() < versions.len() {
-                    // BLAKE3 is several times faster on one long input than on 4 KiB pieces, which outweighs the copy.
-                    let mut all_data = Vec::with_capacity(versions.len() * BLOCK_SIZE);
-                    known_data.into_iter().for_each(|known| {
-                        all_data.extend_from_slice(&known.unwrap_or_else(|| data.split_to(BLOCK_SIZE)))
-                    });
-                    let blocks = LoadedBlocks { data: all_data.into(), unreadable_positions: Vec::new() };
-                    data = blocks.verify_region(lineage_id, region, &versions)?.data;
-                }
-                Ok(blake3::hash(&data))
-            })
-            .await
-    }
-}
-
-fn index_versions(known_versions: &[BlockVersions]) -> KnownBlocks {
-    let mut known_blocks = KnownBlocks::default();
-    for versions in known_versions {
-        let runs = versions.runs.iter().filter(|run| run.has_data);
-        let keys =
-            runs.flat_map(|run| (run.first_block..).take(run.block_count as usize).map(|block| (block, run.stamp)));
-        known_blocks
-            .extend(keys.zip((0..versions.payload.checksums.len()).map(|index| versions.payload.get_block(index))));
-    }
-    known_blocks
 }
 
 fn hash_compared_versions(region: Region, mut versions: Vec<BlockEntry>, last_crc_lsn: Lsn) -> u128 {
@@ -243,22 +149,15 @@ fn summarize_region(
     region: Region,
     mut content: RegionContent,
     catalog: &SnapshotCatalog,
-    watermark: Lsn,
-    last_crc_lsn: Lsn,
+    SummaryOptions { last_crc_lsn, watermark, .. }: SummaryOptions,
 ) -> Result<RegionSummary, ReadError> {
-    let page_hash = content.own.get_page().map(|page| hash_page(region, page));
+    let page_hash = (watermark.is_none() && !content.own.is_page_lost())
+        .then(|| content.own.get_page().map_or(0, |page| hash_page(region, page)));
     content.own.hide_restored_versions();
     let live = content.list_live_versions(catalog, &ALL_INDEXES);
     check_lost_blocks(region, &live)?;
-    let new_versions = live.versions.iter().map(|(_, version)| *version).filter(|version| version.stamp > watermark);
-    let versions: Vec<_> = live.versions.iter().map(|(_, version)| *version).collect();
-    let is_unconverted = |version: &BlockEntry| version.stamp > last_crc_lsn && version.checksum.is_crc_only();
-    Ok(RegionSummary {
-        region,
-        unconverted_versions: versions.iter().any(is_unconverted).then(|| versions.clone()),
-        live_hash: hash_compared_versions(region, versions, last_crc_lsn),
-        page_hash: if content.own.is_page_lost() { None } else { Some(page_hash.unwrap_or(0)) },
-        has_changed: new_versions.clone().next().is_some(),
-        data_versions: new_versions.filter(BlockEntry::has_data).collect(),
-    })
+    let versions: Vec<_> = live.versions.into_iter().map(|(_, version)| version).collect();
+    let is_hashed = versions.iter().any(|version| Some(version.stamp) > watermark);
+    let live_hash = if is_hashed { hash_compared_versions(region, versions.clone(), last_crc_lsn) } else { 0 };
+    Ok(RegionSummary { region, live_hash, page_hash, versions })
 }

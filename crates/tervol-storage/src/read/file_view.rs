@@ -81,6 +81,11 @@ impl FileView {
         Some(self.find_group(index)?.source.as_ref()?.0)
     }
 
+    /// Returns how often the group has changed since the start of the store, if [`Self::find_summary`] finds it.
+    pub fn find_change_count(&self, index: GroupIndex) -> Option<u64> {
+        Some(self.find_group(index)?.source.as_ref()?.1.end_sequence)
+    }
+
     /// Returns the directory entry and the deltas of `region`. Unless its group is loaded, the page counts as lost.
     pub fn get_region(&self, region: Region) -> (RegionEntry, Option<&Arc<VersionSet>>) {
         match self.find_group(get_group(region)).map(|group| group.content.get()) {

@@ -29,12 +29,22 @@ pub(crate) struct BlockReader {
     throttle: Rc<Throttle>,
     io: Rc<Io>,
     groups: Rc<GroupCache>,
+    inherited_hashes: digest::InheritedHashCache,
 }
 
 impl BlockReader {
     pub fn new(context: &StoreContext, groups: Rc<GroupCache>) -> Rc<Self> {
         let StoreContext { options, disk_id, page_cache, replicas, throttle, io, .. } = context.clone();
-        Rc::new(Self { options, disk_id, page_cache, replicas, throttle, io, groups })
+        Rc::new(Self {
+            options,
+            disk_id,
+            page_cache,
+            replicas,
+            throttle,
+            io,
+            groups,
+            inherited_hashes: Default::default(),
+        })
     }
 
     /// Reads the ascending `regions`, which are not empty, from the files of `replica` as they are at the call.

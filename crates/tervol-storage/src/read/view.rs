@@ -82,6 +82,16 @@ pub(crate) struct LoadedBlocks {
     pub unreadable_positions: Vec<usize>,
 }
 
+/// Equal IDs imply that clones inherit equal versions in a group.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct InheritedGroupId {
+    source_key: u64,
+    snapshot_lsn: Lsn,
+    index: GroupIndex,
+    /// The changes of the group in all sources.
+    change_count: u64,
+}
+
 pub(crate) struct View {
     pub(super) reader: Rc<BlockReader>,
     pub own: FileView,
@@ -142,6 +152,17 @@ impl View {
     /// Returns a stamp that no inherited version exceeds, or `None` if the replica is no clone.
     pub fn find_inherited_stamp(&self) -> Option<Lsn> {
         self.sources.first().map(|(_, snapshot)| snapshot.stamps.get_last_stamp())
+    }
+
+    /// Returns `None` if no source has the group. The view must be too long to copy the contents of its groups.
+    pub(super) fn find_inherited_group(&self, index: GroupIndex) -> Option<InheritedGroupId> {
+        let change_counts = self.sources.iter().filter_map(|(files, _)| files.find_change_count(index));
+        Some(InheritedGroupId {
+            change_count: change_counts.reduce(u64::wrapping_add)?,
+            source_key: self.get_files(1).get_replica().cache_key,
+            snapshot_lsn: self.find_inherited_stamp()?,
+            index,
+        })
     }
 
     /// Returns whether the replica's own block map shows all regions that have changed after `watermark`.
@@ -229,17 +250,21 @@ pub(crate) struct ScatteredBlocks {
 }
 
 impl ScatteredBlocks {
+    /// Yields `None` for each of `entries` that has no data or is unreadable. They are those for which the data was loaded.
+    pub fn iter_data(&self, entries: &[BlockEntry]) -> impl Iterator<Item = Option<&[u8]>> {
+        entries.iter().zip(&self.dirty_blocks).map(|(entry, dirty_data)| {
+            dirty_data.as_deref().or_else(|| self.buffers.find_page(get_page_key(entry))).filter(|_| entry.has_data())
+        })
+    }
+
     /// `entries` are those for which the data was loaded.
-    pub fn gather_blocks(self, entries: &[BlockEntry]) -> LoadedBlocks {
-        let Self { mut buffers, dirty_blocks, is_in_order } = self;
-        if let ([(_, Some(data))], true) = (&mut buffers.0[..], is_in_order) {
+    pub fn gather_blocks(mut self, entries: &[BlockEntry]) -> LoadedBlocks {
+        if let ([(_, Some(data))], true) = (&mut self.buffers.0[..], self.is_in_order) {
             return LoadedBlocks { data: std::mem::take(data), unreadable_positions: Vec::new() };
         }
         let mut data = BytesMut::with_capacity(entries.len() * BLOCK_SIZE);
         let mut unreadable_positions = Vec::new();
-        for (position, (entry, dirty_data)) in entries.iter().zip(&dirty_blocks).enumerate() {
-            let block =
-                dirty_data.as_deref().or_else(|| buffers.find_page(get_page_key(entry))).filter(|_| entry.has_data());
+        for (position, (entry, block)) in entries.iter().zip(self.iter_data(entries)).enumerate() {
             data.extend_from_slice(block.unwrap_or(&[0; BLOCK_SIZE]));
             unreadable_positions.extend((entry.has_data() && block.is_none()).then_some(position));
         }

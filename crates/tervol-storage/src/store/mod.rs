@@ -2,6 +2,7 @@
 
 mod clones;
 mod conversion;
+mod digests;
 mod export;
 mod reads;
 mod shards;

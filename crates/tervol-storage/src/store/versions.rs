@@ -1,15 +1,13 @@
-//! The part of the public interface that rebuilds, proofs and repairs use.
+//! The part of the public interface that rebuilds and repairs use.
 
 use std::ops::{Range, RangeInclusive};
 
-use tervol_protocol::{BlockVersions, Digest, DigestScope, END_REGION, Lsn, ReplicaId, get_region_blocks};
+use tervol_protocol::{BlockVersions, END_REGION, Lsn, ReplicaId};
 
 use super::Store;
 use crate::error::ReadError;
-use crate::geometry::{END_BLOCK, REGION_BLOCK_COUNT, Region};
+use crate::geometry::Region;
 use crate::merge::MergeKind;
-use crate::read::{BarrierState, count_steps};
-use crate::replica::ReplicaState;
 
 impl Store {
     /// Returns the verified live versions in `blocks`, which lie within one region, whose stamp is in `stamps`: ordered
@@ -38,96 +36,6 @@ impl Store {
             let view = view?;
             view.check_deletion(view.read_versions(blocks, stamps, max_data_block_count).await)
         }
-    }
-
-    pub fn compute_digest(
-        &self,
-        id: ReplicaId,
-        scope: DigestScope,
-    ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
-        self.compute_source_digest(id, scope, Vec::new())
-    }
-
-    /// Like [`Self::compute_digest`], but takes the data of `known_versions` from memory. They must be results of
-    /// [`Self::read_versions`] on this replica, so this is no read-back of what was written.
-    pub fn compute_source_digest(
-        &self,
-        id: ReplicaId,
-        scope: DigestScope,
-        known_versions: Vec<BlockVersions>,
-    ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
-        if let Some(replica) = self.find_replica(id) {
-            let end_region = if let DigestScope::Content { regions, .. } = &scope { regions.end } else { END_REGION };
-            replica.modify_state(|state| state.first_undigested_region = state.first_undigested_region.max(end_region));
-        }
-        let view = match &scope {
-            DigestScope::Content { regions, .. } => {
-                let blocks = get_region_blocks(regions.start.min(END_REGION)..regions.end.min(END_REGION));
-                self.capture_view(id, blocks, true)
-            }
-            DigestScope::Barrier | DigestScope::TableScan => {
-                let reads_data = self.find_replica(id).is_some_and(|replica| replica.is_conversion_overdue());
-                self.capture_view(id, 0..END_BLOCK, reads_data)
-            }
-        };
-        let capture_barrier = |state: &ReplicaState| BarrierState::capture(state, &scope, &self.engine.context.options);
-        let barrier = self.find_replica(id).and_then(|replica| replica.read_state(capture_barrier));
-        async move {
-            let mut view = view?;
-            let replica = view.own.get_replica().clone();
-            let result = match (scope, barrier) {
-                (DigestScope::Content { watermark, .. }, _) => {
-                    count_steps(&replica, view.compute_content_digest(watermark, &known_versions)).await
-                }
-                (_, barrier) => count_steps(&replica, view.compute_barrier_digest(barrier.unwrap_or_default())).await,
-            };
-            view.check_deletion(result)
-        }
-    }
-
-    /// Like [`Self::compute_digest`], and then verifies the checksums of the data that the watermark of `scope` excludes
-    /// from the digest, except before `first_region`.
-    pub fn compute_read_back_digest(
-        &self,
-        id: ReplicaId,
-        scope: DigestScope,
-        first_region: u64,
-    ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
-        let (store, digest) = (self.clone(), self.compute_digest(id, scope.clone()));
-        async move {
-            let digest = digest.await?;
-            if let DigestScope::Content { regions, watermark } = scope
-                && watermark > Lsn(0)
-            {
-                let replica = store.find_replica(id).ok_or(ReadError::Deleted)?;
-                let regions = regions.start.max(first_region)..regions.end;
-                count_steps(&replica, store.verify_versions(id, regions, Lsn(0)..=watermark)).await?;
-            }
-            Ok(digest)
-        }
-    }
-
-    /// Each read has its own view, so that no writeback waits for the whole range.
-    async fn verify_versions(
-        &self,
-        id: ReplicaId,
-        regions: Range<u64>,
-        stamps: RangeInclusive<Lsn>,
-    ) -> Result<(), ReadError> {
-        let mut next_region = regions.start;
-        while let Some(region) = self.find_allocated_region(id, next_region).filter(|region| *region < regions.end) {
-            next_region = region + 1;
-            // Otherwise the barrier would read all old data again, within one view.
-            if let Some(replica) = self.find_replica(id).filter(|replica| replica.is_conversion_overdue()) {
-                self.engine.converter.convert_region(&replica, region as Region).await?;
-            }
-            let mut blocks = get_region_blocks(region..next_region);
-            while !blocks.is_empty() {
-                let read = self.read_version_prefix(id, blocks.clone(), stamps.clone(), REGION_BLOCK_COUNT);
-                (_, blocks.start) = read.await?;
-            }
-        }
-        Ok(())
     }
 
     /// Returns how often the replica's digests have resumed. It tells a slow digest from a stuck one.

@@ -268,3 +268,34 @@ fn keep_a_write_that_reaches_an_unreadable_page_while_an_older_repair_waits() {
     let read = driver.store.read_blocks(REPLICA, GROUP_BLOCK_COUNT..GROUP_BLOCK_COUNT + 1);
     assert_eq!(driver.resolve_future(read).unwrap(), create_payload(49, GROUP_BLOCK_COUNT..GROUP_BLOCK_COUNT + 1));
 }
+
+/// The image has two groups. Each clone changes one of its regions, and fills regions of a third group.
+#[test]
+fn read_the_table_of_an_image_once_for_the_barriers_of_all_clones() {
+    let snapshot_id = SnapshotId(1);
+    let mut records = create_scattered_writes(2, 40);
+    records.push(create_record(81, RecordBody::CreateSnapshot { id: snapshot_id }));
+    let mut driver = start_driver(StoreOptions { replica_delta_limit: 0, ..create_options() }, &records);
+    let clone_ids = [ReplicaId(100), ReplicaId(101)];
+    for id in clone_ids {
+        let clone =
+            driver.store.clone_replica(id, create_header(0), REPLICA, snapshot_id.into(), Coverage::new_complete());
+        driver.wait_for_ticket(clone.unwrap().0);
+        for (lsn, region) in (82..).zip((512..552).chain([id.0 % 40])) {
+            let block = region * BLOCKS_PER_REGION + 1;
+            driver.wait_for_ticket(driver.store.append(id, create_write(lsn, block..block + 1)));
+            driver.store.apply_through(id, Lsn(lsn));
+        }
+    }
+    driver.run_for(10 * SECOND);
+    let (mut disk, queue) = (driver.cut_power(), DiskQueue::new());
+    let options = StoreOptions { cache_bytes: 0, ..StoreOptions::default() };
+    let (store, _) = disk.run_until(&queue, Store::open(queue.clone(), options, DiskId(0), BootId(0))).unwrap();
+    for (id, expected_page_count) in clone_ids.into_iter().zip([80 + 1, 2 + 1]) {
+        let [barrier, scan] = [DigestScope::Barrier, DigestScope::TableScan].map(|scope| {
+            let is_table = |file| matches!(file, FileName::Table { .. });
+            count_read_bytes((&mut disk, &queue), is_table, store.compute_digest(id, scope))
+        });
+        assert_eq!(barrier, (Ok(scan.0.unwrap()), expected_page_count * PAGE_SIZE));
+    }
+}

@@ -379,18 +379,15 @@ fn scan_hundreds_of_regions_equally_from_deltas_and_from_the_table() {
 }
 
 #[test]
-fn hash_known_versions_without_reading_them_again() {
+fn compute_source_digest_without_reading_data() {
     let mut driver = start_with_records(&create_block_writes(4));
     write_checkpoint(&mut driver);
-    let known_versions = driver.resolve_future(driver.store.read_versions(REPLICA, 1..4, ALL_STAMPS)).unwrap();
-    // Block 0 was not read, and block 3 has a newer version.
-    commit_record(&mut driver, &create_write(5, 3..4));
     let scope = DigestScope::Content { regions: 0..1, watermark: Lsn(0) };
     let expected = driver.resolve_future(driver.store.compute_digest(REPLICA, scope.clone())).unwrap();
 
     let (file, offset) = locate_block(&mut driver, 2);
     assert!(driver.disk.flip_bit(file, offset, 0));
-    let digest = driver.store.compute_source_digest(REPLICA, scope.clone(), vec![known_versions]);
+    let digest = driver.store.compute_proof_digest(REPLICA, scope.clone(), tervol_protocol::ReadBack::None);
     assert_eq!(driver.resolve_future(digest), Ok(expected));
     let read_back = driver.resolve_future(driver.store.compute_digest(REPLICA, scope));
     assert_eq!(read_back, Err(ReadError::Damaged { blocks: 2..3 }));

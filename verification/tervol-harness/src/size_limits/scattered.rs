@@ -1,5 +1,8 @@
 //! Extents at regular intervals over a volume that is too large for a record of every sector.
 
+use std::collections::HashSet;
+use std::sync::RwLock;
+
 use anyhow::{Result, ensure};
 use tervol_nbd::client::{ClientError, Command, NbdClient, RequestSender};
 
@@ -11,6 +14,8 @@ const QUEUE_DEPTH: u64 = 16;
 const TRIM_BYTES: u64 = 1 << 31;
 /// A prime above any extent count. Multiplying by it permutes the extents, so that no order favors the disk.
 const INDEX_MULTIPLIER: u128 = (1 << 61) - 1;
+/// The same for the blocks of an extent.
+const BLOCK_MULTIPLIER: u128 = 1_000_003;
 
 pub struct ScatteredVolume {
     pub name: String,
@@ -20,6 +25,8 @@ pub struct ScatteredVolume {
     extent_count: u64,
     nonce: u64,
     is_written: bool,
+    /// The offsets of the blocks that have their second version.
+    changed_offsets: RwLock<HashSet<u64>>,
 }
 
 impl ScatteredVolume {
@@ -46,7 +53,15 @@ impl ScatteredVolume {
             extent_count,
             nonce: rand::random(),
             is_written: false,
+            changed_offsets: RwLock::default(),
         })
+    }
+
+    /// The volume must not have changed since its snapshot `snapshot_name`.
+    pub fn clone_snapshot(self, cluster: &crate::LocalCluster, snapshot_name: &str) -> Result<Self> {
+        let name = format!("{}-clone", self.name);
+        cluster.run_tervol(&["volume", "clone", &self.name, snapshot_name, &name])?;
+        Ok(Self { uri: cluster.run_tervol(&["volume", "uri", &name])?.trim().to_owned(), name, ..self })
     }
 
     /// The last extent ends with the volume.
@@ -55,12 +70,26 @@ impl ScatteredVolume {
         self.size_bytes - self.size_bytes / self.extent_count / BLOCK_SIZE * BLOCK_SIZE * index - self.extent_bytes
     }
 
-    fn generate_extent(&self, offset: u64) -> Vec<u8> {
-        let mut data = vec![0; self.extent_bytes as usize];
+    fn generate_data(&self, offset: u64, length: u64) -> Vec<u8> {
+        let changed_offsets = self.changed_offsets.read().unwrap();
+        let mut data = vec![0; length as usize];
         for (sector_index, sector) in (offset / SECTOR_SIZE as u64..).zip(data.as_chunks_mut().0) {
-            encode_sector(self.nonce, sector_index, 1, sector);
+            let is_changed = changed_offsets.contains(&(sector_index * SECTOR_SIZE as u64 / BLOCK_SIZE * BLOCK_SIZE));
+            encode_sector(self.nonce, sector_index, if is_changed { 2 } else { 1 }, sector);
         }
         data
+    }
+
+    /// Gives up to `block_count` blocks new data. They lie in as many extents as possible.
+    pub fn rewrite_blocks(&self, block_count: u64) -> Result<()> {
+        let blocks_per_extent = self.extent_bytes / BLOCK_SIZE;
+        let send_write = |sender: &mut RequestSender, sequence| {
+            let index = u128::from(sequence / self.extent_count) * BLOCK_MULTIPLIER % u128::from(blocks_per_extent);
+            let offset = self.get_offset(sequence % self.extent_count) + index as u64 * BLOCK_SIZE;
+            self.changed_offsets.write().unwrap().insert(offset);
+            sender.send_request(sequence, Command::Write { offset, data: &self.generate_data(offset, BLOCK_SIZE) })
+        };
+        self.pipeline_requests(block_count.min(self.extent_count * blocks_per_extent), send_write, |_, _| Ok(()))
     }
 
     pub fn write_extents(&mut self) -> Result<()> {
@@ -72,7 +101,8 @@ impl ScatteredVolume {
     pub fn rewrite_extents(&self, extent_count: u64) -> Result<()> {
         let send_write = |sender: &mut RequestSender, sequence| {
             let offset = self.get_offset(sequence);
-            sender.send_request(sequence, Command::Write { offset, data: &self.generate_extent(offset) })
+            sender
+                .send_request(sequence, Command::Write { offset, data: &self.generate_data(offset, self.extent_bytes) })
         };
         self.pipeline_requests(extent_count.min(self.extent_count), send_write, |_, _| Ok(()))
     }
@@ -99,7 +129,7 @@ impl ScatteredVolume {
             let offset = self.get_offset(sequence);
             let mut expected = vec![0; length as usize];
             if self.is_written {
-                expected[BLOCK_SIZE as usize..].copy_from_slice(&self.generate_extent(offset));
+                expected[BLOCK_SIZE as usize..].copy_from_slice(&self.generate_data(offset, self.extent_bytes));
             }
             ensure!(data == expected, "volume={} has wrong data at offset={offset}", self.name);
             Ok(())

@@ -172,11 +172,17 @@ fn rebuild_from_backup_when_primary_of_degraded_volume_cannot_read() -> Result<(
     scenario.finish()
 }
 
-/// A backup sends the base lane, and the primary reads the same blocks for the proof.
+/// The damaged member sends the base lane.
 fn check_damaged_source(is_primary_damaged: bool) -> Result<()> {
     let scenario = start_scenario(FaultOptions::default())?;
     let (source, learner) =
         (if is_primary_damaged { &scenario.primary } else { &scenario.backups[0] }, &scenario.spares[0]);
+    scenario.run_tervol(&[
+        "rebuild",
+        "limits",
+        "--base-source",
+        if is_primary_damaged { "primary" } else { "backup" },
+    ])?;
     let expected = damage_blocks(&scenario, source)?;
     scenario.kill_node(&scenario.backups[1])?;
     scenario.wait_for_replacement(&scenario.backups[1])?;

@@ -29,6 +29,7 @@ pub(super) struct Checker {
     /// The last config version at which a primary proposed to be the only member.
     pub sole_member_proposals: BTreeMap<VolumeId, ConfigVersion>,
     pub is_no_space_allowed: bool,
+    pub requires_full_proofs: bool,
     pub snapshots: super::snapshots::SnapshotChecker,
     /// A disk was replaced or corrupted at some time.
     has_seen_damage: bool,
@@ -86,6 +87,7 @@ impl Simulation {
 
     /// Sees every message at the instant at which it is sent.
     pub(super) fn observe_message(&mut self, envelope: &Envelope) {
+        self.observe_rebuild_message(&envelope.message);
         match &envelope.message {
             Message::GuestReply(reply) => {
                 if let GuestReplyBody::Completed { result: Ok(OperationOutput::Saved(position)), .. } = reply.body

@@ -1,13 +1,16 @@
 //! Compares a learner with the reference model at its promotion.
 //!
 //! No proof can exclude damage that follows its read. So detected damage is accepted, but only in a block whose own data or
-//! metadata was hit after the proof had reached it.
+//! metadata was hit after the proof had reached it. The proof of a member that returns on its current disk does not read the versions
+//! that it already had, so earlier damage is accepted in those. A difference that no checksum detects is never accepted.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use tervol_protocol::{
-    BLOCKS_PER_REGION, DigestScope, Position, Proof, Record, RecordBody, ReplicaId, ReplicaLocation, VolumeId,
+    BLOCKS_PER_REGION, DigestScope, FollowerMessage, Lsn, Message, Position, PrimaryMessage, Proof, Record, RecordBody,
+    ReplicaId, ReplicaLocation, Session, VolumeId,
 };
 use tervol_storage::{BlockDependency, FileName};
 
@@ -24,6 +27,9 @@ pub(super) struct ProofHistory {
     last_start_time: Duration,
     /// When the learner logged each digest record. It reads these regions afterwards.
     digests: Vec<(Range<u64>, Duration)>,
+    received_blocks: BTreeSet<u64>,
+    /// The last session in which the learner has trusted its old data, and the lowest watermark of any.
+    trusted_session: Option<(Session, Lsn)>,
 }
 
 impl ProofHistory {
@@ -62,8 +68,41 @@ impl Simulation {
             first_start_time: start_time,
             last_start_time: start_time,
             digests: Vec::new(),
+            received_blocks: BTreeSet::new(),
+            trusted_session: None,
         });
         (history.last_session_time, history.last_start_time) = (self.now, start_time);
+    }
+
+    /// From now on, no promotion may have damage that precedes its proof.
+    pub fn require_full_proofs(&mut self) {
+        self.checker.requires_full_proofs = true;
+    }
+
+    pub(super) fn observe_rebuild_message(&mut self, message: &Message) {
+        let checker = &mut self.checker;
+        if let Message::Primary(fenced) = message
+            && let PrimaryMessage::BaseChunk { versions, .. } = &fenced.body
+            && let Some(history) = checker.proof_histories.get_mut(&fenced.replica_id)
+        {
+            let runs = versions.runs.iter().filter(|run| run.stamp > Lsn(0));
+            history
+                .received_blocks
+                .extend(runs.flat_map(|run| (run.first_block..u64::MAX).take(run.block_count as usize)));
+        } else if let Message::Follower(fenced) = message
+            && let FollowerMessage::RebuildStarted {
+                verified_watermarks,
+                is_old_data_trusted: true,
+                is_suspect: false,
+                ..
+            } = &fenced.body
+            && checker.member_ids.contains(&fenced.replica_id)
+            && let Some(history) = checker.proof_histories.get_mut(&fenced.replica_id)
+        {
+            let lsns =
+                verified_watermarks.iter().map(|step| step.lsn).chain(history.trusted_session.map(|(_, lsn)| lsn));
+            history.trusted_session = lsns.min().map(|lsn| (fenced.session, lsn));
+        }
     }
 
     pub(super) fn observe_digest_record(&mut self, replica_id: ReplicaId, record: &Record) {
@@ -102,6 +141,9 @@ impl Simulation {
             let last = open_audit().and_then(|audit| audit.find_last_position(replica_id));
             last.is_ok_and(|last| ledger.is_in_log(target, last))
         };
+        let may_trust = !self.checker.requires_full_proofs;
+        let trusted_lsn =
+            history.trusted_session.filter(|(session, _)| may_trust && *session == proof.session).map(|(_, lsn)| lsn);
         let is_accepted = match open_audit().and_then(|mut audit| audit.list_damaged_blocks(replica_id)) {
             _ if server.replacement_time >= Some(history.last_session_time) => true,
             _ if !server.is_corrupted => false,
@@ -111,6 +153,12 @@ impl Simulation {
                 for (block, dependencies) in &blocks {
                     let proof_time =
                         if is_checkpoint_stale { history.first_session_time } else { history.get_proof_time(*block) };
+                    let is_trusted = trusted_lsn.is_some_and(|lsn| {
+                        !history.received_blocks.contains(block)
+                            || open_audit()
+                                .is_ok_and(|mut audit| audit.can_read_versions_after(replica_id, *block, lsn))
+                    });
+                    let proof_time = if is_trusted { Duration::ZERO } else { proof_time };
                     let is_hit = |dependency| history.is_hit_after_proof(&disk.damage_log, proof_time, dependency);
                     if !dependencies.iter().any(is_hit) {
                         return Err(Difference::Detected(format!(

@@ -18,6 +18,7 @@ macro_rules! define_tests {
     };
 }
 
+mod catch_ups;
 mod checksums;
 mod clones;
 mod controller_recovery;

@@ -7,7 +7,7 @@ use crate::divergence::{clones, detection, kept_copies};
 use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
-    checksums, conversion, damaged_survivors, elections, fencing, old_disks, proof, read_probes, repairs,
+    catch_ups, checksums, conversion, damaged_survivors, elections, fencing, old_disks, proof, read_probes, repairs,
     restored_controllers, snapshots, stale_sessions, writers, writes,
 };
 
@@ -171,7 +171,7 @@ define_mutation_tests! {
         (old_disks::lost_tails::wait_for_paused_holder_in_set_of_three, SavedWriteLost { .. });
     }
     remove_learner_repair: SkipLearnerRepair {
-        (repairs::scrub_replica_after_its_catch_up, Timeout { .. });
+        (repairs::repair_unchanged_blocks_before_promotion, Timeout { .. });
     }
     remove_coalescing_barrier: CoalesceAcrossSnapshot {
         (snapshots::send_payload_that_a_snapshot_keeps, ReplicaDiffers { occasion: "in its proof", .. });
@@ -202,6 +202,16 @@ define_mutation_tests! {
     }
     remove_comparison_after_repair: SkipComparisonAfterRepair {
         (detection::hold_region_of_member_with_detectable_damage, Timeout { .. });
+    }
+    remove_disk_check_of_catch_up: TrustOldDisk {
+        (catch_ups::read_whole_disk_that_was_restored_after_its_eviction, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_damage_check_of_catch_up: TrustDamagedDisk {
+        (catch_ups::read_whole_disk_with_known_damage, ReplicaDiffers { occasion: "at its promotion", .. });
+        (catch_ups::read_whole_disk_whose_sample_is_damaged, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_read_back: SkipReadBack {
+        (catch_ups::read_back_received_block_of_trusted_member, ReplicaDiffers { occasion: "at its promotion", .. });
     }
     remove_hold_in_header: SkipHoldInHeader {
         (detection::hold_unreported_region_after_power_loss, CorruptRead { .. });

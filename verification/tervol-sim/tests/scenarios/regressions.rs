@@ -54,9 +54,14 @@ fn sole_member_repairs_a_block_from_a_learner(seed: u64) -> Outcome {
         matches!(&**request, ControlRequest::ProposeMembers(proposal) if proposal.members.len() == 1)
     })?;
     assert!(simulation.corrupt_block(a, 0, BLOCK));
+    let rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::CompleteRebuild);
     simulation.wait_until(TIMEOUT, "A is the sole member", |simulation| simulation.list_members(0) == [a])?;
+    simulation.submit_read(client, get_block_bytes(BLOCK));
+    simulation
+        .wait_until(TIMEOUT, "A repairs the block", |simulation| simulation.get_server_counters(a).repairs > 0)?;
+    assert_eq!(simulation.list_members(0), [a]);
+    simulation.release_messages(rule);
     simulation.wait_until(TIMEOUT, "D is promoted", |simulation| simulation.list_members(0).len() > 1)?;
-    assert!(simulation.get_count("server.repairs") > 0);
     simulation.read_block(client, BLOCK)?;
     simulation.finish().map(drop)
 }

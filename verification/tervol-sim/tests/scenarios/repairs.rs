@@ -116,7 +116,7 @@ fn repair_more_ranges_than_the_queue_holds(seed: u64) -> Outcome {
 }
 
 /// B is a learner when its pass starts.
-pub fn scrub_replica_after_its_catch_up(seed: u64) -> Outcome {
+fn scrub_replica_after_its_catch_up(seed: u64) -> Outcome {
     let (mut simulation, _, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT / 3))?;
     corrupt_blocks(&mut simulation, b, &[0])?;
     simulation.tolerate_corruption(b);
@@ -207,8 +207,10 @@ fn serve_reads_through_bounded_repairs_from_slow_peers(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
+/// The primary reads only the blocks that it sends.
 fn repair_damaged_primary_within_one_session(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT * 10))?;
+    let config = configure_one_scrub(seed, TIMEOUT * 10);
+    let (mut simulation, client, [a, b, _]) = start_cluster_with_source(config, tervol_api::BaseSource::Primary)?;
     let blocks: Vec<_> = (0..20).map(|region| region * BLOCKS_PER_REGION).collect();
     simulation.write_blocks(client, blocks.clone())?;
     corrupt_blocks(&mut simulation, a, &blocks)?;
@@ -242,14 +244,15 @@ fn repair_lost_region_that_only_the_learner_has_allocated(seed: u64) -> Outcome 
     simulation.finish().map(drop)
 }
 
-/// The catch-up copies another block of region 0, and nothing of region 2. The audit of the promotion reads both.
-fn repair_unchanged_blocks_before_promotion(seed: u64) -> Outcome {
+/// The catch-up copies another block of region 0, and nothing of region 2. Its sample finds only the damage in region 3.
+pub fn repair_unchanged_blocks_before_promotion(seed: u64) -> Outcome {
     let (mut simulation, client, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT * 10))?;
-    corrupt_blocks(&mut simulation, b, &[INITIAL_BLOCKS[0], INITIAL_BLOCKS[2]])?;
+    corrupt_blocks(&mut simulation, b, &[INITIAL_BLOCKS[0], INITIAL_BLOCKS[2], INITIAL_BLOCKS[3]])?;
     simulation.crash_server(b, CrashKind::Process);
     simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
     simulation.write_block(client, 100)?;
     simulation.start_server(b);
+    simulation.wait_until(TIMEOUT, "B repairs a block", |simulation| simulation.get_server_counters(b).repairs > 0)?;
     simulation.wait_for_promotion(b)?;
     simulation.finish().map(drop)
 }

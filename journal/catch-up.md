@@ -1,0 +1,40 @@
+# A proof from checksums, and a catch-up that costs what was missed
+
+## Problem
+
+Each rebuilt byte was read by its sender, by the primary and by the learner, and hashed twice with BLAKE3. A member that returned after 3 s read all its data:
+2,472 MiB for 1.7 MiB missed. That is 2.4 hours for 10 TiB, during which a second fault stops the guest. Scattered data was read one region at a time.
+
+The roofline of a proof is one read and one checksum of each received byte on the learner, about 0.09 CPU seconds per GB for the checksum, and 0.8% of the data in table pages on the primary.
+That of a catch-up is the missed blocks, and the table page of each of their regions.
+
+## The proof
+
+A digest covers block index, stamp and 128-bit checksum. The learner verifies its data against those checksums, so a match shows as much as a hash of the data did.
+A version with only a CRC32C gets its full checksum computed from its data, on whichever side has it. The primary's cache of what it had sent, up to 48 MiB per session, is gone.
+
+What is given up: a rebuild no longer finds damage in the blocks that the primary does not send. The scrub does.
+
+| Decision | Reason |
+|---|---|
+| A digest covers 1 changed region at first, and twice as many after each match, up to 256 | It had at most 4, so a thin volume logged one record per 16 KiB. A mismatch restarts at 1, because a digest names only its first damage |
+| The read-back does not prevent writes in place | A view of 256 regions would displace the guest's writes into slots. A block that fails is read again from a new view, which shows whether it was overwritten |
+| Steps of 16 regions, four in flight, and no copy of the data | The shard's thread decodes the pages of one step at once. It had 64 |
+
+## The catch-up
+
+Most of the tree existed: the highest stamps of groups and pages lead to what has changed, and the barrier compares the XOR of the groups' hashes
+([how](paged-block-map.md#catch-up)). Only the [read of the old data](bugs/catch-up-promoted-damaged-replica.md) grew with the replica. With equal checksums, such a block is the
+primary's or fails its read, exactly as on a member that never left. So it is trusted under the [conditions in the manual](../docs/guarantees.md).
+
+- The controllers took votes only from members whose disk was old. An evicted replica could be restored unnoticed, which the full read had hidden. A learner's config now says
+  whether its disk is current. The default is no, also after a controller recovery.
+- A deleted or zeroed data file leaves all metadata intact. So the barrier also reads up to 16 blocks, and any damage restarts the session without trust.
+- The trust is stored with the watermarks. Otherwise a second crash within the catch-up would cost the full read.
+- Clones scanned their whole table at each barrier. They now use their stored hashes outside the groups that they inherit, and share a cache of the inherited regions' hashes.
+
+| Option for the regions with deltas | Verdict |
+|---|---|
+| Update the hash with each write | Rejected on paper. A write does not know the version that it replaces, so each cold write would read 8 KiB |
+| Hash all versions ever applied | Rejected on paper. A catch-up skips overwritten versions, so the replicas would never agree |
+| Read their pages at the barrier (kept) | At most 550,000 regions have deltas, which is 0.04% of 10 TiB. Cold groups are merged |
