@@ -92,10 +92,7 @@ impl FrameKey {
 
     /// Returns the version and the body of the frame at the start of `bytes`.
     pub fn parse_frame<'a>(&self, bytes: &'a [u8]) -> Result<(FormatVersion, &'a [u8]), FormatError> {
-        let header = self.parse_header(bytes)?;
-        let body = bytes[HEADER_SIZE..].get(..header.body_size).ok_or(FormatError::Truncated)?;
-        compare_checksums(header.body_checksum, header.version.hash_body(body) as u32)?;
-        Ok((header.version, body))
+        self.parse_current_body(bytes, FrameChecksum::UNKNOWN)
     }
 
     /// Like [`Self::parse_frame`] for a frame whose reference has `expected_checksum`.
@@ -104,8 +101,11 @@ impl FrameKey {
         bytes: &'a [u8],
         expected_checksum: FrameChecksum,
     ) -> Result<(FormatVersion, &'a [u8]), FormatError> {
-        let (version, body) = self.parse_frame(bytes)?;
-        expected_checksum.verify_checksum(FrameChecksum::from_hash(version.hash_body(body)))?;
+        let FrameHeader { version, body_size, body_checksum } = self.parse_header(bytes)?;
+        let body = bytes[HEADER_SIZE..].get(..body_size).ok_or(FormatError::Truncated)?;
+        let hash = version.hash_body(body);
+        compare_checksums(body_checksum, hash as u32)?;
+        expected_checksum.verify_checksum(FrameChecksum::from_hash(hash))?;
         Ok((version, body))
     }
 

@@ -79,7 +79,9 @@ impl View {
         if let Some(entries) = self.find_cached_versions(stamps, blocks) {
             return entries;
         }
-        let content = self.load_region(get_region(blocks.start), IoClass::Guest, CachePolicy::Use).await;
+        let Range { start: first_index, end: end_index } = get_indexes(blocks);
+        let policy = CachePolicy::UseForBlocks { first_index, end_index };
+        let content = self.load_region(get_region(blocks.start), IoClass::Guest, policy).await;
         content.find_visible_versions(stamps, &get_indexes(blocks))
     }
 

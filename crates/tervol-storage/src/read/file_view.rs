@@ -19,7 +19,7 @@ use crate::map::{
     intersect_group,
 };
 use crate::replica::{DiskReplica, MAX_STEP_GROUP_COUNT, Reader, ReaderGuard};
-use crate::table::{StoredRegion, TablePage, VersionSet, get_page_key};
+use crate::table::{ALL_INDEXES, StoredRegion, TablePage, VersionSet, get_page_key};
 
 struct GroupView {
     index: GroupIndex,
@@ -136,7 +136,7 @@ impl FileView {
             CachePolicy::Refresh => TablePage::Lost,
             _ => reader
                 .page_cache
-                .find_page(self.get_replica().cache_key, entry.first_page, policy == CachePolicy::Use)
+                .find_page(self.get_replica().cache_key, entry.first_page, policy != CachePolicy::Peek)
                 .map_or(TablePage::Lost, TablePage::Loaded),
         };
         StoredRegion { region, page, deltas: deltas.cloned() }
@@ -160,25 +160,28 @@ impl FileView {
         let buffers = PageBuffers::read(reader, pages, class, |page| (file, page * PAGE_BYTES)).await;
         for (region, content) in &mut missing {
             let pages = self.get_pages(**region);
-            let mut frame = Vec::new();
-            pages
-                .clone()
-                .map_while(|page| buffers.find_page(page.into()))
-                .for_each(|page| frame.extend_from_slice(page));
-            if pages.is_empty() || frame.len() as u64 != pages.len() as u64 * PAGE_BYTES {
+            let frame = buffers.find_pages(pages.start.into()..pages.end.into()).unwrap_or_default();
+            if frame.is_empty() {
                 content.page = TablePage::Unreadable;
             }
+            let cache_key = self.get_replica().cache_key;
+            let (indexes, is_cached) = match policy {
+                CachePolicy::UseForBlocks { first_index, end_index }
+                    if !reader.page_cache.record_miss(cache_key, pages.start) =>
+                {
+                    (first_index..end_index, false)
+                }
+                CachePolicy::Use | CachePolicy::UseForBlocks { .. } => (ALL_INDEXES, true),
+                CachePolicy::Peek | CachePolicy::Refresh => (ALL_INDEXES, false),
+            };
             let RegionEntry { page_stamp, page_checksum, .. } = self.get_region(**region).0;
             let key = get_page_key(reader.disk_id, self.get_replica().id, **region, pages.start);
-            let page = key
-                .parse_current_body(&frame, page_checksum)
-                .ok()
-                .and_then(|(version, body)| VersionSet::decode(version, body));
-            let cache_key = self.get_replica().cache_key;
+            let body = key.parse_current_body(&frame, page_checksum).ok();
+            let page = body.and_then(|(version, body)| VersionSet::decode_blocks(version, body, &indexes));
             // An entry of format version 1 has only the stamp to identify its page.
-            match page.filter(|page| page.get_max_stamp() == page_stamp).map(Arc::new) {
+            match page.filter(|(_, max_stamp)| *max_stamp == page_stamp).map(|(page, _)| Arc::new(page)) {
                 Some(page) => {
-                    if policy == CachePolicy::Use {
+                    if is_cached {
                         reader.page_cache.insert_page(cache_key, pages.start, page.clone());
                     }
                     content.page = TablePage::Loaded(page);

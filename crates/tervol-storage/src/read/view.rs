@@ -3,6 +3,7 @@
 //! A view copies the directory entries and deltas of its range and registers as a reader. While it exists, no block in
 //! its range is overwritten in place and no address is reused, so writers never wait for it.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -29,6 +30,8 @@ const MAX_READ_GAP: u64 = 8;
 pub(crate) enum CachePolicy {
     /// Reads from the cache and fills it.
     Use,
+    /// Like `Use`, but a page that is not worth caching has only the data versions of these blocks of its region.
+    UseForBlocks { first_index: usize, end_index: usize },
     /// Reads from the cache but does not fill it, so that a scan evicts nothing.
     Peek,
     /// Reads the disk, so that a scrub or a proof sees damage, and evicts a page that it finds damaged.
@@ -66,6 +69,16 @@ impl PageBuffers {
             buffers.sort_unstable_by_key(|(range, _)| range.start);
         }
         Self(buffers)
+    }
+
+    /// Copies only if `pages` come from several reads.
+    pub fn find_pages(&self, pages: Range<u64>) -> Option<Cow<'_, [u8]>> {
+        let (range, buffer) = self.0.get(self.0.partition_point(|(range, _)| range.end <= pages.start))?;
+        if pages.end > range.end {
+            return Some(pages.map(|page| self.find_page(page)).collect::<Option<Vec<_>>>()?.concat().into());
+        }
+        let get_offset = |page: u64| Some(page.checked_sub(range.start)? as usize * PAGE_SIZE);
+        Some(buffer.as_ref()?[get_offset(pages.start)?..get_offset(pages.end)?].into())
     }
 
     pub fn find_page(&self, page: u64) -> Option<&[u8]> {

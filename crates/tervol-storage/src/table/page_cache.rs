@@ -11,6 +11,8 @@ use super::version_set::VersionSet;
 pub(crate) struct PageCache {
     /// Keyed by `DiskReplica::cache_key` and the position in the table file. Whoever reuses a position removes its entry.
     pages: RefCell<LruCache<PageId, Arc<VersionSet>, FxBuildHasher>>,
+    /// Pages that a read has recently missed. There are at most as many as cached ones.
+    missed_pages: RefCell<LruCache<PageId, (), FxBuildHasher>>,
     used_bytes: Cell<usize>,
     capacity_bytes: Cell<usize>,
 }
@@ -21,6 +23,7 @@ impl PageCache {
     pub fn new(capacity_bytes: usize) -> Self {
         Self {
             pages: LruCache::unbounded_with_hasher(FxBuildHasher).into(),
+            missed_pages: LruCache::unbounded_with_hasher(FxBuildHasher).into(),
             used_bytes: Cell::new(0),
             capacity_bytes: capacity_bytes.into(),
         }
@@ -30,6 +33,22 @@ impl PageCache {
         let key = (cache_key, first_page);
         let mut pages = self.pages.borrow_mut();
         if is_use { pages.get(&key).cloned() } else { pages.peek(&key).cloned() }
+    }
+
+    /// Returns whether the page should be cached. Once the cache is nearly full, that takes a second miss, so that reads all over
+    /// a large volume neither decode whole pages nor evict the busy ones.
+    pub fn record_miss(&self, cache_key: u64, first_page: u32) -> bool {
+        let mut missed_pages = self.missed_pages.borrow_mut();
+        if self.used_bytes.get() < self.capacity_bytes.get() / 8 * 7
+            || missed_pages.pop(&(cache_key, first_page)).is_some()
+        {
+            return true;
+        }
+        missed_pages.put((cache_key, first_page), ());
+        while missed_pages.len() > self.pages.borrow().len() {
+            missed_pages.pop_lru();
+        }
+        false
     }
 
     pub fn insert_page(&self, cache_key: u64, first_page: u32, page: Arc<VersionSet>) {

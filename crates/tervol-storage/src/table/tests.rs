@@ -51,6 +51,14 @@ fn decode_mutated_pages_into_pages_that_encode() {
             let mut body = original.to_vec();
             (0..3).for_each(|_| body[rng.random_range(0..original.len())] = rng.random());
             if let Some(page) = VersionSet::decode(version, &body) {
+                for indexes in
+                    page.data_versions.iter().map(|version| version.index.into()..usize::from(version.index) + 1)
+                {
+                    let expected =
+                        VersionSet { data_versions: page.get_data_versions(&indexes).to_vec(), ..page.clone() };
+                    let part = VersionSet::decode_blocks(FormatVersion::CURRENT, &page.encode(), &indexes);
+                    assert_eq!(part, Some((expected, page.get_max_stamp())));
+                }
                 assert_eq!(VersionSet::decode(FormatVersion::CURRENT, &page.encode()), Some(page));
             }
         }

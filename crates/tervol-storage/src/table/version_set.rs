@@ -148,30 +148,61 @@ impl VersionSet {
         body
     }
 
+    #[cfg(test)]
     pub fn decode(version: FormatVersion, body: &[u8]) -> Option<Self> {
-        let page =
-            if version < FormatVersion::V6 { super::migration::decode_page(body) } else { Self::decode_current(body) };
-        page.filter(Self::is_well_formed)
+        Some(Self::decode_blocks(version, body, &(0..REGION_BLOCK_COUNT))?.0)
     }
 
-    fn decode_current(body: &[u8]) -> Option<Self> {
-        let ((versions, tombstones, lost_lsn), mut checksums): ((Vec<EncodedVersion>, _, _), _) =
-            postcard::take_from_bytes(body).ok()?;
-        let mut stamp = Lsn(0);
-        let mut address = 0u64;
-        let mut data_versions = Vec::with_capacity(versions.len());
-        for (index, flags, stamp_difference, address_difference) in versions {
+    /// May omit the data versions outside `indexes`. Also returns the highest stamp of the whole page.
+    pub fn decode_blocks(version: FormatVersion, body: &[u8], indexes: &Range<usize>) -> Option<(Self, Lsn)> {
+        let (page, max_stamp) = match version < FormatVersion::V6 {
+            true => (super::migration::decode_page(body)?, Lsn(0)),
+            false => Self::decode_current(body, indexes)?,
+        };
+        let max_stamp = page.get_max_stamp().max(max_stamp);
+        page.is_well_formed().then_some((page, max_stamp))
+    }
+
+    /// Also returns the highest stamp of all data versions.
+    fn decode_current(body: &[u8], indexes: &Range<usize>) -> Option<(Self, Lsn)> {
+        let mut input = postcard::Deserializer::from_bytes(body);
+        let version_count = usize::deserialize(&mut input).ok()?;
+        let mut data_versions = Vec::with_capacity(version_count.min(body.len()) * indexes.len() / REGION_BLOCK_COUNT);
+        let (mut stamp, mut max_stamp, mut address) = (Lsn(0), Lsn(0), 0u64);
+        let (mut previous_index, mut skipped_bytes) = (0, 0);
+        for _ in 0..version_count {
+            let (index, flags, stamp_difference, address_difference) = EncodedVersion::deserialize(&mut input).ok()?;
             stamp.0 = stamp.0.wrapping_add_signed(stamp_difference);
             address = address.wrapping_add_signed(address_difference);
+            max_stamp = max_stamp.max(stamp);
             let checksum = match flags & !LOGGED_FLAG {
-                0 => StoredChecksum::Full(BlockChecksum(*checksums.first_chunk()?)),
-                CRC_ONLY_FLAG => StoredChecksum::CrcOnly(*checksums.first_chunk()?),
+                _ if index < std::mem::replace(&mut previous_index, index) => return None,
+                0 => StoredChecksum::default(),
+                CRC_ONLY_FLAG => StoredChecksum::CrcOnly([0; 4]),
                 _ => return None,
             };
-            checksums = &checksums[checksum.as_bytes().len()..];
-            data_versions.push(DataVersion { stamp, address, checksum, index, is_logged: flags & LOGGED_FLAG != 0 });
+            if usize::from(index) < indexes.start {
+                skipped_bytes += checksum.as_bytes().len();
+            } else if usize::from(index) < indexes.end {
+                data_versions.push(DataVersion {
+                    stamp,
+                    address,
+                    checksum,
+                    index,
+                    is_logged: flags & LOGGED_FLAG != 0,
+                });
+            }
         }
-        Some(Self { data_versions, tombstones, lost_lsn })
+        let (tombstones, lost_lsn) = Deserialize::deserialize(&mut input).ok()?;
+        let mut checksums = input.finalize().ok()?.get(skipped_bytes..)?;
+        for version in &mut data_versions {
+            match &mut version.checksum {
+                StoredChecksum::Full(BlockChecksum(bytes)) => *bytes = *checksums.first_chunk()?,
+                StoredChecksum::CrcOnly(bytes) => *bytes = *checksums.first_chunk()?,
+            }
+            checksums = &checksums[version.checksum.as_bytes().len()..];
+        }
+        Some((Self { data_versions, tombstones, lost_lsn }, max_stamp))
     }
 }
 
