@@ -269,3 +269,15 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: '1 servers that hold replicas are offline', runbook: 'docs/runbook.md#tervolserveroffline'}
       - {alertname: TervolServerOffline, eval_time: 40m}
+  - name: Only the latest backup of a volume counts
+    interval: 1m
+    input_series:
+      - {series: 'tervol_backup_timestamp_seconds{repository="r", volume="db", instance="a"}', values: '0x2400'}
+      - {series: 'tervol_backup_timestamp_seconds{repository="r", volume="db", instance="b"}', values: '7200x2400'}
+    alert_rule_test:
+      - {alertname: TervolBackupOld, eval_time: 38h}
+      - alertname: TervolBackupOld
+        eval_time: 40h
+        exp_alerts:
+          - exp_labels: {severity: warning, repository: r, volume: db}
+            exp_annotations: {summary: 'Volume db has no backup from the last 36 hours', runbook: 'docs/runbook.md#tervolbackupold'}

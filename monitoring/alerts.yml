@@ -149,3 +149,10 @@ groups:
         annotations:
           summary: 'The credentials of {{ $labels.instance }} expire within 30 days'
           runbook: docs/runbook.md#tervolcredentialsexpiring
+      - alert: TervolBackupOld
+        expr: time() - max by (repository, volume) (tervol_backup_timestamp_seconds) > 36 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'Volume {{ $labels.volume }} has no backup from the last 36 hours'
+          runbook: docs/runbook.md#tervolbackupold

@@ -5,7 +5,7 @@ use derive_more::{Display, FromStr};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-/// Of the guests' reads and writes.
+/// Of the guests' reads and writes. In `TopStatus`, the reads include those of snapshots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::AddAssign)]
 pub struct IoRates {
     pub read_iops: u64,
@@ -27,7 +27,7 @@ pub struct Latency {
 }
 
 /// Covers the last 2 s.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeIo {
     #[serde(flatten)]
     pub rates: IoRates,
@@ -64,7 +64,7 @@ impl Default for TopQuery {
     }
 }
 
-/// The volumes and servers that have guest I/O, in descending order.
+/// The volumes and servers that have guest I/O or snapshot reads, in descending order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TopStatus {
     pub active_volume_count: usize,
@@ -88,6 +88,9 @@ pub struct ActiveServer {
     /// The reads of its primaries, and the writes of all its in-sync replicas.
     #[serde(flatten)]
     pub rates: IoRates,
+    /// The part of `read_bytes_per_second` that reads snapshots, as backups do.
+    #[serde(default)]
+    pub snapshot_read_bytes_per_second: u64,
     pub disk_read_microseconds: Option<u64>,
     pub disk_write_microseconds: Option<u64>,
 }
@@ -149,11 +152,13 @@ impl VolumeIo {
 }
 
 impl ActiveServer {
-    pub const COLUMNS: [&str; 6] = ["Reads/s", "Writes/s", "Read", "Written", "Disk read", "Disk write"];
+    pub const COLUMNS: [&str; 7] =
+        ["Reads/s", "Writes/s", "Read", "Written", "Disk read", "Disk write", "Snapshot read"];
 
     /// In the order of `COLUMNS`.
     pub fn format_cells(&self) -> Vec<String> {
         let delays = [self.disk_read_microseconds, self.disk_write_microseconds];
-        [self.rates.format_cells(), delays.map(format_delay).into()].concat()
+        let snapshot_rate = format!("{}/s", ByteSize(self.snapshot_read_bytes_per_second));
+        [self.rates.format_cells(), delays.map(format_delay).into(), vec![snapshot_rate]].concat()
     }
 }

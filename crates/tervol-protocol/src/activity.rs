@@ -52,12 +52,30 @@ pub struct ReplicaDelays {
     /// Of the guest's reads, including those from memory.
     #[n(2)]
     pub disk_read: DelayTotal,
+    #[n(3)]
+    pub snapshot_reads: Option<ReadTotal>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct ReadTotal {
+    #[n(0)]
+    pub read_count: u64,
+    #[n(1)]
+    pub byte_count: u64,
+}
+
+impl ReadTotal {
+    pub fn add_reads(&mut self, other: Self) {
+        self.read_count = self.read_count.saturating_add(other.read_count);
+        self.byte_count = self.byte_count.saturating_add(other.byte_count);
+    }
 }
 
 /// Keeps the `MAX_ACTIVE_VOLUME_COUNT` replicas with the most samples.
 pub fn truncate_replica_delays(replicas: &mut Vec<(VolumeId, ReplicaDelays)>) {
     replicas.sort_unstable_by_key(|(volume_id, delays)| {
-        (std::cmp::Reverse(delays.disk_write.sample_count + delays.disk_read.sample_count), *volume_id)
+        let read_count = delays.disk_read.sample_count + delays.snapshot_reads.unwrap_or_default().read_count;
+        (std::cmp::Reverse(delays.disk_write.sample_count + read_count), *volume_id)
     });
     replicas.truncate(MAX_ACTIVE_VOLUME_COUNT);
 }

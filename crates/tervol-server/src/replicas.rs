@@ -176,6 +176,13 @@ impl ReplicaSet {
                     let delays = self.effects.replica_delays.entry(key.volume_id).or_default();
                     delays.disk_read.record_delay(self.server.now - *start_time);
                 }
+                (&JobTag::SnapshotRead { byte_count, .. }, _) => {
+                    let delays = self.effects.replica_delays.entry(key.volume_id).or_default();
+                    delays
+                        .snapshot_reads
+                        .get_or_insert_default()
+                        .add_reads(tervol_protocol::ReadTotal { read_count: 1, byte_count });
+                }
                 (JobTag::RepairWrite { .. }, JobOutput::Done) => self.telemetry.record_repair(key.volume_id),
                 _ => {}
             }

@@ -1,6 +1,7 @@
 //! The commands that use the controllers' API.
 
 mod attachment;
+mod backup;
 mod client;
 mod controller;
 mod controller_recovery;
@@ -24,6 +25,7 @@ mod web;
 
 use anyhow::Result;
 
+pub use self::backup::BackupCommand;
 pub use self::client::{Client, ClientConfig};
 pub use self::controller::ControllerCommand;
 pub use self::gateway::GatewayCommand;

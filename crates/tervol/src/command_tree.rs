@@ -21,7 +21,7 @@ mod tests {
 
     /// The last word of each command that changes something or runs a process. Any other command reads.
     const ACTION_NAMES: &str = "accept admit discard discard-replicas finish resume \
-        start protect purge restore undo-rollback unprotect \
+        init prune start protect purge restore undo-rollback unprotect \
         activate add attach clone completions finalize cordon create create-authority delete \
         clone-group create-group delete-group rollback-group \
         demo detach down drain export gateway grant handoff import issue maintenance multi-writer rebalance recover \

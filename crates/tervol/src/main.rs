@@ -48,6 +48,8 @@ enum Command {
     Cluster(local::ClusterCommand),
     #[command(flatten)]
     Admin(admin::AdminCommand),
+    /// Back up volumes to S3 or a directory, and restore them
+    Backup(admin::BackupCommand),
     /// Read a stopped server's replicas
     #[command(subcommand)]
     Replica(replica::ReplicaCommand),
@@ -83,6 +85,7 @@ async fn execute_command(Arguments { config, command }: Arguments) -> Result<()>
         Command::Demo => demo::run_demo().await,
         Command::Cluster(command) => command.run_command().await,
         Command::Admin(command) => command.run_command(&load_client()?).await,
+        Command::Backup(command) => command.run_command(load_client).await,
         Command::Replica(command) => command.run_command().await,
         Command::Credentials(command) => command.run_command(load_client).await,
         Command::Controller { command: Some(command) } => command.run_command(&load_client()?).await,

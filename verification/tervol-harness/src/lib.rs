@@ -20,6 +20,7 @@
 //! ```
 
 pub mod acceptance;
+pub mod backup;
 pub mod bench;
 pub mod checker;
 pub mod cluster;

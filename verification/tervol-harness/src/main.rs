@@ -3,6 +3,7 @@
 use anyhow::Result;
 use clap::Parser;
 use tervol_harness::acceptance::{self, AcceptanceArguments};
+use tervol_harness::bench::backup::{self, BackupArguments};
 use tervol_harness::bench::cpu_cost::{self, CpuCostArguments};
 use tervol_harness::bench::data_path::{self, DataPathArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
@@ -50,6 +51,8 @@ enum Arguments {
     Saturation(SaturationArguments),
     /// Measure the most skewed 4 KiB writes and reads per second that three servers serve to many volumes
     Scaling(ScalingArguments),
+    /// Measure the throughput and memory of backups and restores, and the guest's latency beside a backup
+    Backup(BackupArguments),
     /// Time snapshot operations and clones, and compare fio throughput with 100 snapshots and with none
     Snapshots(SnapshotArguments),
     /// Check snapshot groups against dependent writes across volumes and gateways, and measure the pause
@@ -89,6 +92,7 @@ fn main() -> Result<()> {
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),
         Arguments::Scaling(arguments) => scaling::run_benchmark(&arguments),
+        Arguments::Backup(arguments) => backup::run_benchmark(&arguments),
         Arguments::Snapshots(arguments) => snapshots::run_benchmark(&arguments),
         Arguments::SnapshotGroups(arguments) => {
             snapshot_groups::check_groups(&arguments).map(|figures| print!("{figures}"))

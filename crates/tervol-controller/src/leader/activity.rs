@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    DelayTotal, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, GuestActivity, MAX_ACTIVE_VOLUME_COUNT,
+    DelayTotal, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, GuestActivity, MAX_ACTIVE_VOLUME_COUNT, ReadTotal,
     ReplicaDelays, ServerId, Timestamp, VolumeId,
 };
 
@@ -26,8 +26,35 @@ struct LatencySample {
     latency: Latency,
 }
 
+/// The reads of snapshots from one replica. Its server reports them, because a reader has no attachment.
+#[derive(Default)]
+struct SnapshotReads {
+    interval_start: Timestamp,
+    total: ReadTotal,
+    /// Of the previous interval.
+    rates: IoRates,
+}
+
+impl SnapshotReads {
+    fn record_reads(&mut self, now: Timestamp, reads: ReadTotal) {
+        self.total.add_reads(reads);
+        let duration = now - self.interval_start;
+        if duration >= GATEWAY_REPORT_INTERVAL {
+            let [read_iops, read_bytes_per_second] = [self.total.read_count, self.total.byte_count]
+                .map(|count| compute_rate(count, duration.min(IO_TIMEOUT)));
+            let rates = IoRates { read_iops, read_bytes_per_second, ..IoRates::default() };
+            *self = Self { interval_start: now, total: ReadTotal::default(), rates };
+        }
+    }
+}
+
+fn compute_rate(count: u64, duration: Duration) -> u64 {
+    ((count as f64 / duration.as_secs_f64()).ceil() as u64).min(MAX_RATE)
+}
+
 #[derive(Default)]
 struct VolumeActivity {
+    snapshot_reads: FxHashMap<ServerId, SnapshotReads>,
     update_time: Timestamp,
     /// The samples since the gateway's last report, and one with the mean before it.
     replicas: Vec<(ServerId, ReplicaDelays)>,
@@ -64,7 +91,10 @@ impl ActivityTable {
         for (volume_id, delays) in
             reports.iter().take(MAX_ACTIVE_VOLUME_COUNT).filter(|(id, _)| volume_ids.contains(id))
         {
-            let replicas = &mut self.update_entry(now, *volume_id).replicas;
+            let VolumeActivity { replicas, snapshot_reads, .. } = self.update_entry(now, *volume_id);
+            if let Some(reads) = delays.snapshot_reads {
+                snapshot_reads.entry(server_id).or_default().record_reads(now, reads);
+            }
             let Some((_, total)) = replicas.iter_mut().find(|(id, _)| *id == server_id) else {
                 replicas.push((server_id, *delays));
                 continue;
@@ -82,7 +112,7 @@ impl ActivityTable {
         gateway_id: GatewayId,
         report: &GatewayReport,
     ) {
-        let compute_rate = |count: u64| ((count as f64 / report.duration.as_secs_f64()).ceil() as u64).min(MAX_RATE);
+        let compute_rate = |count| compute_rate(count, report.duration);
         for (volume_id, guest) in report.volumes.iter().take(MAX_ACTIVE_VOLUME_COUNT) {
             let Some(record) = state.get_volumes().get(volume_id) else { continue };
             if record.config.attachment.is_none_or(|holder| holder.gateway_id != gateway_id) {
@@ -111,6 +141,15 @@ impl ActivityTable {
     /// In no particular order.
     pub fn iter_io(&self, now: Timestamp) -> impl Iterator<Item = (VolumeId, VolumeIo)> {
         self.volumes.iter().filter_map(move |(volume_id, volume)| Some((*volume_id, volume.find_io(now)?)))
+    }
+
+    /// In no particular order.
+    pub fn iter_snapshot_reads(&self, now: Timestamp) -> impl Iterator<Item = (VolumeId, ServerId, IoRates)> {
+        self.volumes.iter().flat_map(move |(volume_id, volume)| {
+            let recent_reads =
+                volume.snapshot_reads.iter().filter(move |(_, reads)| now - reads.interval_start < IO_TIMEOUT);
+            recent_reads.map(|(server_id, reads)| (*volume_id, *server_id, reads.rates))
+        })
     }
 
     pub fn get_delays(&self, volume_id: VolumeId, server_id: ServerId) -> ReplicaDelays {

@@ -15,6 +15,7 @@ const MAX_ROW_COUNT: usize = 1000;
 #[derive(Default)]
 struct ServerTotals {
     rates: IoRates,
+    snapshot_read_bytes_per_second: u64,
     disk_read: DelayTotal,
     disk_write: DelayTotal,
 }
@@ -32,16 +33,22 @@ impl StatusReader<'_> {
     pub fn get_top(&self, query: &TopQuery) -> Result<TopStatus, ApiError> {
         query.server.as_deref().map(|name| self.get_server(name)).transpose()?;
         let server_id = query.server.as_deref().map(ServerId::from_name);
-        let mut volumes: Vec<_> = (self.leader.activity.iter_io(self.now))
+        let mut volumes: FxHashMap<_, _> = self.leader.activity.iter_io(self.now).collect();
+        for (volume_id, _, rates) in self.leader.activity.iter_snapshot_reads(self.now) {
+            volumes.entry(volume_id).or_default().rates += rates;
+        }
+        let mut volumes: Vec<_> = (volumes.into_iter())
             .filter_map(|(volume_id, io)| Some((self.state.find_live_volume(volume_id)?, io)))
             .filter(|(record, _)| server_id.is_none_or(|server_id| record.find_replica(server_id).is_some()))
             .collect();
         volumes.sort_by_cached_key(|(record, io)| {
             // A volume whose requests all wait is the slowest.
-            let microseconds = io.latency.map_or(u64::MAX, |latency| latency.total_microseconds.into());
+            let microseconds = io
+                .latency
+                .map_or(u64::MAX * io.pending_request_count.min(1), |latency| latency.total_microseconds.into());
             (compute_rank(query.sort, io.rates, microseconds), record.config.volume_id)
         });
-        let mut servers = self.list_active_servers(&volumes);
+        let mut servers = self.list_active_servers();
         servers.retain(|server| query.server.as_ref().is_none_or(|name| *name == server.name));
         servers.sort_by_cached_key(|server| {
             let microseconds = server.disk_read_microseconds.max(server.disk_write_microseconds).unwrap_or(0);
@@ -62,9 +69,10 @@ impl StatusReader<'_> {
         ActiveVolume { name: record.config.name.to_string(), gateway: gateway.map(str::to_owned), primary, io }
     }
 
-    fn list_active_servers(&self, volumes: &[(&VolumeRecord, VolumeIo)]) -> Vec<ActiveServer> {
+    fn list_active_servers(&self) -> Vec<ActiveServer> {
         let mut servers = FxHashMap::<ServerId, ServerTotals>::default();
-        for (record, io) in volumes {
+        for (volume_id, io) in self.leader.activity.iter_io(self.now) {
+            let Some(record) = self.state.find_live_volume(volume_id) else { continue };
             let write_rates = IoRates { read_iops: 0, read_bytes_per_second: 0, ..io.rates };
             for location in record.config.members.iter().map(|member| &member.location) {
                 let totals = servers.entry(location.server_id).or_default();
@@ -74,12 +82,20 @@ impl StatusReader<'_> {
                 totals.disk_write.add_samples(delays.disk_write);
             }
         }
-        let describe_server = |(server_id, ServerTotals { rates, disk_read, disk_write })| ActiveServer {
-            name: self.state.get_server_name(server_id).to_owned(),
-            rates,
-            disk_read_microseconds: disk_read.compute_mean_microseconds().filter(|_| rates.read_iops > 0),
-            disk_write_microseconds: disk_write.compute_mean_microseconds().filter(|_| rates.write_iops > 0),
-        };
+        for (_, server_id, rates) in self.leader.activity.iter_snapshot_reads(self.now) {
+            let totals = servers.entry(server_id).or_default();
+            totals.rates += rates;
+            totals.snapshot_read_bytes_per_second += rates.read_bytes_per_second;
+        }
+        servers.retain(|server_id, _| self.state.get_servers().contains_key(server_id));
+        let describe_server =
+            |(server_id, ServerTotals { rates, snapshot_read_bytes_per_second, disk_read, disk_write })| ActiveServer {
+                name: self.state.get_server_name(server_id).to_owned(),
+                rates,
+                snapshot_read_bytes_per_second,
+                disk_read_microseconds: disk_read.compute_mean_microseconds().filter(|_| rates.read_iops > 0),
+                disk_write_microseconds: disk_write.compute_mean_microseconds().filter(|_| rates.write_iops > 0),
+            };
         servers.into_iter().filter(|(_, totals)| totals.rates != IoRates::default()).map(describe_server).collect()
     }
 

@@ -28,6 +28,7 @@ fn split_latency_with_the_second_fastest_disk() {
     let volume_id = fixture.get_config().volume_id;
     let build_total = |sample_count, mean: u64| DelayTotal { sample_count, microseconds: sample_count * mean };
     let primary = ReplicaDelays {
+        snapshot_reads: None,
         queueing: build_total(400, 50),
         disk_write: build_total(300, 400),
         disk_read: build_total(100, 200),

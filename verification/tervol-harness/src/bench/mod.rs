@@ -1,6 +1,7 @@
 //! Benchmarks of failures, overload and the data path. `tervol-rig` measures rebuilds on one machine.
 
 mod analysis;
+pub mod backup;
 pub mod control_group;
 pub mod cpu_cost;
 pub mod data_path;

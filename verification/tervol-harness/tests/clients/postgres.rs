@@ -8,8 +8,9 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use tervol_harness::backup::TestRepository;
 use tervol_harness::process::{ChildGuard, run_command};
-use tervol_harness::wait_until;
+use tervol_harness::{LocalCluster, wait_until};
 
 use crate::failover::{ClientCluster, TIMEOUT};
 
@@ -38,6 +39,19 @@ impl MountedVolume {
 
     fn run_tool(&self, arguments: &[&str]) -> Result<String> {
         run_command(Command::new(arguments[0]).args(&arguments[1..]).current_dir(&self.directory))
+    }
+
+    fn create_file_system(&self) -> Result<()> {
+        self.run_tool(&[
+            "mkfs.ext4",
+            "-q",
+            "-b",
+            "4096",
+            "-E",
+            &format!("root_owner={NOBODY_ID}:{NOBODY_ID}"),
+            "volume",
+        ])
+        .map(drop)
     }
 
     fn mount(&self) -> Result<()> {
@@ -109,15 +123,7 @@ fn keep_committed_transactions_on_the_rebuilt_replica() -> Result<()> {
     let directory = tempfile::tempdir()?;
     fs::set_permissions(&directory, Permissions::from_mode(0o777))?;
     let volume = MountedVolume::attach(&cluster.uri, directory.path())?;
-    volume.run_tool(&[
-        "mkfs.ext4",
-        "-q",
-        "-b",
-        "4096",
-        "-E",
-        &format!("root_owner={NOBODY_ID}:{NOBODY_ID}"),
-        "volume",
-    ])?;
+    volume.create_file_system()?;
     volume.mount()?;
     let program_directory = run_command(Command::new("pg_config").arg("--bindir"))?.trim().into();
     let database = Database { directory: directory.path().to_owned(), program_directory };
@@ -153,4 +159,73 @@ fn keep_committed_transactions_on_the_rebuilt_replica() -> Result<()> {
     ensure!(summary.contains("Bad checksums:  0"), "summary={summary}");
     volume.detach()?;
     cluster.finish(|path| run_command(Command::new("e2fsck").arg("-fn").arg(path)).map(drop))
+}
+
+/// The data and the WAL are on two volumes, so only a backup of both at one instant is consistent.
+#[test]
+fn restore_pruned_backups_of_two_volumes_into_a_new_cluster() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    fs::set_permissions(&directory, Permissions::from_mode(0o777))?;
+    let wal_directory = directory.path().join("wal");
+    fs::create_dir(&wal_directory)?;
+    let attach_volumes = |cluster: &LocalCluster, names: [&str; 2]| -> Result<Vec<_>> {
+        let attach_volume =
+            |(name, path)| MountedVolume::attach(cluster.run_tervol(&["volume", "uri", name])?.trim(), path);
+        names.into_iter().zip([directory.path(), &wal_directory]).map(attach_volume).collect()
+    };
+    let repository = TestRepository::new(true)?;
+    let cluster = repository.start_cluster(3)?;
+    let minio = repository.start_minio(&cluster)?;
+    cluster.run_tervol(&["backup", "init"])?;
+    ["data", "wal"].iter().try_for_each(|name| cluster.create_volume(name, 512 << 20).map(drop))?;
+    let volumes = attach_volumes(&cluster, ["data", "wal"])?;
+    volumes.iter().try_for_each(|volume| volume.create_file_system().and_then(|()| volume.mount()))?;
+    let program_directory = run_command(Command::new("pg_config").arg("--bindir"))?.trim().into();
+    let database = Database { directory: directory.path().to_owned(), program_directory };
+    let wal_option = format!("--waldir={}/mount/wal", wal_directory.display());
+    database.run_program("initdb", &["--data-checksums", "--wal-segsize=2", "--no-sync", &wal_option])?;
+    volumes.iter().try_for_each(|volume| volume.run_tool(&["sync", "--file-system", "mount"]).map(drop))?;
+    database.start_server()?;
+    database.run_program("pgbench", &["--initialize", "--scale=2"])?;
+
+    let mut command = database.create_command("pgbench", &["--no-vacuum", "--client=4", "--time=3600"]);
+    let mut pgbench = ChildGuard::spawn(&mut command)?;
+    // For each backup, the transaction counts before and after it. Each client can have one durable commit that is not yet visible.
+    let mut count_ranges = Vec::new();
+    for index in 0..4 {
+        let min_count = database.count_transactions()? + TRANSACTIONS_PER_STEP;
+        wait_until(TIMEOUT, || {
+            (database.count_transactions()? >= min_count).then_some(()).context("pgbench is stalled")
+        })?;
+        cluster.run_tervol(&["backup", "create", "data", "wal", "--name", &format!("night-{index}")])?;
+        count_ranges.push(min_count..=database.count_transactions()? + 4);
+        cluster.run_tervol(&["backup", "prune", "--keep-last", "2"])?;
+    }
+    pgbench.check_running()?;
+    drop(pgbench);
+    database.stop_server("immediate")?;
+    volumes.into_iter().try_for_each(MountedVolume::detach)?;
+    drop(minio);
+    cluster.close();
+
+    let cluster = repository.start_cluster(3)?;
+    let _minio = repository.start_minio(&cluster)?;
+    cluster.check_refusal(&["backup", "restore", "night-1"], "does not exist")?;
+    for (index, names) in [(2, ["data-2", "wal-2"]), (3, ["data", "wal"])] {
+        cluster.run_tervol(&["backup", "restore", &format!("night-{index}"), names[0], names[1]])?;
+        let volumes = attach_volumes(&cluster, names)?;
+        volumes.iter().try_for_each(MountedVolume::mount)?;
+        // Another process of that user may have the recorded PID by now.
+        fs::remove_file(directory.path().join("mount/data/postmaster.pid"))?;
+        database.start_server()?;
+        let count = database.count_transactions()?;
+        ensure!(count_ranges[index].contains(&count), "count={count} index={index} count_ranges={count_ranges:?}");
+        assert_eq!(database.query_number(BALANCE_QUERY)?, 1);
+        database.run_program("pg_amcheck", &["--install-missing", "--heapallindexed", "--parent-check"])?;
+        database.stop_server("fast")?;
+        database.run_program("pg_checksums", &["--check"])?;
+        volumes.into_iter().try_for_each(MountedVolume::detach)?;
+    }
+    cluster.close();
+    Ok(())
 }

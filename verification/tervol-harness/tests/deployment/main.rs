@@ -1,6 +1,7 @@
 //! What an operator relies on: authentication, rotation, versioned formats and the package.
 
 mod audit;
+mod backups;
 mod connections;
 mod controller_membership;
 mod controller_migration;

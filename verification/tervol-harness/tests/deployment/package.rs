@@ -51,6 +51,11 @@ fn run_demo_from_package_as_restricted_user() -> Result<()> {
         fs::write(directory.path().join(name), text.replace("/usr/bin/tervol", &binary.to_string_lossy()))?;
         verification.arg(directory.path().join(name));
     }
+    for name in ["tervol-backup@.service", "tervol-backup@.timer"] {
+        let text = fs::read_to_string(root.join("lib/systemd/system").join(name))?;
+        fs::write(directory.path().join(name), text.replace("/usr/bin/tervol", &binary.to_string_lossy()))?;
+        verification.arg(directory.path().join(name));
+    }
     assert_eq!(user_lines.len(), 3, "roles share a user: {user_lines:?}");
     let output = verification.output()?;
     assert!(output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("tervol"), "{output:?}");

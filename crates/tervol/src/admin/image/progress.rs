@@ -28,13 +28,22 @@ pub async fn run_transfer<Output: Send + 'static>(
     uri: String,
     transfer: impl FnOnce(&str, u64, &ProgressBar) -> Result<Output> + Send + 'static,
 ) -> Result<Output> {
-    let bar = create_progress_bar(message);
-    let task_bar = bar.clone();
-    let task = run_interruptibly(move || {
+    run_with_progress(message, move |bar| {
         // This connection holds one attachment throughout, so no other gateway can attach between two phases.
         let connection = NbdClient::connect(&uri)?;
-        transfer(&uri, connection.get_size_bytes(), &task_bar)
-    });
+        transfer(&uri, connection.get_size_bytes(), bar)
+    })
+    .await
+}
+
+/// Runs the blocking `job`. Shows its progress, and fails on a termination signal.
+pub async fn run_with_progress<Output: Send + 'static>(
+    message: String,
+    job: impl FnOnce(&ProgressBar) -> Result<Output> + Send + 'static,
+) -> Result<Output> {
+    let bar = create_progress_bar(message);
+    let task_bar = bar.clone();
+    let task = run_interruptibly(move || job(&task_bar));
     let result = tokio::select! {
         result = task => result,
         never = log_progress(&bar) => match never {},

@@ -5,21 +5,38 @@ use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
+use tervol_backup::workers::{RateLimit, run_workers};
 use tervol_nbd::client::{AllocationClient, Command, NbdClient};
 use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE, MAX_RANGE_BYTES};
 
-const WORKER_COUNT: usize = 8;
+use crate::admin::rebuild::{Limit, parse_rate};
+
+pub const WORKER_COUNT: usize = 8;
 /// A worker holds one chunk. Its runs of data are fewer than the requests that a connection accepts at once, so a
 /// worker can send them all before it reads a reply.
 const CHUNK_BYTES: u64 = 2 << 20;
 /// Reading a hole of this size is cheaper than another request.
 const MAX_GAP_BYTES: u64 = 64 << 10;
+
+#[derive(clap::Args)]
+pub struct RateArgument {
+    /// The volume's bytes to transfer per second, such as 100MB [default: unlimited]
+    #[arg(long, value_name = "BYTES", value_parser = parse_rate)]
+    max_rate: Option<Limit<ByteSize>>,
+}
+
+impl RateArgument {
+    pub fn create_limit(&self) -> RateLimit {
+        RateLimit::new(self.max_rate.as_ref().and_then(|limit| limit.0).map_or(0, |rate| rate.0))
+    }
+}
 
 /// Ascending, disjoint, block-aligned ranges that cover all data of an image.
 #[derive(Default)]
@@ -56,6 +73,7 @@ impl DataMap {
         let window_maps = Mutex::new(Vec::new());
         let windows = split_range(0..size_bytes, MAX_RANGE_BYTES);
         run_workers(
+            WORKER_COUNT,
             windows,
             || Ok(AllocationClient::connect(uri)?),
             |client, window| {
@@ -83,6 +101,7 @@ impl DataMap {
         let data_bytes = AtomicU64::new(0);
         let chunks = self.0.iter().flat_map(|range| split_range(range.clone(), CHUNK_BYTES));
         run_workers(
+            WORKER_COUNT,
             chunks,
             || Ok(NbdClient::connect(uri)?),
             |client, chunk| {
@@ -102,31 +121,6 @@ pub fn split_range(range: Range<u64>, piece_bytes: u64) -> impl Iterator<Item = 
     let indexes = range.start / piece_bytes..range.end.div_ceil(piece_bytes);
     let clip_piece = move |index: u64| range.start.max(index * piece_bytes)..range.end.min((index + 1) * piece_bytes);
     indexes.map(clip_piece).filter(|piece| !piece.is_empty())
-}
-
-/// Processes `items` on several threads, each with its own connection. Stops at the first error.
-pub fn run_workers<Item: Send, Connection>(
-    items: impl Iterator<Item = Item> + Send,
-    connect: impl Fn() -> Result<Connection> + Sync,
-    process_item: impl Fn(&mut Connection, Item) -> Result<()> + Sync,
-) -> Result<()> {
-    let items = Mutex::new(items);
-    let has_failed = AtomicBool::new(false);
-    let take_item = || items.lock().expect("no worker panicked").next().filter(|_| !has_failed.load(Ordering::Relaxed));
-    let run_worker = |first_item| {
-        let mut connection = connect()?;
-        let mut items = std::iter::once(first_item).chain(std::iter::from_fn(take_item));
-        items.try_for_each(|item| process_item(&mut connection, item))
-    };
-    std::thread::scope(|scope| {
-        let run_worker = &run_worker;
-        let has_failed = &has_failed;
-        let spawn_worker =
-            |item| scope.spawn(move || run_worker(item).inspect_err(|_| has_failed.store(true, Ordering::Relaxed)));
-        // No thread starts without an item, so an empty call is cheap.
-        let workers: Vec<_> = std::iter::from_fn(take_item).take(WORKER_COUNT).map(spawn_worker).collect();
-        workers.into_iter().try_for_each(|worker| worker.join().expect("no worker panicked"))
-    })
 }
 
 /// Splits `data` into runs of zero blocks and of other blocks. Returns (offset, run, whether it has data) for each.

@@ -9,6 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use tervol_api::SnapshotStatus;
+use tervol_backup::workers::{RateLimit, flatten_batches, run_workers};
 use tervol_nbd::client::{AllocationClient, Command, NbdClient};
 use tervol_protocol::{BLOCK_BYTES, MAX_RANGE_BYTES, format_snapshot_name};
 
@@ -18,7 +19,7 @@ use super::stream::{Change, Frame, Header, MAX_CHANGE_COUNT, SnapshotIdentity, S
 use crate::admin::Client;
 use crate::admin::image::open_output;
 use crate::admin::image::progress::{print_summary, run_transfer};
-use crate::admin::image::transfer::{list_block_runs, run_workers, split_range};
+use crate::admin::image::transfer::{RateArgument, WORKER_COUNT, list_block_runs, split_range};
 
 /// In one frame, each block can be a change of its own.
 const BATCH_BYTES: u64 = MAX_CHANGE_COUNT as u64 * BLOCK_BYTES;
@@ -34,6 +35,8 @@ pub struct ExportCommand {
     /// Export only the changes since this snapshot
     #[arg(long, value_name = "SNAPSHOT")]
     base: Option<String>,
+    #[command(flatten)]
+    rate: RateArgument,
     /// A gateway of the client configuration [default: the first]
     #[arg(long, value_name = "NAME")]
     gateway: Option<String>,
@@ -44,7 +47,9 @@ impl ExportCommand {
         let output = self.names.take_last_argument(self.output, "OUTPUT")?.into();
         let (volume, snapshot) = self.names.resolve_names()?;
         let base = self.base.map(|base| strip_volume(&base, &volume)).transpose()?;
-        Export { volume, snapshot, output, base, gateway: self.gateway }.write_stream(client).await
+        Export { volume, snapshot, output, base, gateway: self.gateway }
+            .write_stream(client, self.rate.create_limit())
+            .await
     }
 }
 
@@ -57,7 +62,7 @@ struct Export {
 }
 
 impl Export {
-    async fn write_stream(self, client: &Client) -> Result<()> {
+    async fn write_stream(self, client: &Client, rate_limit: RateLimit) -> Result<()> {
         let name = format_snapshot_name(&self.volume, &self.snapshot);
         let start_time = Instant::now();
         let (header, snapshot_ids) = self.build_header(client).await?;
@@ -71,7 +76,7 @@ impl Export {
         let writer = Mutex::new(StreamWriter::start(BufWriter::new(output), &header)?);
         let base_name = self.base.clone();
         let transfer = move |uri: &str, size_bytes, bar: &ProgressBar| {
-            write_changes(uri, size_bytes, base_name.as_deref(), &writer, bar)?;
+            write_changes(uri, size_bytes, base_name.as_deref(), &writer, &rate_limit, bar)?;
             Ok((writer, bar.position()))
         };
         let (writer, data_bytes) = run_transfer(format!("Exporting {name}"), uri, transfer).await?;
@@ -113,6 +118,7 @@ fn write_changes(
     size_bytes: u64,
     base_name: Option<&str>,
     writer: &Mutex<StreamWriter<impl Write + Send>>,
+    rate_limit: &RateLimit,
     bar: &ProgressBar,
 ) -> Result<()> {
     let write_frame = |changes: &[Change]| {
@@ -131,13 +137,11 @@ fn write_changes(
         bar.inc_length(count_bytes(&data_ranges));
         anyhow::Ok(group_ranges(data_ranges))
     };
-    let batches = split_range(0..size_bytes, MAX_RANGE_BYTES).map(plan_window).flat_map(|result| match result {
-        Ok(batches) => batches.into_iter().map(Ok).collect(),
-        Err(error) => vec![Err(error)],
-    });
+    let batches = flatten_batches(split_range(0..size_bytes, MAX_RANGE_BYTES).map(plan_window));
     let connect = || Ok(NbdClient::connect(uri)?);
-    run_workers(batches, connect, |client, batch| {
+    run_workers(WORKER_COUNT, batches, connect, |client, batch| {
         let batch = batch?;
+        rate_limit.wait_for_budget(count_bytes(&batch));
         let build_read = |range: &Range<u64>| Command::Read { offset: range.start, length: get_length(range) };
         let results = client.execute_commands(batch.iter().map(build_read));
         let results = results.with_context(|| format!("cannot read from offset={}", batch[0].start))?;

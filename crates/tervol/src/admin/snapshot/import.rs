@@ -10,6 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use tervol_api::{AbortImportQuery, ApiError, ImportedSnapshot, SnapshotStatus, StartImportRequest, VolumeStatus};
+use tervol_backup::workers::run_workers;
 use tervol_nbd::client::{AllocationClient, Command, NbdClient};
 use tervol_protocol::{MAX_RANGE_BYTES, MAX_SNAPSHOT_COUNT, format_snapshot_name};
 
@@ -18,7 +19,7 @@ use crate::admin::Client;
 use crate::admin::image::import::{Import, is_refusal};
 use crate::admin::image::lock::VolumeLock;
 use crate::admin::image::progress::{print_summary, run_transfer};
-use crate::admin::image::transfer::{run_workers, split_range};
+use crate::admin::image::transfer::{WORKER_COUNT, split_range};
 use crate::admin::image::wait_until_detached;
 use crate::output::{create_progress_bar, print_line};
 
@@ -164,7 +165,7 @@ impl ImportCommand {
         let find_change = move |uri: &str, size_bytes, _: &ProgressBar| {
             let has_changed = AtomicBool::new(false);
             let connect = || Ok(AllocationClient::connect_to_bitmap(uri, &base_name)?);
-            run_workers(split_range(0..size_bytes, MAX_RANGE_BYTES), connect, |bitmap, window| {
+            run_workers(WORKER_COUNT, split_range(0..size_bytes, MAX_RANGE_BYTES), connect, |bitmap, window| {
                 has_changed.fetch_or(!bitmap.list_data_ranges(window)?.is_empty(), Ordering::Relaxed);
                 Ok(())
             })?;
@@ -233,7 +234,7 @@ fn process_stream<Connection>(
     file.rewind()?;
     bar.set_length(file.metadata()?.len());
     let (frames, header) = StreamReader::start(BufReader::new(file))?;
-    run_workers(frames, connect, |connection, frame| {
+    run_workers(WORKER_COUNT, frames, connect, |connection, frame| {
         let frame = frame?;
         process_changes(connection, frame.decode_changes(header.size_bytes)?)?;
         bar.inc(frame.get_length());

@@ -1,0 +1,215 @@
+//! Backs up a cluster's volumes. The snapshot of a volume's latest backup stays in the cluster as the base of the next.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use tervol_api::SnapshotStatus;
+use tervol_api::client::ApiClient;
+use tervol_protocol::{ClusterId, ExportIds, ExportMode, ExportName, VolumeId};
+
+use crate::catalog::{Backup, SnapshotIdentity, VolumeBackup};
+use crate::nbd::NbdSource;
+use crate::repository::{DamagedObject, Repository, block_on};
+use crate::workers::RateLimit;
+
+pub const MAX_VOLUME_COUNT: usize = 16;
+const MAX_NAME_LENGTH: usize = 200;
+
+pub struct BackupJob<'a> {
+    pub repository: &'a Repository,
+    pub api: &'a ApiClient,
+    /// Of a gateway with grants for the volumes.
+    pub socket_path: &'a Path,
+    pub volume_names: &'a [String],
+    /// By default, the first volume's name and the time.
+    pub name: Option<&'a str>,
+    /// Shares no object with an earlier backup.
+    pub is_full: bool,
+    pub rate_limit: &'a RateLimit,
+    pub bar: &'a ProgressBar,
+}
+
+fn identify_snapshot(status: &SnapshotStatus) -> SnapshotIdentity {
+    SnapshotIdentity { name: status.name.clone(), snapshot_id: status.snapshot_id, content_id: status.content_id }
+}
+
+fn validate_name(name: &str) -> Result<()> {
+    ensure!(
+        name.len() <= MAX_NAME_LENGTH
+            && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+            && name.chars().all(|character| character.is_ascii_alphanumeric() || "-_.:+".contains(character)),
+        "name={name:?} must start with a letter or digit, and have at most {MAX_NAME_LENGTH} letters, digits and -_.:+"
+    );
+    Ok(())
+}
+
+impl BackupJob<'_> {
+    /// First finishes any interrupted backup of the same volumes, so that its upload is not wasted. Takes a new one unless
+    /// that has the requested name.
+    pub fn create_backup(&self) -> Result<Backup> {
+        self.name.map(validate_name).transpose()?;
+        let volumes = self.identify_volumes()?;
+        let catalog = self.repository.load_catalog()?;
+        if let Some(existing) = self.name.and_then(|name| catalog.find_backup(name).ok()) {
+            ensure!(!existing.is_complete, "backup {:?} already exists", existing.name);
+            ensure!(
+                existing.has_volumes(&volumes),
+                "an incomplete backup of other or deleted volumes is called {0:?}: choose another name, or run \
+                 `tervol backup prune --force {0}`",
+                existing.name
+            );
+        }
+        for backup in catalog.backups.iter().filter(|backup| !backup.is_complete && backup.has_volumes(&volumes)) {
+            if !self.can_resume(backup)? {
+                self.print_note(format!("warning: discarding backup {:?}, which cannot be resumed", backup.name));
+                self.repository.remove_incomplete_backup(backup.id)?;
+                continue;
+            }
+            self.print_note(format!("Resuming backup {}", backup.name));
+            match self.upload_backup(backup, true) {
+                Ok(_) if self.name != Some(&backup.name) => {}
+                Err(error) if error.is::<DamagedObject>() => {
+                    self.print_note(format!("warning: discarding backup {:?}: {}", backup.name, error.root_cause()));
+                    self.repository.remove_incomplete_backup(backup.id)?;
+                }
+                // A new backup after each failure would accumulate snapshots.
+                result => return result,
+            }
+        }
+        self.upload_backup(&self.start_backup(catalog.repository_id, volumes)?, false)
+    }
+
+    fn print_note(&self, text: String) {
+        self.bar.suspend(|| eprintln!("{text}"));
+    }
+
+    fn identify_volumes(&self) -> Result<Vec<VolumeBackup>> {
+        let volume_count = self.volume_names.len();
+        ensure!(
+            (1..=MAX_VOLUME_COUNT).contains(&volume_count),
+            "volume_count={volume_count} is not within 1 to {MAX_VOLUME_COUNT}"
+        );
+        ensure!(
+            BTreeSet::from_iter(self.volume_names).len() == volume_count,
+            "volumes={:?} has a duplicate",
+            self.volume_names
+        );
+        let identify_volume = |name: &String| {
+            let identity = block_on(self.api.get_volume_identity(name, None))?;
+            let (cluster_id, volume_id) = (identity.cluster_id.parse()?, identity.volume_id.0);
+            Ok(VolumeBackup { name: name.clone(), cluster_id, volume_id, ..VolumeBackup::default() })
+        };
+        self.volume_names.iter().map(identify_volume).collect()
+    }
+
+    fn has_snapshot(&self, volume: &VolumeBackup, snapshot: &SnapshotIdentity) -> Result<bool> {
+        Ok(block_on(self.api.list_snapshots(&volume.name))?.iter().any(|status| identify_snapshot(status) == *snapshot))
+    }
+
+    fn can_resume(&self, backup: &Backup) -> Result<bool> {
+        for volume in &backup.volumes {
+            let is_requested = self.volume_names.contains(&volume.name) && !(self.is_full && volume.base.is_some());
+            if !is_requested || !self.has_snapshot(volume, &volume.snapshot)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn start_backup(&self, repository_id: u32, mut volumes: Vec<VolumeBackup>) -> Result<Backup> {
+        let snapshot_name = format!("{}{:08x}", format_snapshot_prefix(repository_id), rand::random::<u32>());
+        self.create_snapshots(&snapshot_name)?;
+        let mut base_snapshots = Vec::new();
+        let mut unix_seconds = 0;
+        for volume in &mut volumes {
+            let snapshots = block_on(self.api.list_snapshots(&volume.name))?;
+            let status = snapshots.iter().find(|status| status.name == snapshot_name);
+            let status = status.with_context(|| format!("snapshot {}@{snapshot_name} was deleted", volume.name))?;
+            (volume.snapshot, volume.size_bytes) = (identify_snapshot(status), status.size_bytes);
+            unix_seconds = status.unix_milliseconds / 1000;
+            base_snapshots.extend(snapshots.iter().filter(|_| !self.is_full).map(identify_snapshot));
+        }
+        self.repository.start_backup(self.name, unix_seconds, &volumes, &base_snapshots).inspect_err(|_| {
+            // Otherwise each attempt with a read-only repository would leave a snapshot.
+            volumes.iter().for_each(|volume| _ = block_on(self.api.delete_snapshot(&volume.name, &snapshot_name)));
+        })
+    }
+
+    fn create_snapshots(&self, name: &str) -> Result<()> {
+        match self.volume_names {
+            [volume] => drop(block_on(self.api.create_snapshot(volume, name))?),
+            _ => anyhow::bail!("a backup of several volumes needs group snapshots"),
+        }
+        Ok(())
+    }
+
+    fn upload_backup(&self, backup: &Backup, is_resumed: bool) -> Result<Backup> {
+        self.bar.reset();
+        self.bar.set_length(backup.volumes.iter().map(|volume| volume.size_bytes).sum());
+        let upload_volume = |volume: &VolumeBackup| {
+            let (volume, source) = self.connect_source(volume.clone())?;
+            self.repository.upload_volume(backup.id, &volume, &source, is_resumed, self.bar)
+        };
+        let result = backup.volumes.iter().map(upload_volume).collect::<Result<Vec<_>>>();
+        let backup =
+            result.and_then(|data_bytes| self.repository.finish_backup(backup, &data_bytes)).or_else(|error| {
+                // Another command may have finished it, and then have deleted its snapshots.
+                let mut backups = self.repository.load_catalog().into_iter().flat_map(|catalog| catalog.backups);
+                let error =
+                    error.context(format!("backup {:?} is incomplete; repeat the command to resume it", backup.name));
+                backups.find(|other| other.id == backup.id && other.is_complete).ok_or(error)
+            })?;
+        if let Err(error) = self.delete_earlier_snapshots(&backup) {
+            self.print_note(format!("warning: an earlier snapshot remains until the next backup: {error:#}"));
+        }
+        Ok(backup)
+    }
+
+    /// Also returns `volume`, without its base if that snapshot is gone.
+    fn connect_source(&self, mut volume: VolumeBackup) -> Result<(VolumeBackup, NbdSource<'_>)> {
+        let ids = ExportIds {
+            cluster_id: ClusterId(volume.cluster_id),
+            volume_id: VolumeId(volume.volume_id),
+            instance_id: Some(volume.snapshot.snapshot_id),
+        };
+        let export = ExportName::new(&volume.name, ExportMode::Snapshot(volume.snapshot.name.clone())).with_ids(ids);
+        let uri = tervol_nbd::format_export_uri(self.socket_path, &export.to_string());
+        if let Some(base) = &volume.base {
+            let source = NbdSource::connect(&uri, volume.size_bytes, Some(&base.snapshot.name), self.rate_limit);
+            // The connection has resolved the base's name. An ID is never reused, so this shows that it got the right snapshot.
+            if self.has_snapshot(&volume, &base.snapshot)? {
+                return Ok((volume, source?));
+            }
+        }
+        volume.base = None;
+        let source = NbdSource::connect(&uri, volume.size_bytes, None, self.rate_limit)?;
+        Ok((volume, source))
+    }
+
+    /// Keeps those that an incomplete backup needs, and those of other repositories.
+    fn delete_earlier_snapshots(&self, backup: &Backup) -> Result<()> {
+        let catalog = self.repository.load_catalog()?;
+        let prefix = format_snapshot_prefix(catalog.repository_id);
+        let needed_snapshots: Vec<_> = (catalog.backups.iter().filter(|other| !other.is_complete))
+            .flat_map(|other| &other.volumes)
+            .flat_map(|volume| volume.base.iter().map(|base| &base.snapshot).chain([&volume.snapshot]))
+            .collect();
+        for volume in &backup.volumes {
+            for status in block_on(self.api.list_snapshots(&volume.name))? {
+                if status.name.starts_with(&prefix)
+                    && status.snapshot_id < volume.snapshot.snapshot_id
+                    && !needed_snapshots.contains(&&identify_snapshot(&status))
+                {
+                    block_on(self.api.delete_snapshot(&volume.name, &status.name))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn format_snapshot_prefix(repository_id: u32) -> String {
+    format!("backup-{repository_id:08x}-")
+}

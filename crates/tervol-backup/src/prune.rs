@@ -1,0 +1,191 @@
+//! Removes backups from the catalog, and then deletes the objects that it does not need.
+//!
+//! A backup refers only to its own objects and to those of a base that the catalog listed at its start. An object that one
+//! version of the catalog does not need is therefore never needed again, unless a later backup has created it. So the
+//! deletion needs no lock, and may be paused for any time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use object_store::ObjectMeta;
+
+use crate::catalog::{Backup, Catalog};
+use crate::index::{BackupId, Index, Root, VolumePrefix, WINDOW_BYTES};
+use crate::repository::{DamagedObject, Repository};
+use crate::retention::RetentionPolicy;
+use crate::workers::run_store_workers;
+
+#[derive(Clone, Debug, Default)]
+pub struct PruneRequest {
+    pub policy: RetentionPolicy,
+    /// If not empty, `policy` applies only to the backups of exactly these volumes.
+    pub volume_names: Vec<String>,
+    /// Removed regardless of `policy`.
+    pub backup_names: Vec<String>,
+    /// Lets `backup_names` include backups that are incomplete or are being restored.
+    pub is_forced: bool,
+    pub is_dry_run: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct PruneSummary {
+    pub removed_names: Vec<String>,
+    /// Expired, but kept for a restore.
+    pub restoring_names: Vec<String>,
+    pub remaining_count: usize,
+    pub deleted_bytes: u64,
+    /// A damaged root or index. The objects that it may refer to were kept.
+    pub damage: Option<DamagedObject>,
+}
+
+impl PruneRequest {
+    fn remove_backups(&self, catalog: &mut Catalog) -> Result<PruneSummary> {
+        let volume_names = BTreeSet::from_iter(self.volume_names.iter().map(String::as_str));
+        let is_selected = |backup: &&Backup| {
+            volume_names.is_empty() || BTreeSet::from_iter(backup.list_volume_names()) == volume_names
+        };
+        let has_selection = volume_names.is_empty() || catalog.backups.iter().any(|backup| is_selected(&backup));
+        ensure!(has_selection, "no backup has exactly the volumes {volume_names:?}");
+        let expired_ids = self.policy.list_expired(catalog.backups.iter().filter(is_selected));
+        for name in &self.backup_names {
+            let backup = catalog.find_backup(name)?;
+            ensure!(
+                self.is_forced || backup.is_complete && backup.restore_tokens.is_empty(),
+                "backup {name:?} is being created or restored: pass --force if that command will not be resumed"
+            );
+        }
+        let mut summary = PruneSummary::default();
+        catalog.backups.retain(|backup| {
+            let is_expired = expired_ids.contains(&backup.id);
+            let is_removed = self.backup_names.contains(&backup.name) || is_expired && backup.restore_tokens.is_empty();
+            if is_removed {
+                summary.removed_names.push(backup.name.clone());
+            } else if is_expired {
+                summary.restoring_names.push(backup.name.clone());
+            }
+            !is_removed
+        });
+        Ok(PruneSummary { remaining_count: catalog.backups.len(), ..summary })
+    }
+}
+
+impl Repository {
+    pub fn prune_backups(&self, request: &PruneRequest, bar: &ProgressBar) -> Result<PruneSummary> {
+        if request.is_dry_run {
+            return request.remove_backups(&mut self.load_catalog()?);
+        }
+        self.release_reserve_during(|| {
+            let (summary, catalog) =
+                self.update_catalog(|catalog| Ok((request.remove_backups(catalog)?, catalog.clone())))?;
+            let (deleted_bytes, damage) = self.delete_garbage(&catalog, bar).with_context(|| {
+                format!(
+                    "backups={:?} were removed, but some of their objects remain: prune again",
+                    summary.removed_names
+                )
+            })?;
+            Ok(PruneSummary { deleted_bytes, damage, ..summary })
+        })
+    }
+
+    /// `catalog` may be outdated. Returns the fields `deleted_bytes` and `damage` of a [`PruneSummary`].
+    pub fn delete_garbage(&self, catalog: &Catalog, bar: &ProgressBar) -> Result<(u64, Option<DamagedObject>)> {
+        let mut root_ids = BTreeMap::<_, BTreeSet<_>>::new();
+        for backup in &catalog.backups {
+            for volume in &backup.volumes {
+                let base_id = volume.base.as_ref().map(|base| base.backup_id);
+                let root_id = if backup.is_complete { Some(backup.id) } else { base_id };
+                root_ids.entry(volume.get_prefix()).or_default().extend(root_id);
+            }
+        }
+        let sweep = Sweep { repository: self, catalog, deleted_bytes: 0.into(), damage: Mutex::default() };
+        for path in self.list_children("data")?.common_prefixes {
+            let prefix = VolumePrefix(path.into());
+            sweep.record_damage(sweep.sweep_volume(&prefix, &root_ids.remove(&prefix).unwrap_or_default(), bar))?;
+        }
+        self.delete_old_catalogs(catalog)?;
+        let damage = sweep.damage.into_inner().expect("no worker panicked");
+        // Otherwise a concurrent prune may have deleted the object.
+        let is_damage_certain = damage.is_some() && self.load_catalog()?.backups == catalog.backups;
+        Ok((sweep.deleted_bytes.into_inner(), damage.filter(|_| is_damage_certain)))
+    }
+}
+
+struct Sweep<'a> {
+    repository: &'a Repository,
+    catalog: &'a Catalog,
+    deleted_bytes: AtomicU64,
+    damage: Mutex<Option<DamagedObject>>,
+}
+
+impl Sweep<'_> {
+    fn record_damage(&self, result: Result<()>) -> Result<()> {
+        if let Err(error) = result {
+            *self.damage.lock().expect("no worker panicked") = Some(error.downcast()?);
+        }
+        Ok(())
+    }
+
+    fn sweep_volume(&self, prefix: &VolumePrefix, root_ids: &BTreeSet<BackupId>, bar: &ProgressBar) -> Result<()> {
+        let root_names: BTreeSet<_> = root_ids.iter().map(|id| prefix.format_root_name(*id)).collect();
+        let mut creator_ids = BTreeMap::<u32, BTreeSet<_>>::new();
+        for name in &root_names {
+            for entry in self.repository.read_metadata::<Root>(name)?.windows {
+                creator_ids.entry(entry.window).or_default().insert(entry.creator_id);
+            }
+        }
+        let children = self.repository.list_children(&prefix.0)?;
+        let windows = children.common_prefixes.iter().filter_map(|path| path.filename()?.parse::<u32>().ok());
+        bar.inc_length(windows.clone().count() as u64 * WINDOW_BYTES);
+        run_store_workers(windows, |window| {
+            let result = self.sweep_window(prefix, window, creator_ids.get(&window).unwrap_or(&BTreeSet::new()));
+            bar.inc(WINDOW_BYTES);
+            self.record_damage(result)
+        })?;
+        self.delete_unneeded(&prefix.0, children.objects, &root_names)
+    }
+
+    fn sweep_window(&self, prefix: &VolumePrefix, window: u32, creator_ids: &BTreeSet<BackupId>) -> Result<()> {
+        let mut needed_names = BTreeSet::new();
+        for name in creator_ids.iter().map(|id| prefix.format_index_name(window, *id)) {
+            let index: Index = self.repository.read_metadata(&name)?;
+            needed_names
+                .extend(index.packs.iter().map(|pack| prefix.format_pack_name(&self.repository.key, window, pack)));
+            needed_names.insert(name);
+        }
+        let prefix = prefix.format_window_prefix(window);
+        self.delete_unneeded(&prefix, self.repository.list_children(&prefix)?.objects, &needed_names)
+    }
+
+    /// Returns false for a file that no backup has created.
+    fn has_creator_ended(&self, file_name: &str) -> bool {
+        BackupId::from_object_name(file_name).is_some_and(|id| {
+            id.catalog_version <= self.catalog.version
+                && self.catalog.backups.iter().all(|backup| backup.is_complete || backup.id != id)
+        })
+    }
+
+    fn delete_unneeded(
+        &self,
+        prefix: &str,
+        mut objects: Vec<ObjectMeta>,
+        needed_names: &BTreeSet<String>,
+    ) -> Result<()> {
+        objects.retain(|ObjectMeta { location, .. }| {
+            !needed_names.contains(location.as_ref())
+                && location.filename().is_some_and(|name| self.has_creator_ended(name))
+        });
+        self.deleted_bytes.fetch_add(objects.iter().map(|object| object.size).sum(), Ordering::Relaxed);
+        self.repository.delete_objects(objects.into_iter().map(|object| object.location).collect())?;
+        // A killed process leaves its partial files as `NAME#N`, which `object_store` neither lists nor deletes.
+        let entries = self.repository.directory.iter().flat_map(|directory| directory.join(prefix).read_dir());
+        for entry in entries.flatten().flatten() {
+            if entry.file_name().to_str().is_some_and(|name| name.contains('#') && self.has_creator_ended(name)) {
+                _ = std::fs::remove_file(entry.path());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! `tervol backup`
+
+mod listing;
+mod prune;
+mod restore;
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use tervol_backup::{BackupJob, Key, Repository};
+
+use self::listing::{BackupStatus, ListCommand};
+use super::Client;
+use super::image::progress::{run_interruptibly, run_with_progress};
+use super::image::transfer::RateArgument;
+use crate::output::{Format, format_bytes, format_table, print_line};
+
+#[derive(clap::Args)]
+pub struct BackupCommand {
+    /// Required: a directory or s3://BUCKET[/PREFIX]. The AWS_* variables give S3's credentials, region and endpoint
+    #[arg(long, global = true, env = "TERVOL_BACKUP_REPOSITORY", value_name = "PATH_OR_URL")]
+    repository: Option<String>,
+    /// Required: the repository's key. No backup can be restored without it
+    #[arg(long, global = true, env = "TERVOL_BACKUP_KEY_FILE", value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    #[command(subcommand)]
+    action: BackupAction,
+}
+
+#[derive(clap::Subcommand)]
+enum BackupAction {
+    /// Create a repository, and the key file if it is missing
+    Init,
+    /// Back up 1 to 16 volumes at one instant, or resume an interrupted backup
+    Create(CreateCommand),
+    /// List the backups, oldest first
+    List(ListCommand),
+    /// Download and authenticate all data of backups
+    Verify {
+        /// [default: all complete backups]
+        #[arg(value_name = "BACKUP")]
+        names: Vec<String>,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Create volumes from a backup, or resume an interrupted restore
+    Restore(restore::RestoreCommand),
+    /// Remove backups, and delete the data that no remaining one needs
+    Prune(prune::PruneCommand),
+}
+
+#[derive(clap::Args)]
+struct CreateCommand {
+    #[arg(required = true, value_name = "VOLUME")]
+    volumes: Vec<String>,
+    /// [default: the first volume and the time]
+    #[arg(long, value_name = "BACKUP")]
+    name: Option<String>,
+    /// Store all data again, instead of the changes since the last backup
+    #[arg(long)]
+    full: bool,
+    #[command(flatten)]
+    rate: RateArgument,
+    /// A gateway of the client configuration [default: the first]
+    #[arg(long, value_name = "NAME")]
+    gateway: Option<String>,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl BackupCommand {
+    /// Only `create` and `restore` need a cluster.
+    pub async fn run_command(self, load_client: impl FnOnce() -> Result<Client>) -> Result<()> {
+        let location = self.repository.filter(|location| !location.is_empty());
+        let location = location.context("--repository or TERVOL_BACKUP_REPOSITORY is required")?;
+        let key_path = self.key_file.context("--key-file or TERVOL_BACKUP_KEY_FILE is required")?;
+        let repository = open_repository(location.clone(), key_path.clone());
+        match self.action {
+            BackupAction::Init => run_interruptibly(move || create_repository(&location, &key_path)).await,
+            BackupAction::Create(command) => command.run_command(repository.await?, &load_client()?).await,
+            BackupAction::List(command) => command.run_command(repository.await?).await,
+            BackupAction::Verify { names, format } => verify_backups(repository.await?, names, format).await,
+            BackupAction::Restore(command) => command.run_command(repository.await?, &load_client()?).await,
+            BackupAction::Prune(command) => command.run_command(repository.await?).await,
+        }
+    }
+}
+
+async fn open_repository(location: String, key_path: PathBuf) -> Result<Repository> {
+    run_interruptibly(move || {
+        Repository::open(&location, Key::load(&key_path)?).with_context(|| format!("cannot open repository={location}"))
+    })
+    .await
+}
+
+fn create_repository(location: &str, key_path: &Path) -> Result<()> {
+    let load_key = || {
+        if !key_path.try_exists()? {
+            Key::create_file(key_path)?;
+            let path = key_path.display();
+            print_line(format_args!(
+                "Created the key {path}. Copy it elsewhere: no backup can be restored without it"
+            ))?;
+        }
+        Key::load(key_path)
+    };
+    Repository::create(location, load_key).with_context(|| format!("cannot create repository={location}"))?;
+    print_line(format_args!("Created the repository {location}"))
+}
+
+impl CreateCommand {
+    async fn run_command(self, repository: Repository, client: &Client) -> Result<()> {
+        let start_time = Instant::now();
+        let (api, socket_path) = (client.api.clone(), client.get_socket_path(self.gateway.as_deref())?.to_owned());
+        let volume_names = self.volumes.join(", ");
+        let format = self.format;
+        let (backup, uploaded_bytes) = run_with_progress(format!("Backing up {volume_names}"), move |bar| {
+            let job = BackupJob {
+                repository: &repository,
+                api: &api,
+                socket_path: &socket_path,
+                volume_names: &self.volumes,
+                name: self.name.as_deref(),
+                is_full: self.full,
+                rate_limit: &self.rate.create_limit(),
+                bar,
+            };
+            Ok((job.create_backup()?, repository.take_uploaded_bytes()))
+        })
+        .await?;
+        let status = BackupStatus::from(&backup);
+        format.print_value(&serde_json::json!({ "backup": status, "uploaded_bytes": uploaded_bytes }), |_| {
+            let [data, uploaded] = [status.data_bytes, uploaded_bytes].map(format_bytes);
+            let seconds = start_time.elapsed().as_secs_f64();
+            format!(
+                "Created backup {} of {volume_names}: {data} of data, {uploaded} uploaded in {seconds:.1} s",
+                backup.name
+            )
+        })
+    }
+}
+
+async fn verify_backups(repository: Repository, names: Vec<String>, format: Format) -> Result<()> {
+    #[derive(serde::Serialize)]
+    struct Verdict {
+        name: String,
+        damage: Option<String>,
+    }
+    let verdicts: Vec<_> = run_with_progress("Verifying".into(), move |bar| {
+        let mut catalog = repository.load_catalog()?;
+        names.iter().try_for_each(|name| catalog.find_complete_backup(name).map(drop))?;
+        catalog.backups.retain(|backup| backup.is_complete && (names.is_empty() || names.contains(&backup.name)));
+        let mut damage = repository.verify_backups(&catalog.backups, bar)?.damage;
+        let remaining_backups = repository.load_catalog()?.backups;
+        for backup in
+            catalog.backups.extract_if(.., |backup| remaining_backups.iter().all(|other| other.id != backup.id))
+        {
+            ensure!(names.is_empty(), "backup {:?} was pruned during its verification", backup.name);
+        }
+        Ok(catalog
+            .backups
+            .into_iter()
+            .map(|backup| Verdict { damage: damage.remove(&backup.id), name: backup.name })
+            .collect())
+    })
+    .await?;
+    let format_row = |verdict: &Verdict| format!("{}\t{}", verdict.name, verdict.damage.as_deref().unwrap_or("intact"));
+    format.print_value(&verdicts, |verdicts| format_table("BACKUP\tRESULT", verdicts.iter().map(format_row)))?;
+    let mut damages = verdicts.iter().filter_map(|verdict| verdict.damage.as_ref()).peekable();
+    let Some(first_damage) = damages.peek().copied() else { return Ok(()) };
+    anyhow::bail!(
+        "{} of {} backups cannot be restored, the first because {first_damage}. Later backups can inherit the damage \
+         until you run `tervol backup create --full`",
+        damages.count(),
+        verdicts.len()
+    )
+}

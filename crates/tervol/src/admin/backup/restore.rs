@@ -1,0 +1,200 @@
+//! `tervol backup restore`: one import for each volume. None is completed before all are written.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use tervol_api::client::ClientError;
+use tervol_api::{AbortImportQuery, ApiError, FinishImportRequest};
+use tervol_backup::{Backup, DamagedObject, NbdTarget, Repository, VolumeBackup};
+use tervol_protocol::AttachmentGeneration;
+
+use crate::admin::Client;
+use crate::admin::image::import::is_refusal;
+use crate::admin::image::lock::VolumeLock;
+use crate::admin::image::progress::{print_summary, run_interruptibly, run_with_progress};
+use crate::admin::image::transfer::RateArgument;
+use crate::admin::image::wait_until_detached;
+
+#[derive(clap::Args)]
+pub struct RestoreCommand {
+    backup: String,
+    /// One name for each volume of the backup, in its order, or VOLUME=NEW_VOLUME for some [default: the original names]
+    #[arg(value_name = "NEW_VOLUME")]
+    targets: Vec<String>,
+    #[command(flatten)]
+    rate: RateArgument,
+    /// A gateway of the client configuration [default: the first]
+    #[arg(long, value_name = "NAME")]
+    gateway: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum TargetState {
+    Absent,
+    /// An earlier attempt has created the volume.
+    Incomplete,
+    Complete,
+}
+
+struct Target {
+    source: VolumeBackup,
+    name: String,
+    /// The same in every attempt.
+    import_token: u64,
+    state: TargetState,
+}
+
+impl RestoreCommand {
+    pub async fn run_command(self, repository: Repository, client: &Client) -> Result<()> {
+        let start_time = Instant::now();
+        // Distinguishes concurrent restores into different clusters.
+        let destination =
+            (rustix::system::uname().nodename().to_owned(), client.get_socket_path(self.gateway.as_deref())?);
+        let (catalog, repository) =
+            run_interruptibly(|| Ok((repository.load_catalog()?, Arc::new(repository)))).await?;
+        let backup = catalog.find_complete_backup(&self.backup)?;
+        let targets = self.inspect_targets(&repository, backup, client).await?;
+        let names = Vec::from_iter(targets.iter().map(|target| target.name.as_str())).join(", ");
+        let token = repository.derive_restore_token(backup, &format!("{names} {destination:?}"));
+        let set_restoring = async |is_restoring| {
+            let (repository, backup) = (repository.clone(), backup.clone());
+            run_interruptibly(move || repository.set_restoring(&backup, token, is_restoring)).await
+        };
+        // A read-only repository must be restorable. A concurrent prune can then fail the restore, but not falsify it.
+        let protection = set_restoring(true).await;
+        if let Err(error) = &protection {
+            eprintln!("warning: cannot protect backup {:?} from pruning: {error:#}", backup.name);
+        }
+        let result = self.restore_targets(&repository, backup, &targets, client).await;
+        if let Err(error) = &result {
+            if !error.is::<DamagedObject>() && !error.is::<CreationRefusal>() {
+                return result
+                    .context(format!("the restore to {names} is incomplete; repeat the command to resume it"));
+            }
+            delete_targets(&targets, client).await;
+        }
+        if protection.is_ok()
+            && let Err(error) = set_restoring(false).await
+        {
+            eprintln!("warning: cannot record the end of the restore: {error:#}");
+        }
+        result.with_context(|| format!("cannot restore backup {:?}", backup.name))?;
+        let size_bytes = targets.iter().map(|target| target.source.size_bytes).sum();
+        let data_bytes = targets.iter().map(|target| target.source.data_bytes).sum();
+        print_summary(format!("Restored {} as {names}", backup.name), size_bytes, data_bytes, start_time)
+    }
+
+    fn select_volumes<'a>(&'a self, backup: &'a Backup) -> Result<Vec<(&'a VolumeBackup, &'a str)>> {
+        let describe_backup = || format!("backup {:?} has the volumes {:?}", backup.name, backup.list_volume_names());
+        if self.targets.is_empty() {
+            return Ok(backup.volumes.iter().zip(backup.list_volume_names()).collect());
+        }
+        if let Some(pairs) = self.targets.iter().map(|target| target.split_once('=')).collect::<Option<Vec<_>>>() {
+            let find_volume =
+                |name| backup.volumes.iter().find(|volume| volume.name == name).with_context(describe_backup);
+            return pairs.into_iter().map(|(name, new_name)| Ok((find_volume(name)?, new_name))).collect();
+        }
+        ensure!(
+            self.targets.len() == backup.volumes.len(),
+            "{}: give one new name for each, or VOLUME=NEW_VOLUME",
+            describe_backup()
+        );
+        Ok(backup.volumes.iter().zip(self.targets.iter().map(String::as_str)).collect())
+    }
+
+    /// Fails if a volume exists that no interrupted attempt of this restore has created.
+    async fn inspect_targets(&self, repository: &Repository, backup: &Backup, client: &Client) -> Result<Vec<Target>> {
+        let mut targets = Vec::new();
+        let mut names = BTreeSet::new();
+        for (source, name) in self.select_volumes(backup)? {
+            ensure!(names.insert(name), "the new volume {name:?} is named twice");
+            let import_token = repository.derive_restore_token(backup, &format!("{}={name}", source.name));
+            let state = match client.api.get_volume(name).await {
+                Err(ClientError::Api(ApiError::UnknownVolume { .. })) => TargetState::Absent,
+                Err(error) => bail!(error),
+                Ok(volume) if volume.is_incomplete => TargetState::Incomplete,
+                Ok(_) => TargetState::Complete,
+            };
+            targets.push(Target { source: source.clone(), name: name.into(), import_token, state });
+        }
+        let is_resumed = targets.iter().any(|target| target.state == TargetState::Incomplete);
+        for Target { name, import_token, state, .. } in &targets {
+            let conflict = ApiError::VolumeExists { name: name.clone() };
+            // For a complete volume, this succeeds only as a repetition.
+            let request = FinishImportRequest { attachment_generation: AttachmentGeneration(0), snapshot: None };
+            let result = match state {
+                TargetState::Absent => Ok(()),
+                TargetState::Incomplete => client.api.get_volume_identity(name, Some(*import_token)).await.map(drop),
+                TargetState::Complete if is_resumed => client.api.finish_import(name, *import_token, &request).await,
+                TargetState::Complete => bail!(conflict),
+            };
+            ensure!(!matches!(result, Err(ClientError::Api(ApiError::ImportSuperseded { .. }))), conflict);
+            result?;
+        }
+        Ok(targets)
+    }
+
+    async fn restore_targets(
+        &self,
+        repository: &Arc<Repository>,
+        backup: &Backup,
+        targets: &[Target],
+        client: &Client,
+    ) -> Result<()> {
+        for Target { source, name, import_token, .. } in
+            targets.iter().filter(|target| target.state == TargetState::Absent)
+        {
+            match client.api.create_incomplete_volume(name, source.size_bytes, *import_token).await {
+                Err(error)
+                    if is_refusal(&error) && !matches!(error, ClientError::Api(ApiError::VolumeExists { .. })) =>
+                {
+                    bail!(CreationRefusal(error))
+                }
+                result => drop(result?),
+            }
+        }
+        let mut locks = Vec::new();
+        for target in targets.iter().filter(|target| target.state != TargetState::Complete) {
+            locks.push((
+                target,
+                VolumeLock::acquire(client, &target.name, self.gateway.as_deref(), Some(target.import_token)).await?,
+            ));
+        }
+        let mut verified_locks = Vec::new();
+        for (target, lock) in locks {
+            let (repository, source, uri) = (repository.clone(), target.source.clone(), lock.uri.clone());
+            let (backup_id, is_resumed, rate_limit) =
+                (backup.id, target.state == TargetState::Incomplete, self.rate.create_limit());
+            run_with_progress(format!("Restoring {}", target.name), move |bar| {
+                bar.set_length(source.data_bytes);
+                repository.restore_volume(backup_id, &source, &NbdTarget::connect(&uri, is_resumed, &rate_limit)?, bar)
+            })
+            .await?;
+            verified_locks.push((target, lock.verify().await?));
+        }
+        for (target, lock) in verified_locks {
+            let request = FinishImportRequest { attachment_generation: lock.generation, snapshot: None };
+            client.api.finish_import(&target.name, target.import_token, &request).await?;
+        }
+        for target in targets {
+            wait_until_detached(client, &target.name).await;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct CreationRefusal(ClientError);
+
+/// The controllers delete only a volume that is incomplete and has the target's token.
+async fn delete_targets(targets: &[Target], client: &Client) {
+    for Target { name, import_token, .. } in targets {
+        match client.api.abort_import(name, *import_token, AbortImportQuery { base_snapshot_id: None }).await {
+            Ok(()) | Err(ClientError::Api(ApiError::UnknownVolume { .. })) => {}
+            Err(error) => eprintln!("warning: cannot delete volume {name:?}: {error}"),
+        }
+    }
+}
