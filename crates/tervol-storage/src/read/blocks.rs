@@ -120,6 +120,20 @@ impl View {
         self.load_blocks(&entries, IoClass::Guest).await.verify(self.lineage_id, &entries, get_block)
     }
 
+    pub async fn read_background_blocks(&self, stamps: &StampSet, blocks: Range<u64>) -> Result<Payload, ReadError> {
+        let mut entries = Vec::new();
+        for region in get_regions(&blocks) {
+            let indexes = get_indexes(&intersect_region(&blocks, region));
+            // A scan of whole regions needs no page twice, and must not evict those of the guest.
+            let policy =
+                if indexes.len() == crate::geometry::REGION_BLOCK_COUNT { CachePolicy::Peek } else { CachePolicy::Use };
+            entries
+                .extend(self.load_region(region, IoClass::Bulk, policy).await.find_visible_versions(stamps, &indexes));
+        }
+        let loaded_blocks = self.load_blocks(&entries, IoClass::Bulk).await;
+        loaded_blocks.verify(self.lineage_id, &entries, |position| blocks.start + position as u64)
+    }
+
     /// Flags the blocks in `regions` that have data in `stamps`, or with `base_stamps` those whose versions differ. All
     /// other `blocks` are known to be unflagged.
     pub async fn read_runs(
@@ -127,6 +141,7 @@ impl View {
         (base_stamps, stamps): (Option<&StampSet>, &StampSet),
         regions: &[Region],
         blocks: Range<u64>,
+        class: IoClass,
     ) -> Result<Vec<AllocationRun>, ReadError> {
         let mut runs: Vec<AllocationRun> = Vec::new();
         let mut push_run = |block_count, has_data| match runs.last_mut() {
@@ -135,9 +150,7 @@ impl View {
             _ => runs.push(AllocationRun { block_count, has_data }),
         };
         let mut next_block = blocks.start;
-        for (&region, content) in
-            regions.iter().zip(self.load_regions(regions, IoClass::Guest, CachePolicy::Peek).await)
-        {
+        for (&region, content) in regions.iter().zip(self.load_regions(regions, class, CachePolicy::Peek).await) {
             let range = intersect_region(&blocks, region);
             let find_versions = |stamps| {
                 let entries = content.find_visible_versions(stamps, &get_indexes(&range));

@@ -8,6 +8,7 @@ use tervol_protocol::{AllocationRun, LayerId, Payload, ReplicaId, SnapshotRef, S
 use super::Store;
 use crate::error::ReadError;
 use crate::geometry::{get_blocks, get_regions};
+use crate::io::IoClass;
 use crate::read::View;
 
 impl Store {
@@ -35,19 +36,24 @@ impl Store {
         self.read_blocks_at(id, None, blocks)
     }
 
-    /// Like [`Self::read_blocks`], for `snapshot` if it is given.
+    /// Like [`Self::read_blocks`], for `snapshot` if it is given. Reads of snapshots are background I/O.
     pub fn read_blocks_at(
         &self,
         id: ReplicaId,
         snapshot: Option<SnapshotRef>,
         blocks: Range<u64>,
     ) -> impl Future<Output = Result<Payload, ReadError>> + use<> {
-        self.engine.context.throttle.record_foreground_request();
+        if snapshot.is_none() {
+            self.engine.context.throttle.record_foreground_request();
+        }
         let view = self.capture_view(id, blocks.clone(), true);
         let stamps = self.find_stamps(id, snapshot);
         async move {
             let view = view?;
-            view.check_deletion(view.read_blocks(&*stamps?, blocks).await)
+            view.check_deletion(match snapshot {
+                Some(_) => Box::pin(view.read_background_blocks(&*stamps?, blocks)).await,
+                None => view.read_blocks(&*stamps?, blocks).await,
+            })
         }
     }
 
@@ -106,7 +112,8 @@ impl Store {
         });
         async move {
             let (view, base_stamps, stamps, regions) = query?;
-            view.check_deletion(view.read_runs((base_stamps.as_deref(), &stamps), &regions, blocks).await)
+            let class = if target.is_some() { IoClass::Bulk } else { IoClass::Guest };
+            view.check_deletion(view.read_runs((base_stamps.as_deref(), &stamps), &regions, blocks, class).await)
         }
     }
 }
