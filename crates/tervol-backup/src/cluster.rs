@@ -9,8 +9,8 @@ use tervol_api::SnapshotStatus;
 use tervol_api::client::ApiClient;
 use tervol_protocol::{ClusterId, ExportIds, ExportMode, ExportName, VolumeId};
 
-use crate::catalog::{Backup, SnapshotIdentity, VolumeBackup};
 use crate::nbd::NbdSource;
+use crate::repository::catalog::{Backup, SnapshotIdentity, VolumeBackup};
 use crate::repository::{DamagedObject, Repository, block_on};
 use crate::workers::RateLimit;
 
@@ -140,7 +140,7 @@ impl BackupJob<'_> {
     fn create_snapshots(&self, name: &str) -> Result<()> {
         match self.volume_names {
             [volume] => drop(block_on(self.api.create_snapshot(volume, name))?),
-            _ => anyhow::bail!("a backup of several volumes needs group snapshots"),
+            volumes => drop(block_on(self.api.create_snapshot_group(name, volumes))?),
         }
         Ok(())
     }

@@ -4,29 +4,23 @@
 //! An index names the *packs* that hold the window's blocks. Backups share unchanged indexes and packs, and no object is
 //! ever modified. See `journal/backup-repository.md`.
 
-mod catalog;
 mod cluster;
-mod download;
-mod index;
 mod key;
 mod location;
 mod nbd;
-mod prune;
 mod repository;
-mod retention;
-mod upload;
 pub mod workers;
 
-pub use self::catalog::{Backup, Base, Catalog, SnapshotIdentity, VolumeBackup};
 pub use self::cluster::{BackupJob, MAX_VOLUME_COUNT};
-pub use self::download::{RestoreTarget, Verification};
-pub use self::index::{BackupId, WINDOW_BYTES};
 pub use self::key::Key;
 pub use self::nbd::NbdTarget;
-pub use self::prune::{PruneRequest, PruneSummary};
+pub use self::repository::catalog::{Backup, Base, Catalog, SnapshotIdentity, VolumeBackup};
+pub use self::repository::download::{RestoreTarget, Verification};
+pub use self::repository::index::{BackupId, WINDOW_BYTES};
+pub use self::repository::prune::{PruneRequest, PruneSummary};
+pub use self::repository::retention::RetentionPolicy;
+pub use self::repository::upload::SnapshotSource;
 pub use self::repository::{DamagedObject, Repository};
-pub use self::retention::RetentionPolicy;
-pub use self::upload::SnapshotSource;
 
 /// Passes `input` to every parser. Panics if a parsed value does not survive its encoding.
 #[doc(hidden)]
@@ -37,8 +31,8 @@ pub fn fuzz_parsers(input: &[u8]) {
         }
     }
     check_round_trip::<Catalog>(input);
-    check_round_trip::<index::Root>(input);
-    check_round_trip::<index::Index>(input);
+    check_round_trip::<repository::index::Root>(input);
+    check_round_trip::<repository::index::Index>(input);
     _ = Key::parse_file(input);
     assert!(Key::from_secret([0; 32]).open_object("name", input.to_vec()).is_err());
     if let Some(id) = str::from_utf8(input).ok().and_then(BackupId::from_object_name) {

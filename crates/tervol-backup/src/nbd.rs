@@ -7,9 +7,9 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use anyhow::{Context, Result, ensure};
 use tervol_nbd::client::{AllocationClient, Command, NbdClient};
 
-use crate::download::RestoreTarget;
-use crate::index::{WINDOW_BYTES, collect_blocks, list_byte_ranges};
-use crate::upload::{READ_BLOCK_COUNT, SnapshotSource, iter_data_blocks};
+use crate::repository::download::RestoreTarget;
+use crate::repository::index::{WINDOW_BYTES, collect_blocks, list_byte_ranges};
+use crate::repository::upload::{READ_BLOCK_COUNT, SnapshotSource, iter_data_blocks};
 use crate::workers::{RateLimit, run_store_workers};
 
 /// Each connection has one batch in flight, so these bound the queues that guests share with a transfer.

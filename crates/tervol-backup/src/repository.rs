@@ -1,5 +1,12 @@
 //! Encrypted, immutable objects, and atomic updates of the catalog.
 
+pub mod catalog;
+pub mod download;
+pub mod index;
+pub mod prune;
+pub mod retention;
+pub mod upload;
+
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,9 +19,9 @@ use object_store::path::Path;
 use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::catalog::Catalog;
 use crate::key::{EnvelopeError, Key, MAX_CONTENT_SIZE};
 use crate::location::open_store;
+use crate::repository::catalog::Catalog;
 
 /// A version of the catalog is deleted only after this many later ones exist.
 const KEPT_VERSION_COUNT: u64 = 64;

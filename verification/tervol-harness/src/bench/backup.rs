@@ -3,7 +3,7 @@
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 
 use crate::backup::TestRepository;
@@ -33,7 +33,11 @@ pub struct BackupArguments {
 fn measure_command(cluster: &LocalCluster, label: &str, arguments: &str, data_bytes: u64) -> Result<Duration> {
     let start_time = Instant::now();
     let mut command = cluster.create_tervol_command();
-    let mut child = ChildGuard::spawn(command.arg("backup").args(arguments.split(' ')).stdout(Stdio::null()))?;
+    let mut child = ChildGuard::spawn(
+        command.arg("backup").args(arguments.split(' ')).stdout(Stdio::null()).stderr(Stdio::piped()),
+    )?;
+    let stderr = child.stderr.take().expect("stderr is piped");
+    let messages = std::thread::spawn(|| std::io::read_to_string(stderr));
     let mut peak_kib = 0;
     while child.try_wait()?.is_none() {
         let status = std::fs::read_to_string(format!("/proc/{}/status", child.id()))?;
@@ -42,7 +46,7 @@ fn measure_command(cluster: &LocalCluster, label: &str, arguments: &str, data_by
         peak_kib = peak_kib.max(value.unwrap_or(0));
         std::thread::sleep(Duration::from_millis(5));
     }
-    child.wait_for_success(Duration::from_secs(1))?;
+    child.wait_for_success(Duration::from_secs(1)).with_context(|| format!("{label}: {:?}", messages.join()))?;
     let duration = start_time.elapsed();
     let (seconds, peak_mib) = (duration.as_secs_f64(), peak_kib / 1024);
     println!(

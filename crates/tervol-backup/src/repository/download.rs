@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE};
 
-use crate::catalog::{Backup, VolumeBackup};
-use crate::index::*;
+use crate::repository::catalog::{Backup, VolumeBackup};
+use crate::repository::index::*;
 use crate::repository::{DamagedObject, Repository};
 use crate::workers::{flatten_batches, run_store_workers};
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chrono::{DateTime, Datelike, Utc};
 
-use crate::catalog::Backup;
-use crate::index::BackupId;
+use crate::repository::catalog::Backup;
+use crate::repository::index::BackupId;
 
 /// Keeps the latest `last_count` backups, and the latest one of each of that many days, ISO weeks and months in UTC. A
 /// period without a backup does not count, so nothing expires while backups fail.

@@ -12,10 +12,10 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use object_store::ObjectMeta;
 
-use crate::catalog::{Backup, Catalog};
-use crate::index::{BackupId, Index, Root, VolumePrefix, WINDOW_BYTES};
+use crate::repository::catalog::{Backup, Catalog};
+use crate::repository::index::{BackupId, Index, Root, VolumePrefix, WINDOW_BYTES};
+use crate::repository::retention::RetentionPolicy;
 use crate::repository::{DamagedObject, Repository};
-use crate::retention::RetentionPolicy;
 use crate::workers::run_store_workers;
 
 #[derive(Clone, Debug, Default)]

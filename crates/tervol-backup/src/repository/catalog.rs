@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use minicbor::{Decode, Encode};
 
-use crate::index::{BackupId, VolumePrefix};
+use crate::repository::index::{BackupId, VolumePrefix};
 use crate::repository::{Metadata, Repository};
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]

@@ -8,8 +8,8 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use tervol_protocol::BLOCK_SIZE;
 
-use crate::catalog::VolumeBackup;
-use crate::index::*;
+use crate::repository::catalog::VolumeBackup;
+use crate::repository::index::*;
 use crate::repository::{DamagedObject, Metadata, Repository};
 use crate::workers::{flatten_batches, run_store_workers};
 
