@@ -6,6 +6,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Grants, rotation and revocation](access-control.md)
 - [Running the tests concurrently](test-runner.md)
 - [Revocation by generation](revocation-generations.md)
+- [The backup repository](backup-repository.md)
 - [Backup streams](backup-streams.md)
 - [Baseline](baseline.md)
 - [Block checksums](block-checksums.md)
