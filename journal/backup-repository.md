@@ -36,6 +36,7 @@ which packs it can skip, because NBD may report a hole as data.
 |---|---|---|---|---|---|
 | Otherwise idle machine, 3 GiB, directory, `--max-rate 500MB` beside the guest | 592 MB/s | 256 and 403 MB/s | 68.5 and 2.1 | 209 MB/s | 337 MiB |
 | Busy machine, 2 GiB, MinIO, all on tmpfs, before reads became background I/O | 572 MB/s | 361 and 321 MB/s | 3.9 and 1.4 | 176 MB/s | 304 MiB |
+| Very busy machine, dev build, 1.5 GiB, directory, all on tmpfs, `--max-rate 500MB` beside the guest | 431 MB/s | 359 and 339 MB/s | 1.5 and 0.9 | 188 MB/s | 302 MiB |
 
 - The targets for restores (500 MB/s) and for the guest's p99 (1.5 times) are missed.
 - `verify`, which is a restore without its writes, ran at 2.5 to 7.4 GB/s. In one cluster a restore reached 276 MiB/s and `volume import` 270 MiB/s, so the limit is the volume's write path.
@@ -43,3 +44,6 @@ which packs it can skip, because NBD may report a hole as data.
 - An almost empty 16 TiB volume takes 9 to 13 s, because its 16,384 windows are queried one after another.
 - Of five further runs on the idle machine, three were killed at their limit of 100 s. In the two after those, a `tervol backup` command failed, and its message was lost.
   A disk full of the killed runs' data is a guess. The benchmark now reports the message.
+
+**Tests.** Besides the committed ones, a script killed or retried `create` and `restore` 279 times beside a loop of killed prunes. All 25 restored volumes were correct.
+The fuzz target ran 878,000 inputs without a failure.

@@ -62,7 +62,7 @@ impl PruneCommand {
             let verb = if self.dry_run { "Would remove" } else { "Removed" };
             let removed = removed_names.iter().map(|name| format!("{verb} {name}\n"));
             let kept =
-                restoring_names.iter().map(|name| format!("Kept {name}, because a restore of it has not ended\n"));
+                restoring_names.iter().map(|name| format!("Kept {name}, because a restore of it has not ended. If none will be resumed: tervol backup prune --force {name}\n"));
             let total = format!("Remaining backups: {remaining_count}. Deleted {}", format_bytes(deleted_bytes));
             removed.chain(kept).chain([total]).collect()
         })?;
