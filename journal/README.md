@@ -62,6 +62,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [The read path](read-path.md)
 - [Who sends the read probe](read-probes.md)
 - [Pacing a rebuild without a configured speed](rebuild-pacing.md)
+- [A copy that waits only for hardware](ungated-copy.md)
 - [Rebuilds that stand still, and rebuilds that are only slow](rebuild-progress.md)
 - [The second release against the first](release-comparison.md)
 - [Removing deferred backups and the early wake-up](removed-optimizations.md)

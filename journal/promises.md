@@ -84,7 +84,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | R1 | Digests of the learner's disk and a barrier over all versions precede a promotion | architecture |
 | R2 | Learner, primary and controller each check the epoch and the session | architecture |
 | R3 | A mismatch promotes nothing; a new learner is copied again, and its third mismatch replaces it. **Changed:** no majority decides. Replicas that pass their checksums and differ return EIO for that region, also after a failover, and nothing automatic changes or deletes a copy | architecture |
-| R4† | A catch-up transfers only what was missed, and an interrupted copy resumes. **Unstated:** at most 5% is sent again | failures, architecture |
+| R4† | A catch-up transfers only what was missed, and an interrupted copy resumes. **Unstated, weaker:** at most 5% is sent again under `--max-rate`; otherwise also what arrived during the last two checkpoints | failures, architecture |
 | R5 | The two lanes carry at most five volume sizes | flow-control |
 | R6 | Slots and the rate limit bound rebuilds, and the fewest survivors go first; a last replica may use twice the slots | failures, flow-control |
 | R7 | Replicas go to active servers on distinct hosts, and preferably racks | space |

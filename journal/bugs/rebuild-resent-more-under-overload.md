@@ -21,7 +21,7 @@ full proof, but would keep it from repairing the primary.
 restore only the latest version of a block. The proof then fails, and the next session repeats the unproved copy.
 
 **Remains.** Without commits the copy does not wait for checkpoints, because the guest waits for the copy. `resume_rebuild_while_guest_io_waits_for_it` passes, but allows
-a checkpoint only about 0.25 s. It therefore stays an expected failure.
+a checkpoint only about 0.25 s. It stayed an expected failure until [a later change](../ungated-copy.md).
 
 **Tests.** The scenarios in `resumption`. The two fault tests are no longer expected failures, and passed six runs each.
 Of their 36 interruptions, 35 sent at most 1.1% again, and one link cut 3.2%.
