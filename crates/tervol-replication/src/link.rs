@@ -238,7 +238,8 @@ impl FollowerLink {
         // A round trip includes the appends that were queued before, so only a share of it is due for the next one.
         let byte_count = self.sent_appends.front().map_or(0, |append| append.byte_count);
         let share = (byte_count as f64 / self.round_trip_bytes.max(1) as f64).min(1.0);
-        server.get_elapsed(self.progress_time) > LEARNER_STALL_DURATION + 2 * self.round_trip.mul_f64(share)
+        self.is_bypassed
+            || server.get_elapsed(self.progress_time) > LEARNER_STALL_DURATION + 2 * self.round_trip.mul_f64(share)
     }
 
     pub fn get_receive_window_bytes(&self) -> u64 {
