@@ -7,9 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use tervol_api::client::ApiClient;
 use tervol_api::{ClusterStatus, UpgradeStatus};
+use tervol_transport::Credentials;
+use tokio::task::JoinSet;
 
 use crate::cluster::{STEP_TIMEOUT, check_exit};
+use crate::process::map_in_parallel;
 use crate::report::Sample;
 use crate::{CheckedVolume, ClusterOptions, Load, LoadOptions, LocalCluster, Role, wait_until};
 
@@ -135,6 +139,13 @@ impl Upgrade<'_> {
                 .check_refusal(&["upgrade", "finalize"], "is not supported by controller-3, server-3, server-4")?;
         }
         self.measure_step("unplanned_kill".into(), Self::rebuild_primary)?;
+        // One binary has one encoding.
+        if self.arguments.old_binary != self.arguments.new_binary {
+            self.measure_step("raft_snapshot".into(), |upgrade| {
+                // On another thread, because the cluster's end kills each process whose main thread is in its namespace.
+                map_in_parallel(&[upgrade.cluster], |cluster| force_raft_snapshots(cluster)).map(drop)
+            })?;
+        }
         self.install_release(false)?;
         self.restart_nodes("roll_back", NODE_GROUPS[0])?;
         self.install_release(true)?;
@@ -155,6 +166,27 @@ impl Upgrade<'_> {
             wait_until(STEP_TIMEOUT, || upgrade.cluster.run_tervol(&["upgrade", "finalize"])).map(drop)
         })
     }
+}
+
+/// Commits changes until each controller has stored its whole state, which the old release must then read.
+fn force_raft_snapshots(cluster: &LocalCluster) -> Result<()> {
+    let controllers = Vec::from_iter(cluster.list_nodes()?.into_iter().filter(|node| node.role == "controller"));
+    let credentials = Credentials::load(&cluster.get_cluster_directory().join("credentials/admin.pem"))?;
+    cluster.get_network().enter_namespace()?;
+    let client = ApiClient::new(&credentials, controllers.iter().map(|node| format!("{}:7101", node.ip)).collect())?;
+    let add_grant = |index: usize| {
+        let client = client.clone();
+        async move { client.add_grant(&format!("unused-{index}"), "unused*").await }
+    };
+    tokio::runtime::LocalRuntime::new()?.block_on(async {
+        let mut indexes = 0..20_000;
+        while !controllers.iter().all(|node| node.data_directory.join("controller.snapshot").exists()) {
+            ensure!(!indexes.is_empty(), "change_count={} has caused no snapshot", indexes.end);
+            let results = JoinSet::from_iter(indexes.by_ref().take(32).map(add_grant)).join_all().await;
+            results.into_iter().try_for_each(|result| result.map(drop))?;
+        }
+        Ok(())
+    })
 }
 
 fn reload_gateway(cluster: &LocalCluster, name: &str) -> Result<()> {

@@ -73,6 +73,7 @@ pub(crate) use self::witnesses::{compute_read_quorum, compute_write_quorum};
 use tervol_api::{Event, EventKind, RebuildLimits, SpaceLimits};
 pub(crate) use tervol_api::{validate_grant, validate_name, validate_snapshot_name};
 
+/// A new field takes a tag above all others, because `skip_if` omits only trailing fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterState {
     /// No node uses a message, a command or a stored format of a later version.
@@ -97,7 +98,7 @@ pub struct ClusterState {
     /// The IDs of a source and of its clone, for each config with an origin.
     #[n(8)]
     clone_links: BTreeSet<(VolumeId, VolumeId)>,
-    #[cbor(n(30), skip_if = "tervol_protocol::encoding::is_default")]
+    #[cbor(n(41), skip_if = "tervol_protocol::encoding::is_default")]
     snapshot_groups: snapshot_group::SnapshotGroups,
     #[n(9)]
     limits: RebuildLimits,
