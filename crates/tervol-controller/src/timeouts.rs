@@ -46,6 +46,8 @@ pub(crate) struct Timeouts {
     pub preferred_candidate: Duration,
     /// How long a quorum that depends on a restarted controller waits for the others, which could expose a rollback.
     pub unconfirmed_quorum: Duration,
+    /// How long an online former backup may take to rejoin from the log, before it gets a session.
+    pub rejoin: Duration,
     pub min_session_backoff: Duration,
     pub max_session_backoff: Duration,
     /// The retry interval of a placement without a target, and the period of the budgets for resent configs.
@@ -132,6 +134,7 @@ impl Timeouts {
             first_election: failure_timeout * 2,
             preferred_candidate: failure_timeout / 2,
             unconfirmed_quorum: failure_timeout * 3,
+            rejoin: failure_timeout * 3,
             min_session_backoff: period / 20,
             max_session_backoff: failure_timeout * 5,
             retry_interval: period,

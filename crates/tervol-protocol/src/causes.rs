@@ -33,6 +33,10 @@ pub struct Eviction {
     pub replica_id: ReplicaId,
     #[n(1)]
     pub cause: EvictionCause,
+    /// The primary keeps the log that the replica lacks.
+    #[n(2)]
+    #[cbor(default)]
+    pub can_rejoin: bool,
 }
 
 /// What a volume's requests queue for.

@@ -166,6 +166,10 @@ pub struct Learner {
     /// It had a vote at its eviction, and its server has not registered with an older or another disk since.
     #[cbor(n(5), skip_if = "crate::encoding::is_default")]
     pub is_disk_current: bool,
+    /// It was evicted for silence, has the same disk and has had no session, so it may rejoin by following the log.
+    #[n(6)]
+    #[cbor(default)]
+    pub can_rejoin: bool,
 }
 
 impl Learner {
@@ -177,6 +181,7 @@ impl Learner {
             recopy_regions: None,
             was_member: false,
             is_disk_current: false,
+            can_rejoin: false,
         }
     }
 }

@@ -495,6 +495,10 @@ pub struct VolumeReport {
     pub throttle: Option<crate::Throttle>,
     #[n(6)]
     pub checksum_conversion: Option<crate::ChecksumConversion>,
+    /// The learners with `can_rejoin` that need a session nevertheless.
+    #[n(20)]
+    #[cbor(default)]
+    pub detached_learners: Vec<ReplicaId>,
 }
 
 #[derive(
@@ -587,7 +591,6 @@ pub struct MembershipProposal {
     pub members: Vec<ReplicaId>,
     #[n(4)]
     pub proof: Option<Proof>,
-    /// For the events. No decision depends on it.
     #[n(5)]
     pub evictions: Vec<crate::Eviction>,
 }
@@ -605,6 +608,13 @@ pub struct Proof {
     pub target_lsn: Lsn,
     #[n(4)]
     pub digest: Digest,
+}
+
+impl Proof {
+    /// Returns whether a former backup has followed the log through `target_lsn`. There is no session and no digest then.
+    pub fn is_rejoin(&self) -> bool {
+        self.session.id.0 == 0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]

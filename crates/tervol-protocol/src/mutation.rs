@@ -29,6 +29,7 @@ pub enum Mutation {
     SkipWriterVersionCheck,
     AdmitWriterOnHandoffSource,
     SkipVoterWait,
+    RejoinWithoutLog,
     SkipOldDiskCheck,
     SkipBootIdInWalSalt,
     DeleteReplicasAtRecovery,

@@ -336,6 +336,17 @@ impl FollowerLink {
         is_current
     }
 
+    /// Like [`Self::send_records`], but first makes the backup match the log.
+    pub fn send_to_backup(&mut self, log: &Log, context: &mut Context, backlog_window_bytes: u64) {
+        if self.state == LinkState::Streaming {
+            self.send_records(log, context, backlog_window_bytes, Clone::clone);
+        } else if self.announcement.is_heartbeat {
+            let message =
+                PrimaryMessage::MatchLog { history: log.compute_retained_history(), last_lsn: log.get_last_lsn() };
+            self.endpoint.send(context, Lane::Foreground, message);
+        }
+    }
+
     /// Sends the records that fit the window, or else an empty append if one is needed.
     /// Beyond `backlog_window_bytes` in flight, records leave only as fast as new ones arrive.
     pub fn send_records(

@@ -45,6 +45,7 @@ pub(crate) fn send_heartbeat(
     let is_abnormal = |report: &VolumeReport| {
         !report.is_serving
             || !report.unreachable_members.is_empty()
+            || !report.detached_learners.is_empty()
             || report.throttle.is_some()
             || report.checksum_conversion.is_some()
             || !report.rebuilds.is_empty()

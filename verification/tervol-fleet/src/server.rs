@@ -257,6 +257,7 @@ impl SimulatedServer {
             let unreachable_members: Vec<_> = failed.map(|member| member.location.replica_id).collect();
             let is_serving = config.members.len() >= unreachable_members.len() + 2;
             (!is_serving || !unreachable_members.is_empty()).then_some(VolumeReport {
+                detached_learners: Vec::new(),
                 volume_id: config.volume_id,
                 epoch: config.epoch,
                 is_serving,

@@ -105,6 +105,8 @@ impl SimulationConfig {
                 volume_retention_bytes: 4 << 20,
                 server_retention_bytes: 8 << 20,
                 window_bytes: 512 << 10,
+                // Most scenarios stop a backup to get a session, and write only a few blocks.
+                rejoin_bytes: 0,
                 ..ReplicationLimits::default()
             },
             rebuild_limits: RebuildLimits::default(),
@@ -182,6 +184,7 @@ impl SimulationConfig {
                 server_retention_bytes: volume_retention_bytes * choose(random, &[2, 3, 8]),
                 window_bytes: volume_retention_bytes / choose(random, &[4, 12]),
                 hedged_read_percent: [0, 2, 2, 100, 100, 100, 100][(seed % 7) as usize],
+                rejoin_bytes: [0, 1, 32 << 10, 1 << 20][(seed / 13 % 4) as usize],
             },
             rebuild_limits: RebuildLimits {
                 source_slots: choose(random, &[Some(1), Some(2), None]),

@@ -39,6 +39,7 @@ pub const RARE_STATES: &[&str] = &[
     "recoveries_of_half_built_replicas",
     "recoveries_of_suspect_replicas",
     "recoveries_with_unapplied_records",
+    "rejoins",
     "released_images",
     "server.digest_mismatches",
     "server.failovers_during_copy",

@@ -51,6 +51,8 @@ pub(super) struct VolumeTracker {
     pub detector: FailoverPolicy,
     pub election: Election,
     pub elected_at: Option<Timestamp>,
+    /// Since when the waiting learner has been expected to rejoin without a session.
+    rejoin_expected_since: Option<Timestamp>,
     pub handover: HandoverPlanner,
     slow_replicas: SlowReplicaPolicy,
     pub repair: Repair,
@@ -67,6 +69,18 @@ pub(super) struct PendingCommand {
 impl PendingCommand {
     fn iter_servers(&self) -> impl Iterator<Item = ServerId> {
         self.reservations.iter().map(|(server_id, _)| *server_id)
+    }
+}
+
+impl VolumeTracker {
+    /// Returns false while `candidate` may rejoin from the primary's log, which a session would rule out.
+    fn poll_session_need(&mut self, view: &VolumeView, candidate: Option<Candidate>) -> bool {
+        let learner = candidate.and_then(|candidate| view.config.find_learner(candidate.replica_id));
+        let is_detached = |id| view.find_report().is_some_and(|report| report.detached_learners.contains(id));
+        let can_rejoin =
+            learner.is_some_and(|learner| learner.can_rejoin && !is_detached(&learner.location.replica_id));
+        self.rejoin_expected_since = can_rejoin.then(|| self.rejoin_expected_since.unwrap_or(view.now));
+        self.rejoin_expected_since.is_none_or(|since| view.has_passed(since + view.timeouts.rejoin))
     }
 }
 
@@ -221,6 +235,8 @@ impl VolumeReconciler {
                 None => None,
             }
         };
+        let needs_session = tracker.poll_session_need(&view, waiting_candidate);
+        waiting_candidate = waiting_candidate.filter(|_| needs_session);
         if let Some(candidate) = waiting_candidate {
             let copies = self.list_image_copies(&view, &candidate);
             let is_waiting = self.trackers.entry(volume_id).or_default().repair.image_wait.poll_copies(&view, &copies);

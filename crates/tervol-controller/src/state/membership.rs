@@ -58,7 +58,8 @@ fn validate_proposal(record: &VolumeRecord, sender: ServerId, proposal: &Members
         let Some(proof) = proposal.proof.filter(|proof| proof.replica_id == replica_id) else {
             return Err(format!("replica_id={replica_id} has no proof"));
         };
-        if is_fenced && !record.is_session_current(replica_id, proof.session) {
+        let is_rejoin = proof.is_rejoin() && config.find_learner(replica_id).is_some_and(|learner| learner.can_rejoin);
+        if is_fenced && !is_rejoin && !record.is_session_current(replica_id, proof.session) {
             return Err(format!("session_id={:x} of replica_id={replica_id} is stale", proof.session.id.0));
         }
     }
@@ -108,7 +109,8 @@ impl Transaction<'_> {
                 self.log_event(EventKind::Retirement, Some(&record.config.name), Some(location.server_id), detail);
                 continue;
             }
-            let detail = match proposal.evictions.iter().find(|eviction| eviction.replica_id == location.replica_id) {
+            let eviction = proposal.evictions.iter().find(|eviction| eviction.replica_id == location.replica_id);
+            let detail = match eviction {
                 Some(eviction) => format!("{detail}: {}", eviction.cause),
                 None if record.config.is_replica_rejected(location.replica_id) => {
                     format!("{detail}: the operator has kept another replica")
@@ -117,7 +119,8 @@ impl Transaction<'_> {
             };
             self.log_event(EventKind::Eviction, Some(&record.config.name), Some(location.server_id), detail);
             if !record.replicas[&location.replica_id].is_disk_replaced {
-                record.config.learners.push(Learner { is_disk_current: has_vote, ..Learner::new(location) });
+                let can_rejoin = eviction.is_some_and(|eviction| eviction.can_rejoin);
+                record.config.learners.push(Learner { is_disk_current: has_vote, can_rejoin, ..Learner::new(location) });
             }
         }
     }
@@ -127,6 +130,12 @@ impl Transaction<'_> {
         let learners = &mut record.config.learners;
         let index = learners.iter().position(|learner| learner.location.replica_id == proof.replica_id)?;
         record.config.members.push(Member { location: learners.remove(index).location, has_vote: true });
+        if proof.is_rejoin() {
+            let detail =
+                format!("replica_id={} has followed the log through lsn={}", proof.replica_id, proof.target_lsn);
+            self.log_replica_event(EventKind::Promotion, record, proof.replica_id, detail);
+            return Some(());
+        }
         record.config.recovery = None;
         let joined_revision = Some(Revision(self.allocate_id()));
         record.replicas.insert(
@@ -210,6 +219,7 @@ impl Transaction<'_> {
         for learner in &mut record.config.learners {
             learner.session_id = (learner.location.replica_id == replica_id).then_some(session_id);
             learner.source = source;
+            learner.can_rejoin &= learner.session_id.is_none();
             learner.was_member = record.replicas[&learner.location.replica_id].was_member();
         }
         record.increment_config_version();

@@ -178,6 +178,9 @@ impl Transaction<'_> {
             learner.location.address = address.to_owned();
             learner.is_disk_current &= disk_state == DiskState::Current;
             let session_id = learner.session_id.take();
+            if disk_state != DiskState::Current && std::mem::take(&mut learner.can_rejoin) {
+                record.increment_config_version();
+            }
             if session_id.is_some() {
                 record.increment_config_version();
                 self.log_replica_event(EventKind::SessionEnded, &record, replica_id, "the learner restarted".into());

@@ -50,9 +50,9 @@ impl Transaction<'_> {
             let lock = self.state.volume_locks.entry(*volume_id).or_default();
             let member_ids = config.members.iter().map(|member| member.location.replica_id);
             lock.member_ids.extend(member_ids.filter(|id| record.has_vote(*id) || record.is_voting_disk_absent(*id)));
-            if let Some(learner) = config.learners.iter().find(|learner| learner.session_id.is_some()) {
+            for learner in config.learners.iter().filter(|learner| learner.session_id.is_some() || learner.can_rejoin) {
                 lock.learner_ids.insert(learner.location.replica_id);
-                lock.required_id = config.primary.map(|primary| primary.replica_id);
+                lock.required_id = config.primary.map(|primary| primary.replica_id).or(lock.required_id);
             }
             lock.epoch = config.epoch.max(record.max_used_epoch.unwrap_or_default());
         }

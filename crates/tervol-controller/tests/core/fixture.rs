@@ -355,6 +355,7 @@ impl Fixture {
         let config = self.get_config();
         let unreachable_members = unreachable_servers.iter().map(|server_id| self.get_replica(*server_id)).collect();
         let report = VolumeReport {
+            detached_learners: Vec::new(),
             volume_id: config.volume_id,
             epoch: config.epoch,
             is_serving: true,

@@ -175,6 +175,7 @@ fn admit_fewest_survivors_first_within_slots() {
     let critical = configs.iter().rfind(|config| config.find_primary_location().unwrap().server_id != stalled).unwrap();
     let replica_id = critical.iter_locations().find(|location| location.server_id == stalled).unwrap().replica_id;
     let report = VolumeReport {
+        detached_learners: Vec::new(),
         volume_id: critical.volume_id,
         epoch: critical.epoch,
         is_serving: false,

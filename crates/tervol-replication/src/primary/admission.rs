@@ -100,6 +100,10 @@ impl Primary {
             return Ok(());
         }
         self.release_log(local);
+        if local.log.get_retained_bytes() > max_bytes {
+            self.membership.former_backups.detach_before(local.log.get_applied_lsn());
+            self.release_log(local);
+        }
         while local.log.get_retained_bytes() > max_bytes {
             let attached = self.peers.iter_mut().filter_map(|peer| Some((peer.link.get_required_lsn()?, peer)));
             let lagging = attached.filter(|(lsn, _)| *lsn < local.log.get_applied_lsn());
@@ -120,7 +124,12 @@ impl Primary {
     }
 
     pub(super) fn release_log(&self, local: &mut LocalState) {
-        let required_lsn = self.peers.iter().filter_map(|peer| peer.link.get_required_lsn()).min();
+        let required_lsn = self
+            .peers
+            .iter()
+            .filter_map(|peer| peer.link.get_required_lsn())
+            .chain(self.membership.former_backups.iter_required_lsns())
+            .min();
         local.log.release_through(required_lsn.unwrap_or(Lsn(u64::MAX)));
     }
 }

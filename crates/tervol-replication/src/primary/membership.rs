@@ -2,11 +2,12 @@
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ConfigVersion, ControlRequest, Eviction, Lsn, MembershipProposal, Proof, REPLICA_COUNT, ReplicaId, Timestamp,
-    VolumeConfig,
+    ConfigVersion, ControlRequest, Eviction, EvictionCause, Lsn, MembershipProposal, Proof, REPLICA_COUNT, ReplicaId,
+    Timestamp, VolumeConfig,
 };
 
 use super::Peer;
+use super::former_backups::FormerBackups;
 use crate::link::{FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::{Context, Job, JobTag, ServerState};
@@ -28,6 +29,7 @@ pub(super) struct Membership {
     members: Vec<ReplicaId>,
     change: Option<Change>,
     was_sole_voter: bool,
+    pub former_backups: FormerBackups,
     pub is_retirement_allowed: bool,
 }
 
@@ -41,14 +43,14 @@ fn compute_set_quorum(members: &[ReplicaId], get_value: impl Fn(ReplicaId) -> u6
 }
 
 /// Returns `own_value` for the primary, and 0 for a replica without a vote.
-fn get_vote(
+fn get_vote<'a>(
     local: &LocalState,
-    peers: &[Peer],
+    mut peers: impl Iterator<Item = &'a Peer>,
     id: ReplicaId,
     own_value: u64,
     get_value: &impl Fn(&FollowerLink) -> u64,
 ) -> u64 {
-    match peers.iter().find(|peer| peer.link.endpoint.replica_id == id) {
+    match peers.find(|peer| peer.link.endpoint.replica_id == id) {
         _ if id == local.replica_id => own_value,
         Some(peer) if peer.has_vote => get_value(&peer.link),
         _ => 0,
@@ -56,14 +58,25 @@ fn get_vote(
 }
 
 fn list_evictions(server: &ServerState, peers: &[Peer]) -> Vec<Eviction> {
-    let find_eviction =
-        |peer: &Peer| Some(Eviction { replica_id: peer.link.endpoint.replica_id, cause: peer.find_failure(server)? });
+    let find_eviction = |peer: &Peer| {
+        let cause = peer.find_failure(server)?;
+        let can_rejoin =
+            cause == EvictionCause::Silent && peer.link.state != LinkState::Detached && server.limits.rejoin_bytes > 0;
+        Some(Eviction { replica_id: peer.link.endpoint.replica_id, cause, can_rejoin })
+    };
     peers.iter().filter(|peer| peer.rebuild.is_none()).filter_map(find_eviction).collect()
 }
 
 impl Membership {
     pub fn new(election_time: Timestamp) -> Self {
-        Self { election_time, members: Vec::new(), change: None, was_sole_voter: false, is_retirement_allowed: false }
+        Self {
+            election_time,
+            members: Vec::new(),
+            change: None,
+            was_sole_voter: false,
+            former_backups: FormerBackups::default(),
+            is_retirement_allowed: false,
+        }
     }
 
     pub fn apply_config(&mut self, config: &VolumeConfig) {
@@ -89,7 +102,7 @@ impl Membership {
         own_value: u64,
         get_value: impl Fn(&FollowerLink) -> u64,
     ) -> u64 {
-        let get_value = |id| get_vote(local, peers, id, own_value, &get_value);
+        let get_value = |id| get_vote(local, peers.iter().chain(&self.former_backups.peers), id, own_value, &get_value);
         let current = compute_set_quorum(&self.members, get_value);
         match &self.change {
             Some(change) if !mutation::is_enabled(Mutation::SkipJointMembership) => {
@@ -120,7 +133,8 @@ impl Membership {
         self.change.take_if(|change| {
             !change.is_proposed && server.now - change.start_time > server.timeouts.membership_change
         });
-        let plan = self.change.is_none().then(|| self.plan_change(local, server, peers)).flatten();
+        let required_lsn = local.log.get_commit_lsn().max(epoch_start_lsn);
+        let plan = self.change.is_none().then(|| self.plan_change(local, server, peers, required_lsn)).flatten();
         // Only a controller can end a proposed eviction, and until then the evicted member counts in no quorum.
         let plan = plan.filter(|(_, proof)| proof.is_some() || context.server.probe_controller(context.io));
         let server = &*context.server;
@@ -128,9 +142,9 @@ impl Membership {
             self.change = Some(Change {
                 members,
                 proof,
-                evictions: list_evictions(server, peers),
+                evictions: if proof.is_none() { list_evictions(server, peers) } else { Vec::new() },
                 config_version: local.config.config_version,
-                required_lsn: local.log.get_commit_lsn().max(epoch_start_lsn),
+                required_lsn,
                 start_time: server.now,
                 is_proposed: false,
             });
@@ -138,7 +152,11 @@ impl Membership {
         let Some(change) = &mut self.change else { return };
         if !change.is_proposed {
             let own_lsn = local.log.get_acknowledged_lsn().0;
-            let get_lsn = |id| get_vote(local, peers, id, own_lsn, &|link| link.acknowledged_lsn.0);
+            let get_lsn = |id| {
+                get_vote(local, peers.iter().chain(&self.former_backups.peers), id, own_lsn, &|link| {
+                    link.acknowledged_lsn.0
+                })
+            };
             // Nothing forces a healthy member out, so it waits until all the others hold what it holds.
             let is_retirement = peers.iter().any(|peer| {
                 peer.is_healthy_backup(server)
@@ -147,6 +165,8 @@ impl Membership {
             });
             if compute_set_quorum(&change.members, get_lsn) < change.required_lsn.0
                 || (is_retirement && change.members.iter().any(|id| get_lsn(*id) < change.required_lsn.0))
+                || change.proof.is_some_and(|proof| proof.is_rejoin() && get_lsn(proof.replica_id) < proof.target_lsn.0)
+                    && !mutation::is_enabled(Mutation::RejoinWithoutLog)
             {
                 return;
             }
@@ -181,13 +201,17 @@ impl Membership {
         local: &LocalState,
         server: &ServerState,
         peers: &[Peer],
+        required_lsn: Lsn,
     ) -> Option<(Vec<ReplicaId>, Option<Proof>)> {
         let iter_backups = || peers.iter().filter(|peer| peer.rebuild.is_none());
         let iter_rebuilds = || peers.iter().filter_map(|peer| peer.rebuild.as_ref());
         let has_failed = |peer: &&Peer| peer.find_failure(server).is_some();
-        if let Some(proof) = iter_rebuilds().find_map(|rebuild| rebuild.get_proof())
-            && self.members.len() < local.config.get_max_member_count()
-            && iter_backups().all(|peer| !has_failed(&peer))
+        let rebuild_proof = iter_rebuilds().find_map(|rebuild| rebuild.get_proof());
+        // A rejoin needs no commit, so it does not wait for the eviction of a failed backup.
+        if self.members.len() < local.config.get_max_member_count()
+            && let Some(proof) = rebuild_proof
+                .filter(|_| iter_backups().all(|peer| !has_failed(&peer)))
+                .or_else(|| self.former_backups.find_proof(local, server, required_lsn))
         {
             return Some(([&self.members[..], &[proof.replica_id]].concat(), Some(proof)));
         }

@@ -7,6 +7,7 @@ mod comparison;
 mod comparison_retries;
 mod conversion;
 mod divergence;
+mod former_backups;
 mod frontend;
 mod guest_requests;
 mod hedging;
@@ -166,6 +167,7 @@ impl Primary {
         snapshots::release_image(local, context);
         let config = &local.config;
         self.membership.apply_config(config);
+        self.membership.former_backups.apply_config(local, context.server, &mut self.peers);
         self.peers.retain_mut(|peer| {
             let replica_id = peer.link.endpoint.replica_id;
             let session = peer.link.endpoint.session;
@@ -220,7 +222,8 @@ impl Primary {
             (endpoint.replica_id, endpoint.server_id) == (message.replica_id, source)
                 && (endpoint.session == message.session || !is_session_checked)
         }) else {
-            context.server.counters.stale_session_messages_at_primary += 1;
+            let is_handled = self.membership.former_backups.handle_message(local, context, source, &message);
+            context.server.counters.stale_session_messages_at_primary += u64::from(!is_handled);
             return;
         };
         peer.link.record_receipt(context.server.now);
@@ -465,8 +468,10 @@ impl Primary {
         // Backups keep what any member may lack, in case one of them is elected.
         let members =
             self.peers.iter().filter(|peer| peer.rebuild.as_ref().is_none_or(|rebuild| rebuild.get_proof().is_some()));
-        let released_lsn =
-            members.filter_map(|peer| peer.link.get_required_lsn()).fold(log.get_durable_lsn(), Lsn::min);
+        let released_lsn = members
+            .filter_map(|peer| peer.link.get_required_lsn())
+            .chain(self.membership.former_backups.iter_required_lsns())
+            .fold(log.get_durable_lsn(), Lsn::min);
         let retention_bytes = self.get_retention_bytes(context.server);
         let is_rebuilding = self.peers.iter().any(|peer| peer.rebuild.is_some());
         for Peer { link, rebuild, .. } in &mut self.peers {
@@ -480,17 +485,10 @@ impl Primary {
                     }
                     rebuild.send_log(local, context, link, retention_bytes);
                 }
-                None if link.state == LinkState::Streaming => link.send_records(log, context, u64::MAX, Clone::clone),
-                None if is_heartbeat => {
-                    let message = PrimaryMessage::MatchLog {
-                        history: log.compute_retained_history(),
-                        last_lsn: log.get_last_lsn(),
-                    };
-                    link.endpoint.send(context, Lane::Foreground, message);
-                }
-                None => {}
+                None => link.send_to_backup(log, context, u64::MAX),
             }
         }
+        self.membership.former_backups.send_records(local, context, self.saved_lsn, is_heartbeat);
     }
 
     pub fn get_request_bytes(&self) -> u64 {
@@ -514,6 +512,7 @@ impl Primary {
                 && self.membership.is_redundant()
                 && self.can_commit(local, server),
             unreachable_members: unreachable.map(|peer| peer.link.endpoint.replica_id).collect(),
+            detached_learners: self.membership.former_backups.list_detached_ids(),
             throttle: self.throttle_monitor.get_throttle(),
             checksum_conversion: self.conversion.get_progress(local),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),

@@ -16,6 +16,8 @@ pub struct ReplicationLimits {
     pub window_bytes: u64,
     /// Bound on the hedged reads that do not help, as a share of the bytes that a guest reads. Zero disables hedging.
     pub hedged_read_percent: u64,
+    /// An evicted backup can rejoin from the log while it lacks fewer saved bytes than this.
+    pub rejoin_bytes: u64,
 }
 
 impl Default for ReplicationLimits {
@@ -25,6 +27,7 @@ impl Default for ReplicationLimits {
             server_retention_bytes: 512 << 20,
             window_bytes: 16 << 20,
             hedged_read_percent: 2,
+            rejoin_bytes: 1 << 20,
         }
     }
 }

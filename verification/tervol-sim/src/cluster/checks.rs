@@ -249,6 +249,7 @@ impl Simulation {
                     let proof = proposal.proof.expect("a promotion has a proof");
                     let has_shared_files = self.has_shared_files(&member.location);
                     self.statistics.add_count("promotions_with_shared_files", has_shared_files.into());
+                    self.statistics.add_count("rejoins", proof.is_rejoin().into());
                     self.checker.proven_lsns.insert(proof.replica_id, proof.target_lsn);
                     if let Err(difference) = self.check_promotion(volume_id, &member.location, proof) {
                         let replica_id = proof.replica_id;

@@ -136,6 +136,10 @@ impl Simulation {
                 Err(Difference::Detected(difference)) => (difference, false),
                 Err(difference) => return Err(difference),
             };
+        // Like a member, a replica that rejoins has read nothing, so it may have damage that no one has found yet.
+        if proof.is_rejoin() && (server.is_corrupted || server.replacement_time.is_some()) {
+            return Ok(());
+        }
         let Some(history) = history else { return Err(Difference::Detected(difference)) };
         let has_target = || {
             let last = open_audit().and_then(|audit| audit.find_last_position(replica_id));

@@ -47,6 +47,7 @@ mod proof;
 mod read_probes;
 mod recovery;
 mod regressions;
+mod rejoins;
 mod repairs;
 mod restored_controllers;
 mod resumption;

@@ -160,6 +160,9 @@ define_mutation_tests! {
         (restored_controllers::promote_no_learner_without_witnesses, ChangeUndone { .. });
         (restored_controllers::lose_no_write_after_unwitnessed_session, ChangeUndone { .. });
     }
+    remove_log_of_rejoin: RejoinWithoutLog {
+        (crate::rejoins::rejoin_with_missed_writes, ReplicaDiffers { .. });
+    }
     remove_volume_locks: SkipVolumeLocks {
         (restored_controllers::lose_no_write_after_unwitnessed_promotion, ChangeUndone { .. });
         (restored_controllers::lose_no_write_after_unwitnessed_failover, ChangeUndone { .. });

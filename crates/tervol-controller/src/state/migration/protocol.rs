@@ -28,7 +28,7 @@ convert_structs! {
 
     IoLimits { max_iops, max_bytes_per_second, is_sharing_disabled };
 
-    Learner { location, session_id, source, recopy_regions } added { was_member: true, is_disk_current: false };
+    Learner { location, session_id, source, recopy_regions } added { was_member: true, is_disk_current: false, can_rejoin: false };
 
     Member { location, has_vote };
 
