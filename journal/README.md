@@ -17,6 +17,8 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Rolling upgrades](rolling-upgrade.md)
 - [Adding and removing controllers](controller-membership.md)
 - [No authority for restored controllers](controller-authority.md)
+- [Rejoining from the log](rejoin.md)
+- [Resuming after an outage](outages.md)
 - [The CPU cost of a busy volume](cpu-cost.md)
 - [Data path speed](data-path.md)
 - [Dead space](dead-space.md)

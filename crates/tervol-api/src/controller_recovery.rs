@@ -84,8 +84,22 @@ pub fn format_server_names(names: &[String]) -> String {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ResumeRequest {
-    /// Must include every server that the lock lists.
+    /// The servers to continue without. To unlock the controllers, it must include every server that the lock lists.
     pub omitted_servers: Vec<String>,
+}
+
+/// What waits for absent servers. While `lock` is set, it includes volumes that may turn out to need no operator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ResumptionPlan {
+    pub lock: Option<ControllerLock>,
+    /// The servers that the volumes wait for. They are offline, or run without their disks.
+    pub absent_servers: Vec<String>,
+    /// They lose no acknowledged write if the disks of their other replicas are intact.
+    pub waiting_volumes: Vec<String>,
+    /// They need a forced recovery.
+    pub volumes_without_quorum: Vec<String>,
+    /// The restarts of these servers are not committed yet, and can add volumes.
+    pub registering_server_count: usize,
 }
 
 /// A volume that is not reconstructed, or has replicas outside its config. Their servers keep them.

@@ -84,6 +84,9 @@ pub struct ServerStatus {
     pub host: String,
     pub rack: String,
     pub is_online: bool,
+    /// Counts the starts of the server on its disk.
+    #[serde(default)]
+    pub boot_generation: u64,
     pub is_disk_full: bool,
     pub is_disk_stalled: bool,
     /// Much slower than its peers. It gets no primaries or replicas, and is drained if it stays slow.

@@ -337,6 +337,15 @@ impl AttachedVolume {
         if self.role == Role::TakingOver {
             self.request_takeover(outputs);
         }
+        if self.primary.is_none() && now > self.outage_start && self.last_saved > Position::default() {
+            let StreamId { epoch, generation, .. } = self.stream_id;
+            outputs.send_control(ControlRequest::SavedPosition {
+                volume_id,
+                epoch,
+                generation,
+                position: self.last_saved,
+            });
+        }
         // The controller pushes each new config, but that message may be lost. It also answers a stale suspicion with one.
         if self.detector.is_config_suspected() || self.primary.is_none() {
             outputs.send_control(ControlRequest::GetVolume { volume_id });

@@ -21,6 +21,18 @@ pub enum ControlRequest {
     Register(#[n(0)] Registration),
     #[n(2)]
     SealReport(#[n(0)] SealReport),
+    /// From the holder of a volume during an election. It has accepted no later write, and accepts none before `epoch`.
+    #[n(50)]
+    SavedPosition {
+        #[n(0)]
+        volume_id: VolumeId,
+        #[n(1)]
+        epoch: Epoch,
+        #[n(2)]
+        generation: crate::AttachmentGeneration,
+        #[n(3)]
+        position: Position,
+    },
     /// From a backup or a gateway whose primary does not answer, or from a primary that resigns.
     #[n(3)]
     SuspectPrimary {

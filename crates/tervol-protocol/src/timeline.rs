@@ -29,4 +29,7 @@ pub struct ControllerPosition {
     pub cluster_id: crate::ClusterId,
     #[n(1)]
     pub position: TimelinePosition,
+    /// Set if this boot has acknowledged nothing since, and none of its members was unconfirmed.
+    #[n(2)]
+    pub stopped_boot_id: Option<crate::BootId>,
 }

@@ -39,8 +39,8 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// `is_recovered` is true if `stored` was written by an earlier process.
-    pub fn new(context: &mut Context, stored: StoredReplica, is_recovered: bool, config: VolumeConfig) -> Self {
+    /// `is_confirmed` is false if `stored` may lack records that an earlier process has acknowledged.
+    pub fn new(context: &mut Context, stored: StoredReplica, is_confirmed: bool, config: VolumeConfig) -> Self {
         let mut log = Log::new(stored.applied, stored.state, stored.unapplied);
         log.extend_history(&stored.header.epoch_history);
         let local = LocalState {
@@ -51,7 +51,7 @@ impl Replica {
             config,
             log,
             led_epoch: None,
-            is_confirmed: !is_recovered,
+            is_confirmed,
             damage_deadline: context.server.now,
             has_found_damage: false,
         };

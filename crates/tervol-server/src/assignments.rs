@@ -38,6 +38,8 @@ pub(crate) struct Assignments {
     unclaimed_ids: BTreeSet<ReplicaId>,
     /// The unclaimed replicas that ran until this server got another replica of their volume. Only a restart can run them.
     displaced: BTreeMap<ReplicaId, InventoryEntry>,
+    /// The WAL ends with the stop record of the previous boot, so it has everything that was ever acknowledged.
+    pub is_log_complete: bool,
 }
 
 impl Assignments {
@@ -64,6 +66,7 @@ impl Assignments {
             awaited_revision: None,
             unclaimed_ids: BTreeSet::new(),
             displaced: BTreeMap::new(),
+            is_log_complete: false,
         }
     }
 
@@ -123,7 +126,23 @@ impl Assignments {
             && self.position.is_none_or(|stored| stored.revision < position.revision)
         {
             self.position = Some(position);
-            set.effects.store.set_controller_position(ControllerPosition { cluster_id, position });
+            set.effects.store.set_controller_position(ControllerPosition {
+                cluster_id,
+                position,
+                stopped_boot_id: None,
+            });
+        }
+    }
+
+    /// The shard must send nothing after this call.
+    pub fn log_stop(&self, set: &ReplicaSet) {
+        let is_confirmed = match self.is_received() {
+            true => !set.replicas.values().any(Replica::is_unconfirmed_member) && self.recovered.is_empty(),
+            false => self.is_log_complete,
+        };
+        if let Some((cluster_id, position)) = self.cluster_id.zip(self.position).filter(|_| is_confirmed) {
+            let stopped_boot_id = Some(set.server.boot_id);
+            set.effects.store.set_controller_position(ControllerPosition { cluster_id, position, stopped_boot_id });
         }
     }
 
@@ -297,7 +316,7 @@ impl Assignments {
             return set.deliver(volume_id, |replica, context| replica.handle_config(context, config));
         }
         let recovered = self.recovered.remove(&replica_id);
-        let is_recovered = recovered.is_some();
+        let is_confirmed = recovered.is_none() || self.is_log_complete;
         let stored = match recovered {
             Some(stored) => stored,
             None => match create_stored_replica(set, replica_id, &config) {
@@ -306,7 +325,7 @@ impl Assignments {
             },
         };
         set.insert_replica(ReplicaKey { volume_id, replica_id }, |context| {
-            Replica::new(context, stored, is_recovered, config)
+            Replica::new(context, stored, is_confirmed, config)
         });
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{ControlCommand, Message, NetworkOutput, Node, NodeId, ServerId, TimelinePosition, Timestamp};
 use tervol_replication::{Counters, ServerState, Timeouts};
 use tervol_storage::{DiskQueue, Recovery, Store, StoreError, StoreOptions};
@@ -51,6 +52,7 @@ pub struct ShardCore {
     open_task: TaskSet<Result<(Store, Recovery), StoreError>>,
     running: Option<RunningServer>,
     fatal_error: Option<ServerError>,
+    is_stopping: bool,
 }
 
 impl ShardCore {
@@ -70,6 +72,7 @@ impl ShardCore {
             open_task,
             running: None,
             fatal_error: None,
+            is_stopping: false,
         }
     }
 
@@ -96,6 +99,16 @@ impl ShardCore {
     /// [`Node::poll_network_output`] sets these messages aside, because only the coordinator reaches the controller.
     pub fn poll_controller_message(&mut self) -> Option<Message> {
         self.controller_messages.pop_front()
+    }
+
+    /// Ends all output, and logs the stop. Returns whether the process may exit.
+    pub fn poll_stop(&mut self) -> bool {
+        let was_stopping = std::mem::replace(&mut self.is_stopping, true);
+        let Some(running) = &self.running else { return true };
+        if !was_stopping {
+            running.assignments.log_stop(&running.set);
+        }
+        running.set.effects.store.request_wal_witness()
     }
 
     fn start_running(&mut self, store: Store, recovery: Recovery, now: Timestamp) {
@@ -178,11 +191,15 @@ impl RunningServer {
         let mut server = ServerState::new(options.boot_id, options.failure_timeout, options.limits);
         server.set_time(now);
         server.record_own_stall();
+        let mut assignments = Assignments::new(ServerId::from_name(&options.name), replicas, controller_position);
+        let stopped_boot_id = controller_position.and_then(|stored| stored.stopped_boot_id);
+        assignments.is_log_complete = stopped_boot_id.is_some_and(|boot_id| recent_boot_ids.get(1) == Some(&boot_id))
+            || mutation::is_enabled(Mutation::AssumeCleanStop);
         let mut store_task = TaskSet::new();
         store_task.spawn(store.run());
         Self {
             set: ReplicaSet::new(server, Effects::new(store)),
-            assignments: Assignments::new(ServerId::from_name(&options.name), replicas, controller_position),
+            assignments,
             history: DiskHistory { disk_id, boot_generation, recent_boot_ids, wal_position },
             scrubber: Scrubber::new(options.scrub, now),
             clone_tasks: CloneTasks::new(),
@@ -376,6 +393,9 @@ impl Node for ShardCore {
 
     fn poll_network_output(&mut self) -> Option<NetworkOutput> {
         let RunningServer { set, .. } = self.running.as_mut().filter(|_| self.fatal_error.is_none())?;
+        if self.is_stopping {
+            set.effects.outputs.clear();
+        }
         loop {
             let output = set.effects.outputs.pop_front()?;
             match output {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use tervol_protocol::{GuestRequest, GuestRequestBody, Message, Node, NodeId, Operation, Timestamp};
-use tervol_storage::{DataDirectory, DiskQueue, FileDisk, Store, StoreError};
+use tervol_storage::{DataDirectory, DiskQueue, FileDisk, StoreError};
 use tervol_transport::{Network, NetworkEvent, ShardAcceptor};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -104,14 +104,14 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         }
         if stop_sender.is_some() {
             events.clear();
-            core.get_store().map(Store::request_wal_witness);
+            core.poll_stop();
         }
         events.drain(..count_batch_events(&events)).for_each(|event| event.deliver_to(&mut core, now));
         let deadline = core.advance(now);
         if let Some(error) = core.get_fatal_error() {
             return Err(RuntimeError::Fatal(error.format_message(shard)));
         }
-        if stop_sender.take_if(|_| core.get_store().is_none_or(Store::request_wal_witness)).is_some() {
+        if stop_sender.take_if(|_| core.poll_stop()).is_some() {
             return std::future::pending().await;
         }
         // What has the longer path starts first: a backup's copy before the local WAL write, a read before its probe.

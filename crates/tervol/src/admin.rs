@@ -12,6 +12,8 @@ mod image;
 mod limits;
 mod rebuild;
 mod recovery;
+mod restart;
+mod resume;
 mod retention;
 mod server;
 mod snapshot;

@@ -20,7 +20,7 @@ mod tests {
     use super::*;
 
     /// The last word of each command that changes something or runs a process. Any other command reads.
-    const ACTION_NAMES: &str = "accept admit discard discard-replicas finish resume \
+    const ACTION_NAMES: &str = "accept admit discard discard-replicas finish restart resume \
         init prune start protect purge restore undo-rollback unprotect \
         activate add attach clone completions finalize cordon create create-authority delete \
         clone-group create-group delete-group rollback-group \

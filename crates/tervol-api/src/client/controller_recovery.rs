@@ -31,6 +31,15 @@ impl ApiClient {
         self.send_request(Method::POST, "controller-recovery/completion", |request| request).await
     }
 
+    pub async fn get_resumption_plan(&self) -> Result<crate::ResumptionPlan, ClientError> {
+        self.send_request(Method::GET, "volume-resumption", |request| request).await
+    }
+
+    pub async fn resume_volumes(&self, omitted_servers: Vec<String>) -> Result<(), ClientError> {
+        let body = ResumeRequest { omitted_servers };
+        self.send_request(Method::POST, "volume-resumption", |request| request.json(&body)).await
+    }
+
     pub async fn resume_controllers(&self, omitted_servers: Vec<String>) -> Result<(), ClientError> {
         let body = ResumeRequest { omitted_servers };
         self.send_request(Method::POST, "controller-recovery/resumption", |request| request.json(&body)).await

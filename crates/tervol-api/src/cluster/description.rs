@@ -161,7 +161,7 @@ impl ClusterStatus {
         let entry = if min_in_sync_count < 2 { "TervolVolumeAtRisk" } else { "TervolVolumeUnavailable" };
         let recovery = volumes.clone().find(|volume| volume.needs_recovery).map(|volume| {
             format!(
-                "Run `tervol volume recover {}`, and likewise for each volume that needs a forced recovery",
+                "Run `tervol recovery resume` for all volumes that need a forced recovery, or `tervol volume recover {}`",
                 volume.name
             )
         });

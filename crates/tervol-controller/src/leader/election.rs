@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{Epoch, Position, ReplicaId, SealReport, Timestamp};
+use tervol_protocol::{AttachmentGeneration, Epoch, Position, ReplicaId, SealReport, Timestamp};
 
 use super::failover::FailoverPolicy;
 use super::servers::{Reservation, Resource};
@@ -20,6 +20,8 @@ pub(super) struct Election {
     /// Since when some member could be elected.
     electable_since: Option<Timestamp>,
     pending_clone_since: Option<Timestamp>,
+    /// The holder's last saved write, as it reported it in the election of an epoch.
+    pub saved_position: Option<(Epoch, AttachmentGeneration, Position)>,
 }
 
 /// Returns whether the member's log ends before the record that its last promotion proved, so its disk is an old copy.
@@ -42,7 +44,7 @@ impl Election {
     /// `report` must be valid for the current election.
     pub fn record_report(&mut self, report: SealReport) {
         if self.epoch != report.epoch {
-            *self = Self { epoch: report.epoch, ..Self::default() };
+            *self = Self { epoch: report.epoch, saved_position: self.saved_position, ..Self::default() };
         }
         self.reports.insert(report.replica_id, report);
     }
@@ -117,15 +119,37 @@ impl Election {
         Some((Command::Elect { winner, reports: self.reports.values().copied().collect() }, vec![reservation]))
     }
 
+    /// Returns whether a quorum of `reports` has every saved record, even if their logs have lost their ends. A registration
+    /// has checked each WAL through its recorded position, and the holder knows its own writes.
+    fn has_all_saved_records(&self, view: &VolumeView) -> bool {
+        let is_wal_checked = |replica_id: &ReplicaId| {
+            let server_id = view.record.find_server(*replica_id).expect("a valid report is from a member");
+            let revisions = view.state.get_servers()[&server_id].wal_revision.zip(view.record.activity_revision);
+            revisions.is_some_and(|(wal, activity)| wal >= activity)
+                || mutation::is_enabled(Mutation::IgnoreWalRevision)
+        };
+        let has_guest_writes = match view.config.attachment {
+            // A fenced gateway may have saved writes through a primary that had not learned of the fence.
+            None => view.record.fences.iter_gateways().next().is_none(),
+            Some(holder) => self.saved_position.is_some_and(|(epoch, generation, position)| {
+                (epoch, generation) == (view.config.epoch, holder.generation)
+                    && (self.reports.values().any(|report| report.position >= position)
+                        || mutation::is_enabled(Mutation::IgnoreGatewayPosition))
+            }),
+        };
+        has_guest_writes && self.reports.keys().all(is_wal_checked)
+    }
+
     /// Returns the reports of the members that are known to hold every committed record.
     ///
     /// A restarted member cannot prove that its disk has everything that it acknowledged. A quorum that depends on one
-    /// therefore needs the reports of all expected voters, without a timeout.
+    /// therefore needs the reports of all expected voters, or other evidence, or the operator. No timeout ends that wait.
     fn list_electable(&self, view: &VolumeView) -> Vec<SealReport> {
         let quorum = compute_seal_quorum(view.config);
         let is_collection_complete = self.reports.len() >= quorum
             && (view.config.is_new
                 || mutation::is_enabled(Mutation::SkipVoterWait)
+                || self.has_all_saved_records(view)
                 || view.iter_expected_voters().all(|voter| self.reports.contains_key(&voter.replica_id)));
         let is_electable = |candidate: &SealReport| {
             let iter_supporters = || self.reports.values().filter(|report| report.position <= candidate.position);

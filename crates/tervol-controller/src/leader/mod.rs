@@ -25,12 +25,14 @@ mod path_test;
 mod performance;
 mod placement;
 mod progress;
+mod racks;
 mod rebalance;
 mod recovery;
 mod registration;
 mod repair;
 mod requests;
 mod resend_budget;
+mod resumption;
 mod retention;
 mod server_gate;
 mod servers;
@@ -184,6 +186,9 @@ impl Leader {
         if applied.is_resumed {
             self.gate.remove_lock();
         }
+        if let Command::ResumeVolumes(volumes) = command {
+            self.volumes.mark_volumes_dirty(volumes.iter().map(|(volume_id, _)| *volume_id));
+        }
         if let Command::UnlockVolumes { volumes, .. } = command {
             let unsettled_ids =
                 volumes.iter().map(|(id, _)| id).filter(|id| state.get_unsettled_volumes().contains(id));
@@ -239,6 +244,10 @@ impl Leader {
             self.mark_server_dirty(state, server_id);
         }
         self.apply_slowness_changes(state);
+        if let Some((settled_racks, volume_ids)) = racks::SettledRacks::count_racks(self.observe_cluster(now, state)) {
+            self.servers.settled_racks = settled_racks;
+            self.volumes.mark_volumes_dirty(volume_ids);
+        }
         self.servers.monitor.send_due_pings(now, &mut self.outbox);
         if let Some(command) = self.servers.collect_wal_positions(now, state) {
             self.outbox.propose(command);

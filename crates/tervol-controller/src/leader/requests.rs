@@ -110,7 +110,7 @@ impl Leader {
         }
         self.record_space(now, state, server_id, &mut heartbeat);
         self.record_server_return(now, server_id);
-        let has_changed = self.servers.record_heartbeat(now, server_id, heartbeat);
+        let has_changed = self.servers.record_heartbeat(now, server_id, heartbeat, fingerprints.0 == fingerprints.1);
         if has_changed {
             if is_first_contact
                 && server.mode == ServerMode::Active
@@ -333,6 +333,14 @@ impl Leader {
                     self.record_suspicion(now, state, config, source, is_provisional);
                 } else {
                     self.outbox.send_volume(state, source, volume_id);
+                }
+            }
+            ControlRequest::SavedPosition { volume_id, epoch, generation, position } => {
+                let holder = Some(Attachment { gateway_id, generation });
+                if find_attached_config(volume_id)
+                    .is_some_and(|config| (config.epoch, config.attachment) == (epoch, holder))
+                {
+                    self.volumes.mark_dirty(volume_id).election.saved_position = Some((epoch, generation, position));
                 }
             }
             ControlRequest::ListSnapshots { request_id, name } => {

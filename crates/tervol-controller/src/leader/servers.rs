@@ -6,8 +6,8 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tervol_protocol::{
-    BootId, Heartbeat, NetworkOutput, NodeId, PING_INTERVAL, PeerMonitor, RebuildSettings, Registration, ServerId,
-    Timestamp, VolumeId, VolumeReport,
+    BootId, Heartbeat, NetworkOutput, NodeId, PING_INTERVAL, PeerMonitor, RebuildSettings, Registration, Revision,
+    ServerId, Timestamp, VolumeId, VolumeReport,
 };
 
 use super::ledger::SpaceAccount;
@@ -52,6 +52,8 @@ pub(super) struct ServerObservation {
     pub space: SpaceAccount,
     space_logged_at: Option<Timestamp>,
     pub wal_positions: tervol_protocol::WalPositions,
+    /// The value of `ServerRecord::wal_revision` for `wal_positions`.
+    wal_revision: Option<Revision>,
     pub reports: BTreeMap<VolumeId, VolumeReport>,
     /// From the last heartbeat of a boot that has its assignments. Until then, all of the server's volumes.
     pub unconfirmed_volumes: BTreeSet<VolumeId>,
@@ -118,6 +120,7 @@ pub(super) struct ServerTable {
     /// Sorted by key.
     observations: IndexMap<ServerId, ServerObservation, FxBuildHasher>,
     pub performance: PerformanceTable,
+    pub settled_racks: super::racks::SettledRacks,
     /// The value at the last sweep.
     free_bytes_per_replica: u64,
     /// The last sweep that found a mass outage.
@@ -146,6 +149,7 @@ impl ServerTable {
             next_outage_record_at: now + timeouts.failure,
             observations,
             performance: PerformanceTable::new(now, state),
+            settled_racks: Default::default(),
             free_bytes_per_replica: 0,
             mass_outage_at: None,
             monitor: PeerMonitor::new(timeouts.failure, Duration::ZERO, PING_INTERVAL),
@@ -252,6 +256,7 @@ impl ServerTable {
         server.online_since = now;
         server.space.record_registration(registration);
         server.wal_positions = registration.wal_positions.clone();
+        server.wal_revision = None;
         server.reports.clear();
         server.sent_settings = None;
     }
@@ -268,8 +273,17 @@ impl ServerTable {
     }
 
     /// Returns whether the server's availability changed. `heartbeat` must come from the registered boot.
-    pub fn record_heartbeat(&mut self, now: Timestamp, server_id: ServerId, heartbeat: Heartbeat) -> bool {
+    pub fn record_heartbeat(
+        &mut self,
+        now: Timestamp,
+        server_id: ServerId,
+        heartbeat: Heartbeat,
+        has_all_configs: bool,
+    ) -> bool {
         let server = &mut self.observations[&server_id];
+        if has_all_configs && heartbeat.has_assignments && heartbeat.unconfirmed_volumes.is_empty() {
+            server.wal_revision = server.wal_revision.max(Some(heartbeat.holdings.position.revision));
+        }
         let was_online = server.is_online();
         server.record_contact(now, heartbeat.is_disk_stalled);
         server.wal_positions.advance_to(&heartbeat.wal_positions);
@@ -411,9 +425,12 @@ impl ServerTable {
         }
         self.next_wal_batch_at = now + self.timeouts.wal_batch_interval;
         let positions: Vec<_> = (state.get_servers().iter().zip(self.iter_observations()))
-            .filter(|((_, record), server)| record.registration.wal_positions.is_behind(&server.wal_positions))
+            .filter(|((_, record), server)| {
+                record.registration.wal_positions.is_behind(&server.wal_positions)
+                    || record.wal_revision < server.wal_revision
+            })
             .map(|((server_id, record), server)| {
-                (*server_id, record.registration.boot_id, server.wal_positions.clone())
+                (*server_id, record.registration.boot_id, server.wal_positions.clone(), server.wal_revision)
             })
             .collect();
         (!positions.is_empty()).then_some(Command::RecordWalPositions(positions))

@@ -198,6 +198,7 @@ impl<'a> StatusReader<'a> {
             host: record.registration.host.clone(),
             rack: record.registration.rack.clone(),
             is_online: server.is_online(),
+            boot_generation: record.registration.boot_generation,
             is_disk_full: server.space.is_full(),
             is_disk_stalled: server.is_disk_stalled,
             is_slow: self.leader.servers.performance.is_slow(server_id),

@@ -76,11 +76,14 @@ impl<'a> VolumeView<'a> {
     }
 
     /// Yields the members that may still report, including those that regain their votes with their absent disks. Only the
-    /// operator can declare a server or its disk lost, by removing the server.
+    /// operator can declare a server or its disk lost, by removing the server or by resuming the volume.
     pub fn iter_expected_voters(&self) -> impl Iterator<Item = &'a ReplicaLocation> {
-        let is_expected = |Member { location, has_vote }: &&Member| match self.get_mode(location) {
-            ServerMode::Removed => *has_vote && self.get_server(location).lost_since.is_none(),
-            _ => *has_vote || self.record.is_voting_disk_absent(location.replica_id),
+        let is_resumed = self.record.resumed_epoch == Some(self.config.epoch) && self.config.primary.is_none();
+        let is_expected = move |Member { location, has_vote }: &&Member| match is_resumed
+            || self.get_mode(location) == ServerMode::Removed
+        {
+            true => *has_vote && self.get_server(location).lost_since.is_none(),
+            false => *has_vote || self.record.is_voting_disk_absent(location.replica_id),
         };
         self.config.members.iter().filter(is_expected).map(|member| &member.location)
     }
@@ -102,12 +105,8 @@ impl<'a> VolumeView<'a> {
     pub fn describe_election_wait(&self) -> Option<String> {
         let voter = self.find_awaited_voter()?;
         let server = self.state.get_server_name(voter.server_id);
-        let remedy = if self.get_server(voter).is_online() {
-            "restart it with its previous disk, or stop it and run"
-        } else {
-            "start it, or run"
-        };
-        Some(format!("the election waits for {server}; {remedy} `tervol server remove {server}` if its data is lost"))
+        let remedy = if self.get_server(voter).is_online() { "restart it with its previous disk" } else { "start it" };
+        Some(format!("the election waits for {server}; {remedy}, or run `tervol recovery resume`"))
     }
 
     /// Returns the current primary's latest report, if it has anything to report.

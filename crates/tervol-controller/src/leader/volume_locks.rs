@@ -36,8 +36,7 @@ impl VolumeView<'_> {
     pub fn describe_lock(&self) -> Option<String> {
         let servers = self.state.list_server_names(self.find_locking_servers()?).join(", ");
         Some(format!(
-            "the restarted controllers wait for {servers}; start them with their disks, or run `tervol server remove` for \
-             each whose data is lost"
+            "the restarted controllers wait for {servers}; start them with their disks, or run `tervol recovery resume`"
         ))
     }
 }

@@ -29,7 +29,7 @@ pub enum Command {
         previous_wal_positions: tervol_protocol::WalPositions,
     },
     #[n(2)]
-    RecordWalPositions(#[n(0)] Vec<(ServerId, BootId, tervol_protocol::WalPositions)>),
+    RecordWalPositions(#[n(0)] Vec<(ServerId, BootId, tervol_protocol::WalPositions, Option<Revision>)>),
     #[n(3)]
     CreateVolume {
         #[n(0)]
@@ -478,6 +478,9 @@ pub enum Command {
         #[n(1)]
         omitted_ids: std::collections::BTreeSet<ServerId>,
     },
+    /// The operator ends each volume's wait for absent replicas, unless its epoch has changed.
+    #[n(92)]
+    ResumeVolumes(#[n(0)] Vec<(VolumeId, Epoch)>),
     /// Precedes the decisions of a leader whose group has started cold.
     #[n(90)]
     LockVolumes,
@@ -591,6 +594,9 @@ pub enum MoveCause {
     #[display("another replica is on the same host")]
     #[n(5)]
     SharedHost,
+    #[display("another replica is in the same rack")]
+    #[n(20)]
+    SharedRack,
 }
 
 /// What balancing moves. Each scope includes the earlier ones.

@@ -43,6 +43,9 @@ pub struct ServerRecord {
     /// The delay for which a leader has flagged the server as slow.
     #[n(8)]
     pub(crate) slow_flag: Option<super::SlowDelay>,
+    /// The recorded WAL positions cover all that the server had acknowledged when it got its configs through this revision.
+    #[n(30)]
+    pub(crate) wal_revision: Option<Revision>,
 }
 
 impl ServerRecord {
@@ -58,6 +61,7 @@ impl ServerRecord {
             is_name_contested: false,
             logged_space_level: Default::default(),
             slow_flag: None,
+            wal_revision: None,
         }
     }
 }
@@ -140,6 +144,12 @@ pub struct VolumeRecord {
     /// The epochs through this one may have had a primary in a history that a restore of the controllers has lost.
     #[n(30)]
     pub(super) max_used_epoch: Option<Epoch>,
+    /// Since this revision, the members are the same, and only the current attachment's records were acknowledged.
+    #[n(31)]
+    pub(crate) activity_revision: Option<Revision>,
+    /// The operator has allowed the election of this epoch to end without the absent members.
+    #[n(32)]
+    pub(crate) resumed_epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

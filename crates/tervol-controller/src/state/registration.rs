@@ -203,12 +203,16 @@ impl Transaction<'_> {
         self.publish_volume(record)
     }
 
-    pub(super) fn record_wal_positions(&mut self, positions: &[(ServerId, BootId, WalPositions)]) -> Option<()> {
-        for (server_id, boot_id, wal_positions) in positions {
-            if let Some(ServerRecord { registration, .. }) = self.state.servers.get_mut(server_id)
+    pub(super) fn record_wal_positions(
+        &mut self,
+        positions: &[(ServerId, BootId, WalPositions, Option<Revision>)],
+    ) -> Option<()> {
+        for (server_id, boot_id, wal_positions, revision) in positions {
+            if let Some(ServerRecord { registration, wal_revision, .. }) = self.state.servers.get_mut(server_id)
                 && registration.boot_id == *boot_id
             {
                 registration.wal_positions.advance_to(wal_positions);
+                *wal_revision = (*wal_revision).max(*revision);
             }
         }
         Some(())

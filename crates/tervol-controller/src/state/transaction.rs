@@ -97,6 +97,10 @@ impl Transaction<'_> {
             Command::ResumeWithoutServers { previous_revision, omitted_ids } => {
                 self.resume_without_servers(*previous_revision, omitted_ids)
             }
+            Command::ResumeVolumes(volumes) => {
+                volumes.iter().for_each(|(volume_id, epoch)| _ = self.resume_volume(*volume_id, *epoch));
+                Some(())
+            }
             Command::LockVolumes => self.lock_volumes(),
             Command::UnlockVolumes { timeline_id, volumes } => (*timeline_id == self.state.find_newest_timeline_id())
                 .then(|| volumes.iter().for_each(|(id, is_absent)| _ = self.unlock_volume(*id, *is_absent))),
@@ -184,6 +188,14 @@ impl Transaction<'_> {
         let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
         record.config.revision = Revision(self.allocate_id());
         record.config.timeline_id = self.state.find_timeline_id(record.config.revision).unwrap_or_default();
+        let has_same_activity = |previous: &VolumeConfig| {
+            let config = &record.config;
+            (previous.attachment, previous.snapshot_operation, previous.pending_size_bytes, &previous.members)
+                == (config.attachment, config.snapshot_operation, config.pending_size_bytes, &config.members)
+        };
+        if record.activity_revision.is_none() || !previous_config.as_ref().is_some_and(has_same_activity) {
+            record.activity_revision = Some(record.config.revision);
+        }
         record.config.has_unfinished_import = record.import_token.is_some();
         self.inherit_recovered_name(&mut record);
         record.update_retained_replicas(previous_config.as_ref());

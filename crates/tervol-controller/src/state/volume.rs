@@ -38,6 +38,8 @@ impl VolumeRecord {
             recent_update_tokens: Default::default(),
             handoff_source_id: None,
             max_used_epoch: None,
+            activity_revision: None,
+            resumed_epoch: None,
             update_token: 0,
             fences: Default::default(),
             import_token: None,

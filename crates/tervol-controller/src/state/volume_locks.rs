@@ -59,6 +59,18 @@ impl Transaction<'_> {
         Some(())
     }
 
+    pub(super) fn resume_volume(&mut self, volume_id: VolumeId, epoch: Epoch) -> Option<()> {
+        let record = self.state.volumes.get(&volume_id).filter(|record| record.config.epoch == epoch)?;
+        (record.resumed_epoch != Some(epoch) || self.state.volume_locks.contains_key(&volume_id)).then_some(())?;
+        self.unlock_volume(volume_id, true);
+        let record = self.state.volumes.get_mut(&volume_id)?;
+        record.resumed_epoch = Some(record.config.epoch);
+        let name = record.config.name.clone();
+        let detail = format!("epoch={epoch}: resumed without the absent replicas");
+        self.log_event(tervol_api::EventKind::ControllerRecovery, Some(&name), None, detail);
+        Some(())
+    }
+
     /// Makes the next election use an epoch in which the absent replicas can have no primary.
     pub(super) fn unlock_volume(&mut self, volume_id: VolumeId, is_last_primary_absent: bool) -> Option<()> {
         let lock = self.state.volume_locks.remove(&volume_id)?;

@@ -44,3 +44,21 @@ fn prefer_another_host_to_a_returning_member() {
     move_to_host_of(&mut fixture, evicted, backup);
     assert_ne!(fixture.find_session().unwrap().0, evicted);
 }
+
+#[test]
+fn separate_racks_after_a_rack_returns() {
+    let build_server = |index| build_registration(index, format!("host-{index}"), format!("rack-{}", index % 3));
+    let mut fixture = Fixture::with_servers((0..6).map(build_server));
+    let lost_servers = fixture.servers.iter().filter(|(_, server)| server.registration.rack == "rack-0");
+    let lost_ids = Vec::from_iter(lost_servers.map(|(server_id, _)| *server_id));
+    lost_ids.iter().for_each(|server_id| fixture.kill_server(*server_id));
+    fixture.create_volume("db").unwrap();
+    fixture.run_for(TIMEOUT * 80);
+    lost_ids.iter().for_each(|server_id| fixture.restart_server(*server_id, |_| {}));
+    fixture.run_for(TIMEOUT * 50);
+    assert_eq!(fixture.get_config().retiring_member, None);
+    fixture.run_for(TIMEOUT * 30);
+    complete_work(&mut fixture);
+    assert_eq!(lost_ids.iter().filter(|server_id| is_member(&fixture, **server_id)).count(), 1);
+    assert_eq!(fixture.count_events(tervol_api::EventKind::MoveStarted), 1);
+}

@@ -25,7 +25,7 @@ const VERSION: FormatVersion = FormatVersion::CURRENT;
 const POSITION: Position = Position { epoch: Epoch(3), lsn: Lsn(300) };
 const TIMELINE_POSITION: TimelinePosition = TimelinePosition { revision: Revision(21), timeline_id: TimelineId(22) };
 const CONTROLLER_POSITION: ControllerPosition =
-    ControllerPosition { cluster_id: ClusterId(23), position: TIMELINE_POSITION };
+    ControllerPosition { cluster_id: ClusterId(23), position: TIMELINE_POSITION, stopped_boot_id: None };
 const FRAME_CHECKSUM: FrameChecksum = FrameChecksum(*b"checksum");
 const BLOCK_CHECKSUM: BlockChecksum = BlockChecksum(*b"a block checksum");
 const STORED_CHECKSUMS: [StoredChecksum; 2] = [StoredChecksum::Full(BLOCK_CHECKSUM), StoredChecksum::CrcOnly(*b"CRC!")];

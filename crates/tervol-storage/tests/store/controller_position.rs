@@ -9,7 +9,7 @@ use crate::scenarios::{SECOND, restart_driver, start_with_records};
 
 fn create_position(revision: u64) -> ControllerPosition {
     let position = TimelinePosition { revision: Revision(revision), timeline_id: TimelineId(u64::MAX - revision) };
-    ControllerPosition { cluster_id: ClusterId(u64::MAX), position }
+    ControllerPosition { cluster_id: ClusterId(u64::MAX), position, stopped_boot_id: None }
 }
 
 fn hang_wal_writes(operation: &DiskOperation) -> Fault {

@@ -27,12 +27,8 @@ pub enum ControllerRecoveryCommand {
         #[arg(long, value_name = "DIRECTORY")]
         from_directory: Option<PathBuf>,
     },
-    /// Unlock restarted controllers although too few servers have proved that their state is current
-    Resume {
-        /// The servers to continue without. If this is omitted, the command lists them and states what may be lost
-        #[arg(long, value_name = "SERVERS", value_delimiter = ',')]
-        without: Vec<String>,
-    },
+    /// State what continuing without all absent servers could lose, and with --confirm do it
+    Resume(super::resume::ResumeCommand),
     /// Show the servers that have reported, and the replicas that belong to no volume yet
     Status(Format),
     /// Let gateways attach volumes again. First stop each of their clients that had lost a volume before the recovery, or whose volume no server has reported
@@ -69,10 +65,7 @@ impl ControllerRecoveryCommand {
             Self::Start { server_count, from_directory } => {
                 start_recovery(client, server_count, from_directory.as_deref()).await?
             }
-            Self::Resume { without } => {
-                api.resume_controllers(without).await?;
-                print_line(format_args!("The controllers are unlocked"))?;
-            }
+            Self::Resume(command) => command.run_command(client).await?,
             Self::Status(format) => format.print_value(&api.get_controller_recovery().await?, format_recovery)?,
             Self::Admit { gateways } => {
                 for gateway in gateways {

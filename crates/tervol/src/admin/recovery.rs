@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
-use tervol_api::{ApiError, DroppedReplica, RecoveryOutcome, RecoveryPlan, WriteLoss};
+use tervol_api::{ApiError, DroppedReplica, RecoveryOutcome, RecoveryPlan, RecoveryStatus, WriteLoss};
 
 use super::Client;
 use crate::output::{Format, create_progress_bar, format_bytes, print_line, set_progress};
@@ -36,18 +36,28 @@ impl RecoverCommand {
                 .print_value(&volume, |_| format!("Recovered {name} from one replica. {remainder}{fences}"));
         }
         let bar = create_progress_bar(format!("Reading the reachable replicas of {name}"));
-        let mut status = client.api.plan_recovery(&name, self.from).await?;
-        while status.outcome.is_none() {
-            set_progress(&bar, status.completed_bytes, status.total_bytes);
-            tokio::time::sleep(POLL_INTERVAL).await;
-            status = client.api.get_recovery_plan(status.plan_id).await?;
-        }
+        let report_progress = |status: &RecoveryStatus| set_progress(&bar, status.completed_bytes, status.total_bytes);
+        let (status, plan) = wait_for_plan(client, &name, self.from, report_progress).await?;
         drop(bar);
-        match status.outcome.clone().expect("the loop has ended") {
-            RecoveryOutcome::Refused { reason } => bail!(ApiError::RecoveryRefused { name, reason }),
-            RecoveryOutcome::Planned(_) if self.format.json => self.format.print_value(&status, |_| String::new()),
-            RecoveryOutcome::Planned(plan) => print_line(format_plan(&name, status.plan_id, &plan)),
+        self.format.print_value(&status, |status| format_plan(&name, status.plan_id, &plan))
+    }
+}
+
+pub(super) async fn wait_for_plan(
+    client: &Client,
+    name: &str,
+    server: Option<String>,
+    report_progress: impl Fn(&RecoveryStatus),
+) -> Result<(RecoveryStatus, RecoveryPlan)> {
+    let mut status = client.api.plan_recovery(name, server).await?;
+    loop {
+        match status.outcome.clone() {
+            Some(RecoveryOutcome::Refused { reason }) => bail!(ApiError::RecoveryRefused { name: name.into(), reason }),
+            Some(RecoveryOutcome::Planned(plan)) => return Ok((status, plan)),
+            None => report_progress(&status),
         }
+        tokio::time::sleep(POLL_INTERVAL).await;
+        status = client.api.get_recovery_plan(status.plan_id).await?;
     }
 }
 

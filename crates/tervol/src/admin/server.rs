@@ -34,6 +34,8 @@ pub enum ServerCommand {
     Activate { server: String },
     /// Hand over a server's primaries, and return when it is safe to stop
     Maintenance { server: String },
+    /// Take a server, a host or a rack through maintenance, and run a program that restarts it
+    Restart(super::restart::RestartCommand),
     /// Move all replicas away from a server, and return when it has none
     Drain { server: String },
     /// Replace a dead server's replicas without delay, and return when it has none
@@ -50,6 +52,7 @@ impl ServerCommand {
             Self::Cordon { server } => Ok(client.api.set_server_mode(&server, ServerMode::Cordoned).await?),
             Self::Activate { server } => Ok(client.api.set_server_mode(&server, ServerMode::Active).await?),
             Self::Maintenance { server } => enter_mode(client, &server, ServerMode::Maintenance).await,
+            Self::Restart(command) => command.run_command(client).await,
             Self::Drain { server } => enter_mode(client, &server, ServerMode::Draining).await,
             Self::Remove { server } => enter_mode(client, &server, ServerMode::Removed).await,
         }

@@ -35,9 +35,13 @@ fn wait_for_refusal(cluster: &LocalCluster, line: &str, expected: &str) -> Resul
 }
 
 fn resume_without(cluster: &LocalCluster, servers: &[String]) -> Result<()> {
-    let line = format!("recovery resume --without {}", servers.join(","));
-    wait_for_refusal(cluster, "recovery resume", &format!("`tervol {line}`"))?;
-    run_line(cluster, &line).map(drop)
+    let expected = format!("(absent: {})", servers.join(", "));
+    wait_until(TIMEOUT, || {
+        let output = run_line(cluster, "recovery resume")?;
+        ensure!(output.contains(&expected) && output.contains("UNDOES EVERY CHANGE"), "output={output:?}");
+        Ok(())
+    })?;
+    run_line(cluster, "recovery resume --confirm --controllers-only").map(drop)
 }
 
 #[test]
@@ -51,9 +55,13 @@ fn lock_restored_controllers_that_lack_a_grant_removal_and_a_purge() -> Result<(
     cluster.kill_all_nodes()?;
     controllers.iter().try_for_each(|name| cluster.restore_node_data(name))?;
     start_nodes(&cluster, &servers[..4])?;
-    for line in
-        ["volume create other --size 1MiB", "grant add gateway-2 *", "grant list", "volume list", "recovery resume"]
-    {
+    for line in [
+        "volume create other --size 1MiB",
+        "grant add gateway-2 *",
+        "grant list",
+        "volume list",
+        "recovery resume --confirm",
+    ] {
         wait_for_refusal(&cluster, line, "newer state")?;
     }
     let status = String::from_utf8(cluster.create_tervol_command().arg("status").output()?.stdout)?;

@@ -161,3 +161,28 @@ fn restart_every_node_in_turn() -> Result<()> {
     assert_eq!(cluster.count_events(EventKind::LearnerPlaced)?, 0);
     cluster.finish("rolling restart")
 }
+
+#[test]
+fn restart_each_host_under_load_and_stop_at_a_failure() -> Result<()> {
+    let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    scenario.check_refusal(&["server", "restart", "--rack", "unknown", "--", "true"], "no server has")?;
+    for server in scenario.list_node_names("server")? {
+        let status: serde_json::Value =
+            serde_json::from_str(&scenario.run_tervol(&["server", "show", &server, "--json"])?)?;
+        let pid = scenario.find_running_pid(&server)?.expect("the server runs").as_raw_nonzero();
+        let script = format!("test \"$TERVOL_SERVERS\" = {server} && kill {pid}");
+        let host = status["host"].as_str().expect("a server has a host");
+        let arguments = ["server", "restart", "--host", host, "--", "sh", "-c", &script];
+        let mut restart = scenario.create_tervol_command().args(arguments).spawn()?;
+        wait_for_condition("the server has exited", || Ok(scenario.find_running_pid(&server)?.is_none()))?;
+        assert!(restart.try_wait()?.is_none());
+        scenario.start_node(&server)?;
+        assert!(restart.wait()?.success());
+        assert_eq!(scenario.get_status()?.list_in_sync_servers().len(), 3);
+    }
+    scenario.check_refusal(&["server", "restart", "--server", "server-1", "--", "false"], "stay in maintenance")?;
+    let arguments = ["server", "restart", "--server", "server-2", "--step-timeout", "1s", "--", "true"];
+    scenario.check_refusal(&arguments, "no server was restarted")?;
+    scenario.stop_load()?.check_no_errors()?;
+    scenario.volume.read_back().map(drop)
+}

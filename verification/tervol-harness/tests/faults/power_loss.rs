@@ -27,8 +27,13 @@ pub fn start_nodes(scenario: &Scenario, role: &str) -> Result<()> {
 
 /// Unlocks controllers that have started cold, once all servers but `omitted_servers` have reported.
 pub fn resume_without_servers(scenario: &Scenario, omitted_servers: &[&str]) -> Result<()> {
-    let arguments = ["recovery", "resume", "--without", &omitted_servers.join(",")];
-    tervol_harness::wait_until(TIMEOUT, || scenario.run_tervol(&arguments)).map(drop)
+    wait_for_condition("the other servers have reported", || {
+        let Ok(output) = scenario.run_tervol(&["recovery", "resume", "--json"]) else { return Ok(false) };
+        let plan: serde_json::Value = serde_json::from_str(&output)?;
+        let mut absent_servers = plan["lock"]["absent_servers"].as_array().into_iter().flatten();
+        Ok(absent_servers.all(|name| omitted_servers.iter().any(|omitted| name == omitted)))
+    })?;
+    scenario.run_tervol(&["recovery", "resume", "--confirm", "--controllers-only"]).map(drop)
 }
 
 /// Ends the election's wait for the offline member on `server`: removes `server` until a primary is elected.

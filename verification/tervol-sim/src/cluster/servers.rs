@@ -152,6 +152,15 @@ impl Simulation {
         }
     }
 
+    /// Stops the process as SIGTERM does.
+    pub fn stop_server(&mut self, server: usize) -> Result<(), crate::Violation> {
+        let cores = self.servers[server].core.iter_mut().flat_map(ServerProcess::iter_cores_mut);
+        cores.for_each(|core| _ = core.poll_stop());
+        self.run_for(self.config.failure_timeout / 5)?;
+        self.crash_server(server, CrashKind::PowerLoss);
+        Ok(())
+    }
+
     pub fn restart_server(&mut self, server: usize, kind: CrashKind) {
         self.crash_server(server, kind);
         self.start_server(server);

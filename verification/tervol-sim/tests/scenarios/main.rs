@@ -41,6 +41,7 @@ mod moves;
 #[cfg(feature = "mutations")]
 mod mutations;
 mod old_disks;
+mod outages;
 mod overload;
 mod progress;
 mod proof;

@@ -158,13 +158,22 @@ define_mutation_tests! {
     }
     remove_witnesses_of_promotion: PromoteWithoutWitnesses {
         (restored_controllers::promote_no_learner_without_witnesses, ChangeUndone { .. });
-        (restored_controllers::lose_no_write_after_unwitnessed_session, ChangeUndone { .. });
+        (restored_controllers::lose_no_write_after_unwitnessed_session, SavedWriteLost { .. });
     }
     remove_log_of_rejoin: RejoinWithoutLog {
         (crate::rejoins::rejoin_with_missed_writes, ReplicaDiffers { .. });
     }
+    remove_stop_record: AssumeCleanStop {
+        (crate::outages::wait_for_write_that_gateway_has_saved, SavedWriteLost { .. });
+    }
+    remove_gateway_position: IgnoreGatewayPosition {
+        (crate::outages::wait_for_write_that_gateway_has_saved, SavedWriteLost { .. });
+    }
+    remove_wal_revision: IgnoreWalRevision {
+        (crate::outages::wait_for_unrecorded_write_of_detached_volume, SavedWriteLost { .. });
+    }
     remove_volume_locks: SkipVolumeLocks {
-        (restored_controllers::lose_no_write_after_unwitnessed_promotion, ChangeUndone { .. });
+        (restored_controllers::lose_no_write_after_unwitnessed_promotion, SavedWriteLost { .. });
         (restored_controllers::lose_no_write_after_unwitnessed_failover, ChangeUndone { .. });
     }
     remove_proof_of_one_history: OrderHistoriesByRevision {

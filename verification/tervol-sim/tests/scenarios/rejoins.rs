@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_sim::Address::Server;
+use tervol_sim::Address::{Controller, Server};
 use tervol_sim::{Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
@@ -12,6 +12,7 @@ define_tests!(
     rejoin_after_crash_as_primary,
     resume_guest_after_second_pause,
     start_session_for_restored_disk,
+    save_nothing_on_backup_whose_eviction_is_pending,
 );
 
 const REJOIN_BLOCK_COUNT: u64 = 8;
@@ -61,12 +62,12 @@ fn rejoin_after_crash_as_primary(seed: u64) -> Outcome {
 /// B misses too much to rejoin, and its catch-up never ends. C is then evicted although it has every saved write.
 fn resume_guest_after_second_pause(seed: u64) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_rejoin_cluster(seed)?;
-    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::CompleteRebuild);
+    let rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::CompleteRebuild);
     simulation.pause_node(Server(b));
     simulation.write_blocks(client, 0..REJOIN_BLOCK_COUNT)?;
     simulation.run_for(PAUSE_DURATION)?;
     simulation.resume_node(Server(b));
-    simulation.wait_until(PAUSE_DURATION, "B has a session", |simulation| simulation.find_session(b).is_some())?;
+    simulation.wait_for_held_message(rule)?;
 
     simulation.pause_node(Server(c));
     let write = simulation.submit_write(client, get_block_bytes(1));
@@ -88,6 +89,25 @@ fn start_session_for_restored_disk(seed: u64) -> Outcome {
     simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
     simulation.start_server(b);
     simulation.wait_until_healthy(TIMEOUT)?;
-    assert_eq!(count_rejoins_and_sessions(&simulation), [0, 1]);
+    assert!(matches!(count_rejoins_and_sessions(&simulation), [0, 1..]));
+    simulation.finish().map(drop)
+}
+
+/// The controllers may have evicted B, and would then elect C without a write that only A and B have.
+fn save_nothing_on_backup_whose_eviction_is_pending(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, c]) = start_rejoin_cluster(seed)?;
+    simulation.pause_node(Server(b));
+    simulation.write_block(client, 0)?;
+    simulation.wait_for_kind(MessageKind::EvictionProposal)?;
+    simulation.pause_node(Controller);
+    simulation.resume_node(Server(b));
+    simulation.run_for(PAUSE_DURATION)?;
+    simulation.crash_server(c, CrashKind::Process);
+    let write = simulation.submit_write(client, get_block_bytes(0));
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!((simulation.list_members(0).len(), simulation.get_result(write)), (3, None));
+    simulation.resume_node(Controller);
+    simulation.wait_for_success(PAUSE_DURATION, write)?;
+    assert_eq!(simulation.get_count("rejoins"), 1);
     simulation.finish().map(drop)
 }

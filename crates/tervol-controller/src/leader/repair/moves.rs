@@ -28,7 +28,7 @@ impl Repair {
                 Some((member, cause)) => self.start_move(view, member, cause),
                 None => {
                     *self = Self::default();
-                    spread_clone(view)
+                    crate::leader::racks::separate_racks(view).or_else(|| spread_clone(view))
                 }
             },
         }

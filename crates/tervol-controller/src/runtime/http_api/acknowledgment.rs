@@ -10,9 +10,10 @@ use tervol_api::ApiError;
 
 /// The operator needs these while most servers are down. None of them takes access away, and the promotion that follows a
 /// forced recovery waits for the witnesses itself.
-const UNWITNESSED_PATHS: [&str; 10] = [
+const UNWITNESSED_PATHS: [&str; 11] = [
     "/v1/controller-recovery",
     "/v1/controller-recovery/resumption",
+    "/v1/volume-resumption",
     "/v1/servers/{name}/mode",
     "/v1/rebalance",
     "/v1/rebuild-limits",

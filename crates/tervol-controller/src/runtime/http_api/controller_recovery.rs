@@ -14,8 +14,8 @@ use crate::runtime::raft_rpc::MAX_BODY_BYTES;
 use crate::state::validate_grant;
 use crate::{Command, RecoveryCommand};
 use tervol_api::{
-    AcceptVolumeQuery, ApiError, ControllerRecoveryStatus, DiscardRequest, ResumeRequest, StartRecoveryQuery,
-    UnclaimedState,
+    AcceptVolumeQuery, ApiError, ControllerRecoveryStatus, DiscardRequest, ResumeRequest, ResumptionPlan,
+    StartRecoveryQuery, UnclaimedState,
 };
 
 pub(super) fn build_routes() -> Routes {
@@ -23,6 +23,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(get_controller_recovery, start_controller_recovery))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .routes(routes!(resume_controllers))
+        .routes(routes!(get_resumption_plan, resume_volumes))
         .routes(routes!(finish_controller_recovery))
         .routes(routes!(accept_volume))
         .routes(routes!(discard_replicas))
@@ -82,6 +83,24 @@ async fn resume_controllers(State(context): SharedContext, Json(request): Json<R
         locked.core.read_status(now)?.plan_resumption(&request.omitted_servers)?
     };
     commit_commands(&context, Vec::from_iter(command)).await?;
+    Ok(Json(()).into_response())
+}
+
+/// Returns the lock and the volumes that wait for absent servers.
+#[utoipa::path(get, path = "/v1/volume-resumption", responses((status = OK, body = ResumptionPlan)))]
+async fn get_resumption_plan(State(context): SharedContext) -> ApiResult {
+    read_status(&context, |reader| Ok(reader.get_resumption_plan())).await
+}
+
+/// Lets the volumes that have a quorum continue without absent servers, which can still return.
+#[utoipa::path(post, path = "/v1/volume-resumption", responses((status = OK, body = ())))]
+async fn resume_volumes(State(context): SharedContext, Json(request): Json<ResumeRequest>) -> ApiResult {
+    confirm_leadership(&context).await?;
+    let command = {
+        let (locked, now) = context.shared.lock();
+        locked.core.read_status(now)?.plan_volume_resumption(&request.omitted_servers)
+    };
+    commit_commands(&context, vec![command]).await?;
     Ok(Json(()).into_response())
 }
 

@@ -14,14 +14,17 @@ use crate::scenario::*;
 /// A repair from the evicted replica makes a block readable only while it is in memory.
 #[test]
 fn name_every_block_of_an_unreadable_disk_in_the_recovery_plan() -> Result<()> {
-    let mut scenario =
-        Scenario::start(FaultOptions { server_count: 3, has_faulty_disks: true, ..FaultOptions::default() })?;
+    let cluster = FaultOptions { server_count: 3, has_faulty_disks: true, ..FaultOptions::default() };
+    let mut scenario = Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })?;
     scenario.stop_load()?.check_no_errors()?;
     scenario.volume.fill()?;
     scenario.run_tervol(&["volume", "verify", VOLUME])?;
     let mut client = scenario.volume.connect()?;
     client.read_at(0, 4096)?;
     evict_second_backup(&scenario)?;
+    // The evicted replica misses too much to rejoin from the log.
+    client.write_at(scenario.volume.size_bytes, &vec![1; MIB as usize])?;
+    client.trim(scenario.volume.size_bytes, MIB as u32)?;
     scenario.kill_node(&scenario.backups[0])?;
     scenario.get_disk(&scenario.primary).inject_fault(DiskFault::FailReads { pattern: ".data." });
     let size_bytes = scenario.volume.size_bytes;

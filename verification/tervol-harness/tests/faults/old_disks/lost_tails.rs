@@ -99,9 +99,9 @@ fn advise_and_complete_removal_of_awaited_server_without_a_spare() -> Result<()>
     start_nodes(&scenario, "controller")?;
     start_nodes(&scenario, "gateway")?;
     scenario.backups.iter().try_for_each(|backup| scenario.start_node(backup))?;
-    let command = format!("`tervol server remove {}`", scenario.primary);
+    let command = format!("waits for {}; start it, or run `tervol recovery resume`", scenario.primary);
     for arguments in [&["status"][..], &["volume", "show", VOLUME]] {
-        wait_for_condition("the output names the removal", || {
+        wait_for_condition("the output names the next command", || {
             let output = scenario.create_tervol_command().args(arguments).output()?;
             Ok(String::from_utf8(output.stdout)?.contains(&command))
         })?;
@@ -112,8 +112,7 @@ fn advise_and_complete_removal_of_awaited_server_without_a_spare() -> Result<()>
 }
 
 /// Of five servers, two stay absent after a power loss. Some of their volumes only wait for them, and others have lost two replicas.
-#[test]
-fn fail_removal_and_advise_recovery_while_volumes_stay_unavailable() -> Result<()> {
+fn start_without_two_servers() -> Result<(Scenario, Vec<String>)> {
     let mut scenario = Scenario::start(FaultOptions { server_count: 5, ..FaultOptions::default() })?;
     scenario.stop_load()?.check_no_errors()?;
     for index in 0..12 {
@@ -126,15 +125,43 @@ fn fail_removal_and_advise_recovery_while_volumes_stay_unavailable() -> Result<(
     for node in scenario.list_nodes()?.into_iter().filter(|node| !absent_servers.contains(&node.name)) {
         scenario.start_node(&node.name)?;
     }
+    Ok((scenario, absent_servers))
+}
+
+#[test]
+fn resume_all_volumes_with_one_command_and_let_absent_servers_return() -> Result<()> {
+    let (scenario, absent_servers) = start_without_two_servers()?;
+    wait_for_condition("three servers are connected", || {
+        Ok(scenario.run_tervol(&["recovery", "status"]).is_ok_and(|output| output.contains("3 connected")))
+    })?;
+    let plan = scenario.run_tervol(&["recovery", "resume"])?;
+    assert!(plan.contains("ARE LOST") && absent_servers.iter().all(|server| plan.contains(server)), "plan={plan}");
+    scenario.check_refusal(&["volume", "list"], "locked")?;
+
+    let output = scenario.run_tervol(&["recovery", "resume", "--confirm"])?;
+    assert!(output.contains(&format!("Recovered {VOLUME} from")), "output={output}");
+    assert!(scenario.run_tervol(&["recovery", "resume"])?.contains("Nothing waits"));
+    absent_servers.iter().try_for_each(|server| scenario.start_node(server))?;
+    assert_eq!(scenario.wait_for_health()?.retained_replicas.len(), 2);
+    wait_for_condition("all volumes are healthy", || {
+        Ok(scenario.run_tervol(&["volume", "list"])?.matches("healthy").count() == 13)
+    })?;
+    scenario.run_tervol(&["volume", "attach", VOLUME])?;
+    scenario.volume.read_back().map(drop)
+}
+
+#[test]
+fn fail_removal_and_advise_recovery_while_volumes_stay_unavailable() -> Result<()> {
+    let (scenario, absent_servers) = start_without_two_servers()?;
     resume_without_servers(&scenario, &[&absent_servers[0], &absent_servers[1]])?;
     let read_status =
         || Ok::<_, anyhow::Error>(String::from_utf8(scenario.create_tervol_command().arg("status").output()?.stdout)?);
-    wait_for_condition("the status names a removal", || Ok(read_status()?.contains("`tervol server remove")))?;
+    wait_for_condition("the status names the servers", || Ok(read_status()?.contains("Restart ")))?;
     for server in &absent_servers {
         scenario.check_refusal(&["server", "remove", server], "of its volumes serve no I/O")?;
     }
     let status = read_status()?;
-    assert!(status.contains("Run `tervol volume recover ") && !status.contains("Restart"), "status={status}");
+    assert!(status.contains("Run `tervol recovery resume`") && !status.contains("Restart"), "status={status}");
     assert!(status.contains("needs a forced recovery") && !status.contains("waits for server"), "status={status}");
     Ok(())
 }

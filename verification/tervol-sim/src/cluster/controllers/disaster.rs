@@ -52,6 +52,14 @@ impl Simulation {
         self.read_status()?.plan_resumption(omitted_servers).ok()?
     }
 
+    /// Ends the waits of the volumes that have a quorum, like `tervol recovery resume --confirm`. Returns the absent servers.
+    pub fn resume_volumes(&mut self) -> Option<Vec<String>> {
+        let status = self.read_status()?;
+        let absent_servers = status.get_resumption_plan().absent_servers;
+        self.commit_commands(vec![status.plan_volume_resumption(&absent_servers)]);
+        Some(absent_servers)
+    }
+
     /// Starts controllers with `log` in place of the destroyed ones. With an empty log, they found a new cluster.
     pub fn replace_controllers(&mut self, mut log: Vec<Command>) -> Result<(), Violation> {
         self.run_for(self.config.failure_timeout * 2)?;

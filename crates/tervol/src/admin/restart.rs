@@ -1,0 +1,135 @@
+//! `tervol server restart`
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tervol_api::{ReplicaState, ServerMode, ServerStatus, VolumeQuery};
+
+use super::Client;
+use crate::output::{create_spinner, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct ServerSelection {
+    /// One server
+    #[arg(long)]
+    server: Option<String>,
+    /// All servers of this host
+    #[arg(long)]
+    host: Option<String>,
+    /// All servers of this rack
+    #[arg(long)]
+    rack: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RestartCommand {
+    #[command(flatten)]
+    selection: ServerSelection,
+    /// For each wait: until the servers are safe to stop, until they are back, and until their replicas are in sync
+    #[arg(long, default_value = "20m", value_parser = humantime::parse_duration)]
+    step_timeout: Duration,
+    /// The program that restarts them, with its arguments. TERVOL_SERVERS and TERVOL_HOSTS list them, separated by spaces
+    #[arg(last = true, required = true)]
+    command: Vec<String>,
+}
+
+impl RestartCommand {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
+        let servers = self.select_servers(client).await?;
+        if servers.is_empty() {
+            return Ok(());
+        }
+        if let Err(error) = self.enter_maintenance(client, &servers).await {
+            restore_modes(client, &servers).await?;
+            return Err(error.context("no server was restarted"));
+        }
+        self.restart_servers(client, &servers).await.context("the servers stay in maintenance")?;
+        restore_modes(client, &servers).await?;
+        self.wait_for_servers(&servers, async |server| find_lagging_replica(client, &server.name).await).await?;
+        print_line(format_args!("Restarted server_count={}, and their replicas are in sync", servers.len()))
+    }
+
+    /// Skips offline servers, because a large fleet always has some.
+    async fn select_servers(&self, client: &Client) -> Result<Vec<ServerStatus>> {
+        let ServerSelection { server: name, host, rack } = &self.selection;
+        let mut servers = client.api.list_servers().await?;
+        servers.retain(|server| {
+            [(name, &server.name), (host, &server.host), (rack, &server.rack)]
+                .iter()
+                .any(|(expected, value)| expected.as_ref() == Some(value))
+        });
+        ensure!(!servers.is_empty(), "no server has that name, host or rack: see `tervol server list`");
+        for server in servers.extract_if(.., |server| !server.is_online || server.mode == ServerMode::Removed) {
+            eprintln!("Skipping {}, which is offline or removed", server.name);
+        }
+        Ok(servers)
+    }
+
+    async fn enter_maintenance(&self, client: &Client, servers: &[ServerStatus]) -> Result<()> {
+        for server in servers {
+            client.api.set_server_mode(&server.name, ServerMode::Maintenance).await?;
+        }
+        self.wait_for_servers(servers, async |server| Ok(client.api.get_server(&server.name).await?.stop_blocker)).await
+    }
+
+    async fn restart_servers(&self, client: &Client, servers: &[ServerStatus]) -> Result<()> {
+        let names = Vec::from_iter(servers.iter().map(|server| server.name.as_str()));
+        let hosts = std::collections::BTreeSet::from_iter(servers.iter().map(|server| server.host.as_str()));
+        let (program, arguments) = self.command.split_first().expect("clap requires the command");
+        let status = Command::new(program)
+            .args(arguments)
+            .env("TERVOL_SERVERS", names.join(" "))
+            .env("TERVOL_HOSTS", Vec::from_iter(hosts).join(" "))
+            .status()
+            .with_context(|| format!("cannot run program={program:?}"))?;
+        ensure!(status.success(), "program={program:?} has failed with {status}");
+        self.wait_for_servers(servers, async |server| {
+            let current = client.api.get_server(&server.name).await?.status;
+            let has_restarted = current.is_online && current.boot_generation != server.boot_generation;
+            Ok((!has_restarted).then(|| "it has not started again".into()))
+        })
+        .await
+    }
+
+    /// Returns once `find_blocker` returns `None` for all `servers` in one pass.
+    async fn wait_for_servers(
+        &self,
+        servers: &[ServerStatus],
+        find_blocker: impl AsyncFn(&ServerStatus) -> Result<Option<String>>,
+    ) -> Result<()> {
+        let (spinner, start_time, timeout) = (create_spinner(""), Instant::now(), self.step_timeout);
+        'pass: loop {
+            for server in servers {
+                let Some(blocker) = find_blocker(server).await? else { continue };
+                let message = format!("{}: {blocker}", server.name);
+                ensure!(start_time.elapsed() < timeout, "step_timeout={timeout:?} has passed for {message}");
+                spinner.set_message(message);
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue 'pass;
+            }
+            return Ok(());
+        }
+    }
+}
+
+/// A server that an interrupted run has left in maintenance becomes active.
+async fn restore_modes(client: &Client, servers: &[ServerStatus]) -> Result<()> {
+    for server in servers {
+        let mode = if server.mode == ServerMode::Maintenance { ServerMode::Active } else { server.mode };
+        client.api.set_server_mode(&server.name, mode).await?;
+    }
+    Ok(())
+}
+
+async fn find_lagging_replica(client: &Client, server: &str) -> Result<Option<String>> {
+    let volumes =
+        client.api.search_volumes(VolumeQuery { server: Some(server.into()), ..VolumeQuery::default() }).await?;
+    let volume = volumes.iter().find(|volume| {
+        volume.replicas.iter().any(|replica| replica.server == server && replica.state != ReplicaState::InSync)
+    });
+    Ok(volume.map(|volume| format!("its replica of volume {:?} is not in sync", volume.name)))
+}

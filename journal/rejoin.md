@@ -1,0 +1,27 @@
+# Rejoining from the log
+
+## Problem
+
+A backup that was silent for 1 s needed a rebuild session, however little it had missed. Two separate pauses of 2 s stalled a guest for 6.6 to 109 s:
+the second backup had every saved write, but was evicted so that the first one's catch-up could commit. And 1,000 nearly empty replicas took 23 to 60 s
+to return, four sessions at a time, each with two checkpoints.
+
+## Options (only the last was built)
+
+| Option | Verdict |
+|---|---|
+| Never shrink the set to one member | The other catch-up cannot commit its proof, so a backup that is really dead stops the volume for good |
+| Evict later | Until the eviction, the loss of the primary needs a forced recovery |
+| More slots for catch-ups | Hides the cost of empty sessions, and lets a large one take more of the disk. The guest still waits for a session |
+| The primary keeps sending the log to the evicted backup | Chosen. Promotion needs one acknowledgment and one commit of the controllers |
+
+Such a replica is in the state of a member that restarted within the failure timeout, which never needed a proof. The limit of 1 MiB counts only *saved*
+records, so a backup that a waiting guest needs is never dropped for the guest's queued writes. It is small because the backlog travels on the guests' lane,
+and because backups keep it too, for the case of a failover. The controllers delay a session until the primary reports that it has dropped the log.
+
+## A pending eviction cannot count
+
+An expected failure asked that A and B save writes while A's proposal to evict B is unanswered and C is down. No protocol that elects a lone survivor
+can allow that. Cut {A, B} from {controllers, C} just as the proposal is sent. To A, that equals a lost proposal and three dead nodes, so it would
+save on A and B. To the controllers, it equals an eviction followed by the loss of A, so they elect C. A further phase only moves the uncertain message.
+The scenario now asserts that the write waits, and that B rejoins as soon as the controllers return.

@@ -1,0 +1,115 @@
+//! All members stop together, and the primary A stays absent.
+
+use tervol_sim::Address::{Controller, Server};
+use tervol_sim::{Client, CrashKind, Simulation, SimulationConfig};
+
+use crate::support::*;
+
+define_tests!(
+    resume_after_clean_stop,
+    resume_with_position_of_gateway,
+    resume_detached_volume,
+    resume_on_request,
+    wait_for_write_that_gateway_has_saved,
+    wait_for_unrecorded_write_of_detached_volume,
+);
+
+/// Returns once the controllers have recorded the WAL positions since the attachment.
+fn start_recorded_cluster(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let mut cluster = start_cluster(SimulationConfig::new(seed))?;
+    cluster.0.run_for(TIMEOUT / 6)?;
+    Ok(cluster)
+}
+
+/// Restarts B and C after `stop_server` has stopped all members. No controller can react in between.
+fn restart_backups(
+    simulation: &mut Simulation,
+    members: [usize; 3],
+    stop_server: impl Fn(&mut Simulation, usize) -> Outcome,
+) -> Outcome {
+    simulation.remove_controller_quorum(&[]);
+    members.into_iter().try_for_each(|server| stop_server(simulation, server))?;
+    members[1..].iter().for_each(|server| simulation.start_server(*server));
+    simulation.heal_network();
+    simulation.restore_controller_quorum();
+    Ok(())
+}
+
+fn cut_power(simulation: &mut Simulation, server: usize) -> Outcome {
+    simulation.crash_server(server, CrashKind::PowerLoss);
+    Ok(())
+}
+
+fn detach_volume(simulation: &mut Simulation, client: Client) -> Outcome {
+    simulation.release_client(client);
+    simulation.wait_until(TIMEOUT, "the volume is detached", |simulation| {
+        simulation.get_volume_config(0).attachment.is_none()
+    })
+}
+
+fn check_election(mut simulation: Simulation) -> Outcome {
+    simulation.wait_for_election()?;
+    simulation.finish().map(drop)
+}
+
+fn check_no_election(simulation: &mut Simulation) -> Outcome {
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(simulation.find_primary(0), None);
+    Ok(())
+}
+
+fn resume_after_clean_stop(seed: u64) -> Outcome {
+    let (mut simulation, _, members) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.crash_gateway(0, CrashKind::PowerLoss);
+    restart_backups(&mut simulation, members, Simulation::stop_server)?;
+    check_election(simulation)
+}
+
+fn resume_with_position_of_gateway(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_recorded_cluster(seed)?;
+    simulation.write_block(client, 1)?;
+    restart_backups(&mut simulation, members, cut_power)?;
+    check_election(simulation)
+}
+
+fn resume_detached_volume(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_cluster(SimulationConfig::new(seed))?;
+    detach_volume(&mut simulation, client)?;
+    simulation.run_for(TIMEOUT / 6)?;
+    restart_backups(&mut simulation, members, cut_power)?;
+    check_election(simulation)
+}
+
+fn resume_on_request(seed: u64) -> Outcome {
+    let (mut simulation, _, members) = start_recorded_cluster(seed)?;
+    simulation.crash_gateway(0, CrashKind::PowerLoss);
+    restart_backups(&mut simulation, members, cut_power)?;
+    check_no_election(&mut simulation)?;
+    assert_eq!(simulation.resume_volumes(), Some(vec![Server(members[0]).to_string()]));
+    check_election(simulation)
+}
+
+/// Only A and B save a write, and B returns on a copy from before it.
+fn roll_back_backup(seed: u64, is_detached: bool) -> Outcome {
+    let (mut simulation, client, members @ [_, b, c]) = start_recorded_cluster(seed)?;
+    let rule = simulation.drop_appends_to(c);
+    simulation.cut_both_directions(Server(b), Controller);
+    let old_disk = simulation.snapshot_disk(b);
+    simulation.write_block(client, 1)?;
+    if is_detached {
+        detach_volume(&mut simulation, client)?;
+    }
+    simulation.restore_disk(b, &old_disk);
+    restart_backups(&mut simulation, members, cut_power)?;
+    simulation.disable_rule(rule);
+    check_no_election(&mut simulation)?;
+    simulation.finish().map(drop)
+}
+
+pub fn wait_for_write_that_gateway_has_saved(seed: u64) -> Outcome {
+    roll_back_backup(seed, false)
+}
+
+pub fn wait_for_unrecorded_write_of_detached_volume(seed: u64) -> Outcome {
+    roll_back_backup(seed, true)
+}
