@@ -19,7 +19,7 @@ evicts no one. It could not have received the config for a rebuild either.
 The primary cannot tell that from a commit
 whose config was lost. After such a commit the other backup can be elected alone, so a write that it lacks must not be acknowledged.
 A further round of messages would only move that moment: controllers that stop just after the commit leave an evicted backup, which cannot rejoin without them either.
-No change was attempted. `count_recovered_backup_whose_eviction_is_pending` is an expected failure.
+[No protocol can count that backup](../rejoin.md#a-pending-eviction-cannot-count).
 
 **Tests.** The scenarios `count_recovered_backup_while_controllers_are_paused` and `count_recovered_backup_while_controllers_are_empty`, and the fault test `count_a_recovered_backup_while_the_controllers_are_paused`.
 `ignore_probe_reply_from_evicted_backup` now cuts the path from the controllers at the proposal instead of before it, and still detects its mutation.

@@ -8,9 +8,11 @@ use tervol_harness::bench::cpu_cost::{self, CpuCostArguments};
 use tervol_harness::bench::data_path::{self, DataPathArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::failover::{self, FailoverArguments};
+use tervol_harness::bench::mass_start::{self, MassStartArguments};
 use tervol_harness::bench::matrix::storm::{self, StormArguments};
 use tervol_harness::bench::neighbor::{self, NeighborArguments};
 use tervol_harness::bench::overload::{self, OverloadArguments};
+use tervol_harness::bench::restart::{self, RestartArguments};
 use tervol_harness::bench::retention::{self, RetentionArguments};
 use tervol_harness::bench::saturation::{self, SaturationArguments};
 use tervol_harness::bench::scaling::{self, ScalingArguments};
@@ -45,6 +47,10 @@ enum Arguments {
     Neighbor(NeighborArguments),
     /// Offer several times what links or disks carry, and measure throughput, fairness, memory and false failures
     Overload(OverloadArguments),
+    /// Stop, kill and pause a server with many replicas, and measure the longest request and the time to health
+    Restart(RestartArguments),
+    /// Boot many clones of one image at once, and measure the spread of their reads, false failures and a bystander
+    MassStart(MassStartArguments),
     /// Measure what a rebuild sends and retains
     Retention(RetentionArguments),
     /// Run closed-loop load without a fault, and fail if it causes a failover, an eviction or a rebuild
@@ -89,6 +95,8 @@ fn main() -> Result<()> {
         Arguments::DataPath(arguments) => data_path::run_benchmark(arguments),
         Arguments::Neighbor(arguments) => neighbor::run_benchmark(&arguments),
         Arguments::Overload(arguments) => overload::run_benchmark(&arguments),
+        Arguments::Restart(arguments) => restart::run_benchmark(&arguments),
+        Arguments::MassStart(arguments) => mass_start::run_benchmark(&arguments),
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),
         Arguments::Scaling(arguments) => scaling::run_benchmark(&arguments),

@@ -89,7 +89,7 @@ fn start_session_for_restored_disk(seed: u64) -> Outcome {
     simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
     simulation.start_server(b);
     simulation.wait_until_healthy(TIMEOUT)?;
-    assert!(matches!(count_rejoins_and_sessions(&simulation), [0, 1..]));
+    assert!(matches!(count_rejoins_and_sessions(&simulation), [0, (1..)]));
     simulation.finish().map(drop)
 }
 

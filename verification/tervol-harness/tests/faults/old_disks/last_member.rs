@@ -7,6 +7,7 @@ use serde_json::Value;
 use tervol_harness::faults::{DiskFault, EventKind, FaultOptions};
 use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::wait_until;
+use tervol_nbd::client::Command;
 
 use super::lost_tails::{BLOCK, damage_logged_block, evict_second_backup};
 use crate::scenario::*;
@@ -24,7 +25,7 @@ fn name_every_block_of_an_unreadable_disk_in_the_recovery_plan() -> Result<()> {
     evict_second_backup(&scenario)?;
     // The evicted replica misses too much to rejoin from the log.
     client.write_at(scenario.volume.size_bytes, &vec![1; MIB as usize])?;
-    client.trim(scenario.volume.size_bytes, MIB as u32)?;
+    client.execute_command(Command::Trim { offset: scenario.volume.size_bytes, length: MIB as u32 })?;
     scenario.kill_node(&scenario.backups[0])?;
     scenario.get_disk(&scenario.primary).inject_fault(DiskFault::FailReads { pattern: ".data." });
     let size_bytes = scenario.volume.size_bytes;
