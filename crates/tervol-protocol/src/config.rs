@@ -168,7 +168,7 @@ pub struct Learner {
     pub is_disk_current: bool,
     /// It was evicted for silence, has the same disk and has had no session, so it may rejoin by following the log.
     #[n(6)]
-    #[cbor(default)]
+    #[cbor(default, skip_if = "crate::encoding::is_default")]
     pub can_rejoin: bool,
 }
 

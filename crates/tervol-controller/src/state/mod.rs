@@ -137,7 +137,7 @@ pub struct ClusterState {
     #[n(26)]
     witnesses: Witnesses,
     #[n(40)]
-    #[cbor(default)]
+    #[cbor(default, skip_if = "BTreeMap::is_empty")]
     volume_locks: BTreeMap<VolumeId, volume_locks::VolumeLock>,
 }
 
