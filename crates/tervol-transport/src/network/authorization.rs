@@ -4,7 +4,8 @@ use tervol_protocol::{ControlRequest, Message, NodeId, ServerId};
 
 pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
     use ControlRequest::{
-        Attach, Detach, GetVolume, ListSnapshots, ListVolumes, Register, SuspectPrimary, TakeOver, UpdateWriter,
+        Attach, Detach, GetVolume, ListSnapshots, ListVolumes, Register, SavedPosition, SuspectPrimary, TakeOver,
+        UpdateWriter,
     };
     match (source, message) {
         (_, Message::Ping) | (NodeId::Server(_) | NodeId::Gateway(_) | NodeId::Controller, Message::Pong) => true,
@@ -22,6 +23,7 @@ pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
                     | Attach { .. }
                     | Detach { .. }
                     | TakeOver { .. }
+                    | SavedPosition { .. }
                     | UpdateWriter { .. }
                     | ControlRequest::GatewayReport(_)
                     | ControlRequest::Release(_)
@@ -39,6 +41,7 @@ pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
                     | Attach { .. }
                     | Detach { .. }
                     | TakeOver { .. }
+                    | SavedPosition { .. }
                     | UpdateWriter { .. }
                     | ControlRequest::GatewayReport(_)
                     | ControlRequest::Release(_)
