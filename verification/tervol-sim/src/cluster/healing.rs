@@ -119,8 +119,8 @@ impl Simulation {
         self.wait_for_stable_configs(copy_duration)
     }
 
-    /// Returns a member that was destroyed or has another disk, in an election in which a voter has restarted. Only its
-    /// removal ends that wait.
+    /// Returns a member that was destroyed or has another disk, in an election in which a voter has restarted or the
+    /// volume is locked. Only its removal ends that wait.
     fn find_awaited_lost_server(&self) -> Option<usize> {
         self.iter_configs().filter(|config| config.primary.is_none()).find_map(|config| {
             let voters = config.members.iter().filter(|member| member.has_vote);
@@ -133,7 +133,8 @@ impl Simulation {
                     || !member.has_vote && has_other_disk && record.is_voting_disk_absent(member.location.replica_id)
             };
             let lost_location = &config.members.iter().find(is_lost)?.location;
-            replicas.any(|replica| !replica.is_confirmed).then(|| self.find_server(lost_location))
+            let is_locked = self.get_cluster_state().iter_locked_volumes().any(|id| id == config.volume_id);
+            (is_locked || replicas.any(|replica| !replica.is_confirmed)).then(|| self.find_server(lost_location))
         })
     }
 
