@@ -120,7 +120,11 @@ impl Transaction<'_> {
             self.log_event(EventKind::Eviction, Some(&record.config.name), Some(location.server_id), detail);
             if !record.replicas[&location.replica_id].is_disk_replaced {
                 let can_rejoin = eviction.is_some_and(|eviction| eviction.can_rejoin);
-                record.config.learners.push(Learner { is_disk_current: has_vote, can_rejoin, ..Learner::new(location) });
+                record.config.learners.push(Learner {
+                    is_disk_current: has_vote,
+                    can_rejoin,
+                    ..Learner::new(location)
+                });
             }
         }
     }
