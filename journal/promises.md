@@ -33,7 +33,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D1 | An acknowledgment means saved, so FLUSH and FUA add nothing | guarantees |
 | D2 | Clocks affect reaction times, never safety. **Unstated:** a clock jump starts no election | guarantees |
 | D3 | Network faults of every kind only delay guests | guarantees |
-| D4 | All nodes may crash, pause or lose power without losing a saved write. **Weaker:** two members resumed I/O; an election that depends on a restarted one now waits for the third and its disk, or for `server remove`, and restarted controllers wait for two thirds of the witnesses | guarantees, failures |
+| D4 | All nodes may crash, pause or lose power without losing a saved write. **Weaker:** two members resumed I/O; an election that depends on a restarted one now waits for the third and its disk, a proof of D33 or the operator, and restarted controllers wait for two thirds of the witnesses | guarantees, failures |
 | D5 | Any failure or rollback of one disk costs at most a failover | guarantees |
 | D6 | An empty or outdated disk, or a damaged WAL, costs a replica its vote | architecture |
 | D7 | One replica's corruption reaches no guest or learner, and a peer repairs it | guarantees |
@@ -47,7 +47,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D15 | One emptied or restored controller votes only after catching up | guarantees |
 | D16 | Controllers that lack an acknowledged change stay locked: they send no config and accept no change. Current ones unlock without one server, or a third of the witnesses. One restart or leader change never locks | guarantees, controller-recovery |
 | D17† | Requests complete under one lasting fault, and one slow replica adds no latency. **Weaker:** that was unconditional; guests now stop waiting for a slow server only if another could replace it | simulator, runbook, failures |
-| D18† | Volumes heal unaided once the faults end. **Weaker:** after several failures, a server that never returns may now need `server remove` | fault-tests, failures |
+| D18† | Volumes heal unaided once the faults end. **Weaker:** after several failures, a server that never returns may now need `recovery resume` or `server remove` | fault-tests, failures |
 | D19 | *New.* One full disk fails no write | guarantees |
 | D20 | *New.* While a guest waits, a paused or partitioned primary is replaced in about 0.2 s, and one with a hung disk in 0.6 s; nodes may differ in `failure_timeout` | failures |
 | D21 | *New.* A slow server loses its primaries after 2 s and its replicas after 30 s; at most 5% of the servers, or one, are flagged; late reads are hedged to a backup, and P2 holds for them | failures |
@@ -60,7 +60,11 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D28 | *New.* The scrub continues after a restart, from a position saved at least every 30 s | sizing, disk-format |
 | D29 | *New.* A block's 128-bit checksum detects a lost, misdirected or torn disk write, also if the block ends in its own CRC32C. Every replica verifies a write before it acknowledges it | guarantees, disk-format |
 | D30 | *New.* The API acknowledges a change only after more than a third of the witnesses have stored it. Server modes, rebuild and space limits, verification and forced recovery are exempt | controller-recovery |
-| D31 | *New.* A former member is deleted only while its volume has three voters | volumes |
+| D31 | *New.* A former member is deleted only while its volume has three voters, also if its index is damaged | volumes |
+| D32 | *New.* An evicted backup that returns with the same disk, and has missed less than 1 MiB, rejoins without a rebuild session | failures |
+| D33 | *New.* After an outage, a volume resumes without an absent member and without loss if the servers had stopped cleanly, its gateway kept running and had written, or it was detached without a fence. The last two apply from about 6 s after its last change | failures |
+| D34 | *New.* `recovery resume` only lists what could be lost. With `--confirm` it deletes nothing, loses nothing of a volume with one absent replica and otherwise intact disks, and fails with the names of the volumes that stay unavailable | failures |
+| D35 | *New.* After a cold start, a volume keeps its primary and members until all but one have reported, and a promotion waits for the witnesses. Controllers that lack an unacknowledged failover or promotion therefore lose no write | controller-recovery |
 
 ## Consistency
 
@@ -81,10 +85,10 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 
 | ID | Promise | Page |
 |---|---|---|
-| R1 | Digests of the learner's disk and a barrier over all versions precede a promotion | architecture |
+| R1 | Equal LSNs and checksums of all versions, and a read-back of what was copied, precede the promotion of a learner with a session | guarantees, architecture |
 | R2 | Learner, primary and controller each check the epoch and the session | architecture |
 | R3 | A mismatch promotes nothing; a new learner is copied again, and its third mismatch replaces it. **Changed:** no majority decides. Replicas that pass their checksums and differ return EIO for that region, also after a failover, and nothing automatic changes or deletes a copy | architecture |
-| R4† | A catch-up transfers only what was missed, and an interrupted copy resumes. **Unstated, weaker:** at most 5% is sent again under `--max-rate`; otherwise also what arrived during the last two checkpoints | failures, architecture |
+| R4 | A catch-up transfers only what was missed, and an interrupted copy resumes. **Unstated, weaker:** at most 5% is sent again under `--max-rate`; otherwise all that arrived since the last checkpoint | failures, architecture |
 | R5 | The two lanes carry at most five volume sizes | flow-control |
 | R6 | Slots and the rate limit bound rebuilds, and the fewest survivors go first; a last replica may use twice the slots | failures, flow-control |
 | R7 | Replicas go to active servers on distinct hosts, and preferably racks | space |
@@ -92,9 +96,12 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | R9 | **Unstated:** aborted rebuilds leak nothing, and a short stall places no replica | |
 | R10 | *New.* Rebuilds get 80% of the spare capacity and at least a tenth of the total, and restart after 20 s without progress; `rebuild priority` goes first | failures, architecture |
 | R11 | *New.* Load is rebalanced 60 s after a failure, without concentrating a volume in a rack | space |
-| R12 | *New.* A catch-up verifies all data that the replica already had | architecture |
+| R12 | *New.* A catch-up reads all of a replica whose disk was restored, rolled back or replaced, that has lost its vote or found damage, or whose volume has a held region, a failed proof or unconverted checksums. The scrub takes other returned replicas first | guarantees |
 | R13 | *New.* A held region outlasts a restart, a drain and the loss of a replica. The rest of the volume works, and `volume resolve` keeps the chosen replica's content, online | failures, runbook |
 | R14 | *New.* The members compare their metadata soon after each election, before a move deletes one of them, and every 1 to 24 hours | failures |
+| R15 | *New.* All members send parts of a copy, unless `--max-rate` or `--base-source` is set; only the chosen source uses a slot | failures |
+| R16 | *New.* A move keeps its copy while another member fails or is in maintenance | operations |
+| R17 | *New.* Replicas that share a rack are separated about a minute after another rack has room | space |
 
 ## Resources
 
@@ -197,6 +204,7 @@ All are new, and on the page controller-recovery.
 | CR6 | A volume gets a name only if it is proved to have had it last; otherwise it becomes `recovered-ID`. Only the operator chooses between two histories |
 | CR7 | A volume that the kept directory has purged stays `unconfirmed`; the name of any other `unconfirmed` or `missing` volume is reserved. No volume is created before `recovery finish`, and no admission covers an accepted or discarded name |
 | CR8 | An unfinished import stays incomplete |
+| CR9 | A locked leader destroys no controller's startup state, and a recovery uses the state that the servers confirm |
 
 ## Snapshots and clones
 
@@ -212,6 +220,9 @@ All are new, and on the page controller-recovery.
 | S8 | It is refused beside a client, and fences all earlier attachments; new clients wait for it. **Weaker:** all of them waited; beyond 16 per gateway, the oldest now fail after 10 s | snapshots, architecture |
 | S9 | A clone has only the snapshot's size and content, and no operation on the source changes it | snapshots |
 | S10† | Unread blocks are freed; an image remains until one clone is left or half of it is overwritten | snapshots, space |
+| S11 | *New.* A group is one cut of up to 16 volumes, also across gateways. It has every write acknowledged before the command, and with any write all that were acknowledged before that one was sent | snapshot-groups |
+| S12 | *New.* All volumes get the snapshot or none does. After a failure, writes resume within 0.5 s, and the command repeats the attempt for 20 s | snapshot-groups |
+| S13 | *New.* A group's cloning, rollback or deletion starts on all volumes or none, and finishes without the command; an incomplete group is neither cloned nor rolled back | snapshot-groups |
 
 ## Backup streams
 
@@ -224,6 +235,19 @@ All are new, and on the page controller-recovery.
 | K5 | A running import excludes clients, snapshots and resizes; a failed one reverts only its own work | snapshots |
 | K6 | A repeated import does nothing, and `--roll-back` completes a killed one | snapshots |
 | K7 | Dirty bitmaps show all blocks written or trimmed between two snapshots | snapshots |
+
+## Backups
+
+All are new, and on the page backups.
+
+| ID | Promise |
+|---|---|
+| BK1 | A backup holds a snapshot, or a group of up to 16 volumes, and restores into any cluster from the repository and its key alone |
+| BK2 | It is encrypted, and reads only the blocks changed since the last one and the rest of mostly outdated objects |
+| BK3 | An interrupted `create` is listed as incomplete, and the next one finishes it from its original snapshot |
+| BK4 | The volumes of an interrupted `restore` refuse clients until it is repeated |
+| BK5 | `verify` names a damaged or missing object and its backups; a `restore` that needs it fails and deletes its volumes |
+| BK6 | Commands may run concurrently. `prune` skips a backup that is incomplete or being restored with write access, and nothing expires while backups fail |
 
 ## Operations
 
@@ -241,6 +265,8 @@ All are new, and on the page controller-recovery.
 | O10 | *New.* A restart or reload may change `shard_count` | sizing, configuration |
 | O11 | *New.* A disk is accepted after a start without it; one of two servers on copies of a directory is refused | operations |
 | O12 | *New.* SIGHUP reloads a gateway, and other nodes ignore it; a reload that cannot bind fails, and the gateway keeps serving | operations |
+| O13 | *New.* Controllers are added and removed under running guests, and the other nodes store the new ones. A removal needs two remaining controllers, most of them caught up. An interrupted command can be repeated | operations |
+| O14 | *New.* `server restart` runs its program only once the servers are safe to stop, and succeeds when their new processes have all replicas in sync | operations |
 
 ## Upgrade and package
 
@@ -253,6 +279,8 @@ All are new, and on the page controller-recovery.
 | U5 | *New.* All nodes restart together. Local guests of ca7fcc2 reconnect and stay their volumes' writers. **Weaker:** guests stayed connected; all others must now be stopped | upgrade |
 | U6 | *New.* Each role has its own user, and `systemctl start` returns when the node is ready | deployment |
 | U7 | *New.* Earlier checksums are converted online, and the final comparison holds a region that was already wrong on one member | guarantees, disk-format |
+| U8 | *New.* From 0.3.0 on, adjacent releases run together, and any node can go back until `upgrade finalize`, which needs all nodes online and upgraded, or `--ignore-offline` | upgrade |
+| U9 | *New.* A node that does not support the cluster version exits before it writes, unless it has missed the finalization | upgrade |
 
 ## API, command line and configuration
 
@@ -314,7 +342,7 @@ All are new, and on the page controller-recovery.
 |---|---|---|---|
 | X1 | A write is lost with both of its disks | P1 | guarantees |
 | X2 | A deposed primary may still acknowledge a write that the sole member has | P4 | architecture |
-| X3 | One holder's lost log tail can go unnoticed if the other is damaged or rolled back. **Weaker:** now also if the other is removed with `server remove` | P2, D13 | guarantees |
+| X3 | One holder's lost log tail can go unnoticed if the other is damaged or rolled back. **Weaker:** now also if the other is left out with `server remove` or `recovery resume` | P2, D13 | guarantees |
 | X5 | Corruption of a sole member can need a forced recovery | D7, D18 | guarantees |
 | X6 | A restored controller with two partitioned peers can lose changes | D15 | guarantees |
 | X7 | Each cluster needs its own authority | D16 | guarantees |
@@ -329,7 +357,7 @@ All are new, and on the page controller-recovery.
 | X17 | The kernel does not enforce `memory_limit` | L3 | sizing |
 | X20 | A volume runs at its slowest replica's rate, learners included, and rebuilds miss the p99 goal | B5, D17 | failures, performance |
 | X21 | With `force_attach`, a connection takes its volume from another gateway | M3 | configuration |
-| X22 | `--allow-attached` reads changing data; snapshots are crash-consistent and per volume | V3, S2 | volumes, snapshots |
+| X22 | `--allow-attached` reads changing data; snapshots are crash-consistent, and per volume outside a group | V3, S2 | volumes, snapshots |
 | X23 | SIGKILL leaves an incomplete volume, a temporary file or a check snapshot; a failed import keeps the stream's size | V4, K5 | volumes, snapshots |
 | X24 | A change may apply after `timeout` or 503 | A4 | api |
 | X25 | A rollback discards saved writes once it is purged | P2 | volumes |
@@ -338,7 +366,7 @@ All are new, and on the page controller-recovery.
 | X28 | A node or client that has not reached the leader since a revocation still trusts a revoked controller, and an `nbd-client` is revoked manually | G6, G7 | security |
 | X29 | A partitioned replica enforces a grant's removal only when it reconnects | G4 | security |
 | X30 | Disks and streams are unencrypted, and metrics unauthenticated | G1 | security, snapshots |
-| X31 | A TLS client or a request of 60 s fails a reload, which only the log and a package installation show; a new protocol prevents a rolling restart | O8, U5 | operations |
+| X31 | A TLS client or a request of 60 s fails a reload, which only the log and a package installation show; the step from a release before 0.3.0 is no rolling restart | O8, U5 | operations |
 | X32 | The name of a removed, empty or long-offline server can be reused | O5 | operations |
 | X33 | A new leader forgets verifications and plans, and volume alerts need a leader | H3, H8 | api, runbook |
 | X34 | I/O limits exclude snapshot reads | V6 | volumes |
@@ -358,5 +386,9 @@ All are new, and on the page controller-recovery.
 | X49 | *New.* Changes time out and promotions wait while at most a third of the witnesses are online | B1, D18 | controller-recovery |
 | X50 | *New.* A controller recovery can lose held regions | R13 | controller-recovery |
 | X51 | *New.* A retained replica occupies space, and can block a rebuild or a drain | D18, O2 | volumes |
+| X52 | *New.* Damage in the blocks that a returning replica already had can remain until a read or the scrub finds it | P3 | guarantees |
+| X53 | *New.* `recovery resume --confirm` forces the recovery of a volume with one member left, which loses the writes that only the others had saved | P1 | failures |
+| X54 | *New.* Later backups can inherit a damaged object until `create --full`, and a lost key loses all backups | BK1 | backups |
+| X55 | *New.* A controller recovery loses the groups, but not their snapshots | S13 | snapshot-groups |
 
 The manual has dropped X4 (a restored disk after 64 boots), X14 (a catch-up skipped unchanged regions), X18 (unexplained dead space) and X19 (a deferred third copy).
