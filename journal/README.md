@@ -49,6 +49,8 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [The cost of idle replicas](idle-replicas.md)
 - [An independent check of the promises](independent-check.md)
 - [Never discarding the last copy](last-copy.md)
+- [A known link capacity instead of delay estimators](known-link-capacity.md)
+- [Planning rebuilds by load](rebuild-planning.md)
 - [Finding a link's capacity without delaying guests](link-capacity.md)
 - [Server memory](memory.md)
 - [Modules with owners](module-structure.md)
@@ -218,7 +220,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A reader whose identity had changed reconnected to a later snapshot](bugs/reader-with-changed-identity.md)
 - [A probe with another lock token released an absent writer](bugs/reattachment-forgets-absent-writer.md)
 - [An interrupted rebuild sent its unproved copy again](bugs/rebuild-resent-more-under-overload.md)
-- [A rebuild saturated the link of a busy primary (partly open)](bugs/rebuild-saturates-primary-link.md)
+- [A rebuild saturated the link of a busy primary](bugs/rebuild-saturates-primary-link.md)
 - [A guest over TLS got a read-only disk at its reconnection](bugs/reconnecting-tls-guest-is-read-only.md)
 - [A guest whose volume had been released reconnected and overwrote newer data](bugs/reconnection-of-released-guest.md)
 - [A snapshot's client reconnected to a later snapshot of that name](bugs/reconnection-to-replaced-snapshot.md)

@@ -39,6 +39,14 @@ pub struct RebuildLimits {
     pub is_coalescing_enabled: bool,
     #[n(5)]
     pub base_source: BaseSource,
+    /// Each server's link capacity per direction. `null` means its NIC's speed, divided by the servers on its host.
+    #[n(6)]
+    #[serde(default)]
+    pub link_bytes_per_second: Option<u64>,
+    /// Whether the network serves DSCP CS1 only after all other packets. Base lanes are then not paced on links.
+    #[cbor(n(7), default)]
+    #[serde(default)]
+    pub has_priority_queues: bool,
 }
 
 /// Which member sends the base lane of a rebuild.
@@ -79,6 +87,8 @@ impl Default for RebuildLimits {
             is_pacing_enabled: true,
             is_coalescing_enabled: true,
             base_source: BaseSource::Auto,
+            link_bytes_per_second: None,
+            has_priority_queues: false,
         }
     }
 }

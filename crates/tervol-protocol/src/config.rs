@@ -361,7 +361,7 @@ pub struct RebuildSettings {
     /// Upper bound on the base-lane bytes that one server sends per second.
     #[n(0)]
     pub max_bytes_per_second: Option<u64>,
-    /// Whether base lanes slow down when guest latency rises.
+    /// Whether base lanes yield to guests.
     #[n(1)]
     pub is_pacing_enabled: bool,
     /// Whether log lanes omit overwritten payloads.
@@ -373,6 +373,15 @@ pub struct RebuildSettings {
     /// Whether the server has retained items, which the controllers purge if its disk is full.
     #[n(4)]
     pub has_retained_items: bool,
+    /// Per direction. `None` means the speed of the server's NIC over `host_server_count`.
+    #[n(10)]
+    pub link_bytes_per_second: Option<u64>,
+    /// The online servers on this server's host.
+    #[cbor(n(11), default)]
+    pub host_server_count: u32,
+    /// Whether the network itself makes base lanes yield to guests.
+    #[cbor(n(12), default)]
+    pub has_priority_queues: bool,
 }
 
 impl Default for RebuildSettings {
@@ -383,6 +392,9 @@ impl Default for RebuildSettings {
             is_coalescing_enabled: true,
             is_source_balancing_enabled: true,
             has_retained_items: false,
+            link_bytes_per_second: None,
+            host_server_count: 1,
+            has_priority_queues: false,
         }
     }
 }

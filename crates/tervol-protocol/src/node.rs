@@ -39,17 +39,6 @@ pub enum Message {
         send_time: std::time::Duration,
         padding_bytes: u64,
     },
-    /// Measures the queues on the way to another server and back. Each time is on the clock of the server that took it.
-    /// `volume_id` only selects the shards.
-    QueueProbe {
-        volume_id: VolumeId,
-        send_time: std::time::Duration,
-    },
-    QueueProbeReply {
-        volume_id: VolumeId,
-        send_time: std::time::Duration,
-        reply_time: std::time::Duration,
-    },
     /// The volume's guest waits for each reply, so the receiver should poll for its messages. The transport consumes it.
     PollHint {
         volume_id: VolumeId,
@@ -71,8 +60,6 @@ impl Message {
             Self::GuestRequest(GuestRequest { volume_id, .. })
             | Self::GuestReply(GuestReply { volume_id, .. })
             | Self::ReaderRequest(crate::ReaderRequest { volume_id, .. })
-            | Self::QueueProbe { volume_id, .. }
-            | Self::QueueProbeReply { volume_id, .. }
             | Self::PollHint { volume_id }
             | Self::Primary(Fenced { volume_id, .. })
             | Self::Follower(Fenced { volume_id, .. })

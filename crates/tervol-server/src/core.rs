@@ -123,7 +123,7 @@ impl ShardCore {
         });
         store.share_disk_limits(&self.resources.disk_limits, self.shard);
         let running = self.running.insert(RunningServer::new(&self.options, store, recovery, now));
-        running.set.server.share_link_limits(&self.resources.link_limits, self.shard);
+        running.set.server.share_link_limits(&self.resources.link_limits);
     }
 
     /// Returns `None` unless the store is open.
@@ -339,7 +339,7 @@ impl RunningServer {
 impl Node for ShardCore {
     fn handle_message(&mut self, now: Timestamp, source: NodeId, message: Message) {
         let Some((running, options)) = self.get_running(now) else { return };
-        running.set.effects.outputs.extend(running.set.server.record_received_message(source, &message));
+        running.set.server.record_received_message(source, &message);
         running.performance.record_received_message(now, &message);
         running.set.server.peers.record_receipt(now, source);
         match (source, message) {
@@ -359,7 +359,6 @@ impl Node for ShardCore {
             (NodeId::Server(peer), Message::EchoReply { send_time, padding_bytes }) => {
                 running.performance.record_round_trip(peer, now - Timestamp(send_time), padding_bytes)
             }
-            (_, Message::QueueProbe { .. } | Message::QueueProbeReply { .. }) => {}
             (source, message) => running.set.handle_message(source, message),
         }
     }

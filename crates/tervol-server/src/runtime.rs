@@ -1,6 +1,7 @@
 //! Drives each [`ShardCore`] with real sockets, files and time, on a thread of its own.
 
 mod coordinator;
+mod nic_speed;
 
 use std::convert::Infallible;
 use std::future::poll_fn;

@@ -196,6 +196,8 @@ impl SimulationConfig {
                     random,
                     &[BaseSource::Auto, BaseSource::Backup, BaseSource::Backup, BaseSource::Primary],
                 ),
+                link_bytes_per_second: [None, Some(2 << 20), Some(100 << 20)][(seed % 3) as usize],
+                has_priority_queues: seed.is_multiple_of(5),
             },
             scrub: ScrubOptions {
                 bytes_per_second: 8 << 20,

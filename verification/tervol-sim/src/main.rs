@@ -38,7 +38,12 @@ enum Command {
         threads: Option<usize>,
     },
     /// Runs one seed and prints every fault, message, disk request and guest operation.
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        /// Start the faults after a migration, as the test of migrated seeds does.
+        #[arg(long)]
+        migrated: bool,
+    },
     /// Measures guests' latency and the rebuild time after a server fails, on simulated queues.
     Matrix(MatrixArguments),
 }
@@ -119,10 +124,10 @@ fn run_seeds(first_seed: u64, seed_count: u64) -> bool {
     violation_count == 0 && unreached_states.is_empty()
 }
 
-fn replay_seed(seed: u64) -> bool {
+fn replay_seed(seed: u64, is_migrated: bool) -> bool {
     let config = SimulationConfig { is_traced: true, ..SimulationConfig::generate(seed) };
     println!("{config:?}");
-    let result = run_seed(config);
+    let result = if is_migrated { tervol_sim::run_migrated_seed(config) } else { run_seed(config) };
     match &result {
         Ok(report) => println!("seed={seed}: no violation; fingerprint={:016x}", report.fingerprint),
         Err(violation) => println!("seed={seed}: {violation}"),
@@ -136,7 +141,7 @@ fn main() -> ExitCode {
             create_pool(threads.unwrap_or(0)).install(|| run_seeds(first_seed, seed_count))
         }
         Command::Matrix(arguments) => create_pool(arguments.threads.get()).install(|| run_matrix(&arguments)),
-        Command::Replay { seed } => replay_seed(seed),
+        Command::Replay { seed, migrated } => replay_seed(seed, migrated),
     };
     if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

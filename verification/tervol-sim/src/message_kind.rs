@@ -98,7 +98,7 @@ impl MessageKind {
             Message::ReaderRequest(_) | Message::ReaderReply(_) => Self::SnapshotRead,
             Message::Repair(_) => Self::Repair,
             Message::Ping | Message::Pong | Message::Echo { .. } | Message::EchoReply { .. } => Self::Other,
-            Message::QueueProbe { .. } | Message::QueueProbeReply { .. } | Message::PollHint { .. } => Self::Other,
+            Message::PollHint { .. } => Self::Other,
             Message::ControlRequest(request) => match &**request {
                 ControlRequest::Register(_) => Self::Register,
                 ControlRequest::SealReport(_) => Self::SealReport,

@@ -12,6 +12,7 @@ fn run_unpaced(bottleneck: Bottleneck, queue: QueueDiscipline, seed: u64) -> Run
         window_seconds: 1,
         rebuild_timeout_seconds: 30,
         no_pacing: true,
+        unknown_network: false,
     };
     run_case(case, options, seed).unwrap()
 }

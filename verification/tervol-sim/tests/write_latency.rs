@@ -108,7 +108,7 @@ fn keep_write_latency_below_one_second_during_rebuild() -> Result<()> {
     check_rebuild_latency(1)
 }
 
-/// Two busy volumes have the same primary and lose the same backup, so neither can hand over. The primary's link carries one
+/// Two busy volumes have the same primary and lose the same backup, so a degraded one must hand over. The primary's link carries one
 /// copy of each while they are degraded, but not the learners' copies too.
 fn check_latency_of_two_rebuilds(seed: u64) -> Result<()> {
     let mut simulation = Simulation::start(SimulationConfig { server_count: 4, ..create_config(seed) })?;
@@ -146,7 +146,7 @@ fn check_latency_of_two_rebuilds(seed: u64) -> Result<()> {
 
 #[test]
 fn keep_write_latency_below_one_second_during_two_rebuilds_from_one_primary() -> Result<()> {
-    expect_known_failure("write p99 exceeds 1 s during two rebuilds", || check_latency_of_two_rebuilds(1))
+    check_latency_of_two_rebuilds(1)
 }
 
 /// Without a spare server, the primary paces the guest to the slow backup once the retained log reaches its limit.

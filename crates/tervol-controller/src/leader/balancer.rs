@@ -6,16 +6,18 @@
 //! | A failover, or the return of a server | Primaries, until their counts are even |
 //! | The replacement of a replica, or the return of a replaced server | Replicas until the loads are even, then primaries |
 //! | `tervol rebalance` | The same, one round per request |
-//! | A rebuild's primary has a congested link | Its server's other busy primaries, one per round |
+//! | A server has a degraded volume or sends a rebuild | Its busy primaries, to servers that send less |
 
-mod congestion;
 mod primaries;
 mod replicas;
+mod traffic;
 
 use std::time::Duration;
 
 use tervol_protocol::{REPLICA_COUNT, ServerId, Timestamp, VolumeId};
 
+use self::traffic::TrafficBalancer;
+use super::activity::ActivityTable;
 use super::servers::{ServerObservation, ServerTable};
 use super::view::VolumeView;
 use crate::{BalanceScope, ClusterState, Command, ElectionCause, ServerRecord, Timeouts};
@@ -32,15 +34,19 @@ pub(super) struct Fleet<'a> {
     pub timeouts: Timeouts,
     pub state: &'a ClusterState,
     pub servers: &'a ServerTable,
+    pub activity: &'a ActivityTable,
     /// Whether a volume has a proposed command, a requested handover or a running verification.
     pub is_volume_busy: &'a dyn Fn(VolumeId) -> bool,
 }
 
 impl Fleet<'_> {
+    fn build_view(&self, volume_id: VolumeId) -> VolumeView<'_> {
+        VolumeView::new(self.now, self.timeouts, self.state, &self.state.get_volumes()[&volume_id], self.servers)
+    }
+
     fn find_movable_volume(&self, volume_id: VolumeId) -> Option<VolumeView<'_>> {
-        let record = &self.state.get_volumes()[&volume_id];
-        let view = VolumeView::new(self.now, self.timeouts, self.state, record, self.servers);
-        let is_movable = record.is_settled()
+        let view = self.build_view(volume_id);
+        let is_movable = view.record.is_settled()
             && view.count_in_sync() == REPLICA_COUNT
             && view.iter_voters().all(|voter| view.get_mode(voter).allows_primaries())
             && !(self.is_volume_busy)(volume_id);
@@ -92,6 +98,7 @@ pub(super) struct Balancer {
     next_round_at: Timestamp,
     imbalance: Option<Imbalance>,
     handover_volumes: Vec<VolumeId>,
+    traffic: TrafficBalancer,
 }
 
 impl Balancer {
@@ -144,7 +151,7 @@ impl Balancer {
             self.imbalance = None;
         }
         if self.handover_volumes.is_empty() {
-            round.handovers = congestion::plan_handovers(fleet);
+            round.handovers = self.traffic.plan_handovers(fleet);
             round.handovers.retain(|handover| round.moves.iter().all(|other| other.volume_id != handover.volume_id));
             self.handover_volumes.extend(round.handovers.iter().map(|handover| handover.volume_id));
         }
@@ -172,7 +179,7 @@ impl Balancer {
         let move_count = moves.len() + running_counts.sum::<usize>();
         let mut handovers = Vec::new();
         if scope >= BalanceScope::Primaries && move_count == 0 && self.handover_volumes.is_empty() {
-            handovers = primaries::plan_handovers(fleet, min_uptime);
+            handovers = primaries::plan_handovers(fleet, min_uptime, |volume_id| self.traffic.is_pinned(volume_id));
             self.handover_volumes.extend(handovers.iter().map(|handover| handover.volume_id));
         }
         Round {

@@ -137,10 +137,6 @@ impl PerformanceTable {
         is_much_greater(self.get_guest_rate(server_id), self.mean_guest_rate)
     }
 
-    pub fn is_link_congested(&self, server_id: ServerId) -> bool {
-        self.find_measurements(server_id).is_some_and(Measurements::has_link_queue)
-    }
-
     /// Returns whether another member should rather become the primary.
     pub fn is_avoided_as_primary(&self, server_id: ServerId) -> bool {
         self.is_busy(server_id) || self.slow_servers.was_suspected(server_id)

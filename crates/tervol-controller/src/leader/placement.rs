@@ -13,6 +13,8 @@ use tervol_api::{ServerMode, SpaceLevel};
 
 /// The search stops after this many servers without a penalty, so its cost is independent of the fleet.
 const SAMPLE_SIZE: usize = 32;
+/// The start and the end of a session take about as long as a copy of this size.
+const SESSION_COST_BYTES: u64 = 16 << 20;
 
 pub(super) struct PlacementRequest<'a> {
     pub size_bytes: u64,
@@ -52,8 +54,9 @@ impl<'a> PlacementRequest<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
     penalties: Penalties,
-    /// The learners, also those that are not committed yet, and the guests that a rebuild would disturb.
-    contention: u64,
+    /// The data that the server has yet to receive, in replicas of this size. It includes uncommitted learners.
+    queued_count: u64,
+    guest_contention: u64,
     load: u128,
     tie_breaker: u64,
     server_id: ServerId,
@@ -156,11 +159,19 @@ fn compute_cost(
     let penalties = check_server(state, servers, request, server_id)?;
     let record = &state.get_servers()[&server_id];
     let server = servers.get_observation(server_id);
-    // A new volume copies nothing. A batch of them must not skip a server that is busy or slow for a moment.
-    let guest_contention = if request.is_replacement { measure_guest_contention(state, servers, server_id) } else { 0 };
+    let learner_count = record.load.learner_count + server.get_reserved_count(Resource::Replica);
+    let (queued_count, guest_contention) = if request.is_replacement {
+        let queued_bytes = server.space.get_reserved_bytes() + learner_count * SESSION_COST_BYTES;
+        let copy_bytes = (request.compute_demand)(server_id).copy_bytes + SESSION_COST_BYTES;
+        ((queued_bytes + copy_bytes / 2) / copy_bytes, measure_guest_contention(state, servers, server_id))
+    } else {
+        // A new volume copies nothing. A batch of them must not skip a server that is busy or slow for a moment.
+        (learner_count, 0)
+    };
     Ok(Cost {
         penalties,
-        contention: record.load.learner_count + server.get_reserved_count(Resource::Replica) + guest_contention,
+        queued_count,
+        guest_contention,
         load: compute_load(compute_weight(servers, record, server), server),
         tie_breaker: mix_bits(server_id.0 ^ request.seed),
         server_id,

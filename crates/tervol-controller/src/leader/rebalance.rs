@@ -21,7 +21,14 @@ impl Leader {
     ) -> RebalanceStatus {
         let verified_volumes = LazyCell::new(|| BTreeSet::from_iter(self.verifications.iter_running_volumes()));
         let is_volume_busy = &|volume_id| self.volumes.is_busy(volume_id) || verified_volumes.contains(&volume_id);
-        let fleet = Fleet { now, timeouts: self.timeouts, state, servers: &self.servers, is_volume_busy };
+        let fleet = Fleet {
+            now,
+            timeouts: self.timeouts,
+            state,
+            servers: &self.servers,
+            activity: &self.activity,
+            is_volume_busy,
+        };
         let round = plan_round(&mut self.balancer, &fleet);
         let Self { timeouts, servers, outbox, .. } = self;
         let context = &mut LeaderContext { now, timeouts, state, servers, outbox };

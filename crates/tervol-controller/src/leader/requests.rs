@@ -129,6 +129,9 @@ impl Leader {
             is_coalescing_enabled: limits.is_coalescing_enabled,
             is_source_balancing_enabled: limits.base_source == tervol_api::BaseSource::Auto,
             has_retained_items: self.purger.retaining_servers.contains(&server_id),
+            link_bytes_per_second: limits.link_bytes_per_second,
+            host_server_count: self.servers.get_observation(server_id).host_server_count,
+            has_priority_queues: limits.has_priority_queues,
         };
         let is_update_due = self.servers.poll_settings_update(now, server_id, settings);
         if is_update_due {

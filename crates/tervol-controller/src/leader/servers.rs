@@ -58,6 +58,8 @@ pub(super) struct ServerObservation {
     /// From the last heartbeat of a boot that has its assignments. Until then, all of the server's volumes.
     pub unconfirmed_volumes: BTreeSet<VolumeId>,
     sent_settings: Option<(RebuildSettings, Timestamp)>,
+    /// The online servers on its host at the last sweep.
+    pub host_server_count: u32,
     /// The reported and the committed fingerprint at the last heartbeat, and since when they have differed.
     mismatch: Option<((u64, u64), Timestamp)>,
     /// When those fingerprints were last equal.
@@ -372,6 +374,7 @@ impl ServerTable {
         self.next_sweep_at = now + self.timeouts.sweep_interval;
         self.free_bytes_per_replica = self.compute_free_bytes_per_replica();
         self.performance.expire_reports(now, self.observations.len());
+        super::hosts::update_host_server_counts(state, self.observations.values_mut());
         if now < self.grace_deadline {
             // An outage also overloads the leader, and must not seem to end because of that.
             if self.is_mass_outage(None, state) {

@@ -65,6 +65,27 @@ fn list_servers(fixture: &Fixture) -> Vec<ServerStatus> {
 }
 
 #[test]
+fn spread_rebuilds_by_their_size() {
+    let mut fixture = start_cluster(5);
+    let server_ids = Vec::from_iter(fixture.servers.keys().copied());
+    let spare_ids = [server_ids[3], server_ids[4]];
+    spare_ids.iter().for_each(|id| drop(set_mode(&mut fixture, *id, ServerMode::Cordoned).unwrap()));
+    for (index, percentage) in [6, 1, 1, 1, 1, 1, 1].into_iter().enumerate() {
+        let name = format!("volume-{index}");
+        fixture.execute(build_creation(&name, 100 * PERCENT_BYTES)).unwrap();
+        let volume_id = fixture.core.get_state().find_volume(&name).unwrap().config.volume_id;
+        fixture.data_bytes.insert(volume_id, percentage * PERCENT_BYTES);
+    }
+    spare_ids.iter().for_each(|id| drop(set_mode(&mut fixture, *id, ServerMode::Active).unwrap()));
+    fixture.run_for(TIMEOUT);
+    evict_dead_server(&mut fixture, server_ids[0]);
+    fixture.run_for(REPLACEMENT_DELAY + TIMEOUT);
+    let mut learner_counts = spare_ids.map(|id| fixture.core.get_state().get_servers()[&id].load.learner_count);
+    learner_counts.sort_unstable();
+    assert_eq!(learner_counts, [1, 6]);
+}
+
+#[test]
 fn reserve_only_the_rebuilds_that_fit_across_leaders() {
     let (mut fixture, [dead, .., spare]) = fill_three_servers(&[20, 20, 20, 20, 1]);
     set_usable_percent(&mut fixture, spare, 50);

@@ -25,10 +25,6 @@ use crate::{Context, Job, JobOutput, JobTag, ServerState};
 const CHUNK_INDEX_BITS: u32 = 36;
 const MAX_BUFFERED_REGIONS: usize = 8;
 const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
-/// The queue that a lane may cause if it is urgent or if neither of its servers has a guest.
-const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
-/// Otherwise. It is about twice the delay that the rate controller takes for a queue.
-const PACED_QUEUE_DURATION: Duration = Duration::from_micros(800);
 /// Bounds what waits for the learner's disk.
 const MAX_UNWRITTEN_BYTES: u64 = 8 << 20;
 
@@ -169,7 +165,7 @@ impl BaseLane {
                 continue;
             }
             let is_urgent = limits.is_urgent;
-            self.window_bytes = self.window.compute_window_bytes(self.get_queue_duration(server, is_urgent));
+            self.window_bytes = self.window.compute_window_bytes(server, is_urgent, self.has_learner_guest);
             // The log lane's window is large, so only an equal one gets a share of the link.
             let window_bytes = match limits.is_log_lane_congested {
                 true if is_urgent || limits.is_overdue && !self.has_learner_guest => MAX_WINDOW_BYTES,
@@ -191,15 +187,6 @@ impl BaseLane {
             self.send_chunk(server, is_urgent);
         }
         Bottleneck::SourceDisk
-    }
-
-    fn get_queue_duration(&self, server: &ServerState, is_urgent: bool) -> Duration {
-        let has_guest = self.has_learner_guest || server.has_guest_traffic();
-        if is_urgent || !has_guest || !server.settings.is_pacing_enabled {
-            UNPACED_QUEUE_DURATION
-        } else {
-            PACED_QUEUE_DURATION
-        }
     }
 
     /// A region that is allocated after the cursor has passed it holds only log-lane blocks.
@@ -265,7 +252,8 @@ impl BaseLane {
 
     fn send_chunk(&mut self, server: &mut ServerState, is_urgent: bool) {
         let Some(Buffer { region, unsent: Some(unsent), .. }) = self.buffers.front_mut() else { return };
-        let versions = versions::split_front(unsent, (compute_chunk_bytes(self.window_bytes) / BLOCK_BYTES) as usize);
+        let versions =
+            versions::split_front(unsent, (compute_chunk_bytes(server, self.window_bytes) / BLOCK_BYTES) as usize);
         let byte_count = versions::get_size_bytes(&versions);
         if let Some(rate) = server.settings.max_bytes_per_second {
             self.reservation = Some(server.operator_limit.reserve_time(server.now, byte_count, rate));

@@ -1,11 +1,12 @@
 //! The bytes that a base lane may have in flight.
 //!
-//! The link shapers of both servers set the rate. The window bounds the queue in the network while that rate is too high.
+//! The link shapers of both servers set the rate. The window bounds the queue in the network if their capacity is unknown or too high.
 
 use std::time::Duration;
 
 use tervol_protocol::Timestamp;
 
+use crate::ServerState;
 use crate::server::link_shaper::MIN_CHUNK_BYTES;
 
 pub(super) const MAX_WINDOW_BYTES: u64 = 8 << 20;
@@ -17,9 +18,24 @@ const RATE_INTERVAL: Duration = Duration::from_millis(20);
 /// Per `RATE_INTERVAL`. It bridges the lane's waits for the disks.
 const RATE_DECAY: f64 = 0.9;
 
+/// The queue that a lane may cause if it does not yield to guests, or if the network makes it yield.
+const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
+const PACED_QUEUE_DURATION: Duration = Duration::from_micros(800);
+/// The time of the smallest chunk on a link with a configured capacity. Smaller ones gain little and cost CPU time.
+const MIN_CHUNK_DURATION: Duration = Duration::from_micros(350);
+/// From this size on, the CPU time per byte hardly falls.
+const EFFICIENT_CHUNK_BYTES: u64 = 64 << 10;
+
+/// Ignores the NIC's speed, because the path may be much slower.
+fn compute_min_chunk_bytes(server: &ServerState) -> u64 {
+    let capacity = server.settings.link_bytes_per_second.unwrap_or(0);
+    let byte_count = (capacity as f64 * MIN_CHUNK_DURATION.as_secs_f64()) as u64;
+    1 << byte_count.clamp(MIN_CHUNK_BYTES, EFFICIENT_CHUNK_BYTES).ilog2()
+}
+
 /// A guest request may wait for one chunk.
-pub(super) fn compute_chunk_bytes(window_bytes: u64) -> u64 {
-    1 << (window_bytes / CHUNKS_PER_WINDOW).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES).ilog2()
+pub(super) fn compute_chunk_bytes(server: &ServerState, window_bytes: u64) -> u64 {
+    1 << (window_bytes / CHUNKS_PER_WINDOW).clamp(compute_min_chunk_bytes(server), MAX_CHUNK_BYTES).ilog2()
 }
 
 pub(super) struct NetworkWindow {
@@ -48,15 +64,20 @@ impl NetworkWindow {
         }
     }
 
-    /// Returns the window at which a queue of `queue_duration` stands in the network.
+    /// Returns the window at which the tolerated queue stands in the network.
     ///
     /// Such a queue delays every chunk. Late wake-ups and guests' bursts delay only some, and the window also covers those.
-    pub fn compute_window_bytes(&self, queue_duration: Duration) -> u64 {
+    pub fn compute_window_bytes(&self, server: &ServerState, is_urgent: bool, has_learner_guest: bool) -> u64 {
+        let is_paced = server.settings.is_pacing_enabled
+            && !server.settings.has_priority_queues
+            && !is_urgent
+            && (has_learner_guest || server.has_guest_traffic());
+        let queue_duration = if is_paced { PACED_QUEUE_DURATION } else { UNPACED_QUEUE_DURATION };
         let min_round_trip = self.min_round_trip.unwrap_or_default();
         let duration =
             min_round_trip + queue_duration.max(min_round_trip) + Duration::from_secs_f64(self.scatter_seconds);
         ((self.delivery_rate.max(MIN_DELIVERY_RATE) * duration.as_secs_f64()) as u64)
-            .clamp(MIN_CHUNK_BYTES, MAX_WINDOW_BYTES)
+            .clamp(compute_min_chunk_bytes(server), MAX_WINDOW_BYTES)
     }
 
     pub fn record_receipt(&mut self, now: Timestamp, byte_count: u64, round_trip: Duration) {

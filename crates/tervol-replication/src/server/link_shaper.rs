@@ -3,28 +3,24 @@
 //! Outgoing chunks wait here for the egress limit. Receipts wait for the ingress limit, because each lets its lane send
 //! another chunk to this server. The lanes' windows bound both queues.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use tervol_flow::{Class, RateController, RateLimit, Saturation, Scheduler, SharedRateController};
+use tervol_flow::{Class, LinkBudget, Scheduler};
 use tervol_protocol::{
-    Fenced, FollowerMessage, Lane, Message, NetworkOutput, NodeId, PrimaryMessage, ServerId, Timestamp, VolumeId,
+    Fenced, FollowerMessage, Lane, Message, NetworkOutput, NodeId, PrimaryMessage, RebuildSettings, ServerId,
+    Timestamp, VolumeId,
 };
 
 use super::lane_counter::LaneCounter;
 use super::operator_limit::OperatorLimit;
-use super::queue_prober::QueueProber;
 
 pub(crate) const MIN_CHUNK_BYTES: u64 = 4 << 10;
 
 /// Framing, TLS and TCP headers of one message.
 const MESSAGE_OVERHEAD_BYTES: u64 = 100;
-const MIN_BYTES_PER_SECOND: f64 = 1e6;
-/// Covers the resolution of the event loop's timer.
-const BURST_DURATION: Duration = Duration::from_millis(1);
 /// Above this many waiting messages in one direction, a peer ignores its window, and messages leave unpaced.
 const MAX_QUEUE_LENGTH: usize = 4096;
-/// Probes stop this long after the last chunk, so they cost nothing without a rebuild.
-const PROBING_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
@@ -48,86 +44,70 @@ struct QueuedMessage {
 }
 
 struct DirectionQueue {
-    controller: SharedRateController<1>,
+    budget: LinkBudget,
     messages: Scheduler<VolumeId, QueuedMessage>,
     urgent_count: usize,
 }
 
 /// The limits on the base lanes of all shards of one server.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct LinkLimits {
     /// By `Direction`.
-    controllers: [SharedRateController<1>; 2],
+    budgets: [LinkBudget; 2],
+    /// Zero if it is unknown.
+    nic_bytes_per_second: Arc<AtomicU64>,
     lanes: LaneCounter,
     pub(crate) operator_limit: OperatorLimit,
 }
 
-impl Default for LinkLimits {
-    fn default() -> Self {
-        let controllers = std::array::from_fn(|_| {
-            let limit = RateLimit::new(MIN_BYTES_PER_SECOND, BURST_DURATION);
-            SharedRateController::new(RateController::new([limit], Saturation::STANDING_QUEUE))
-        });
-        Self { controllers, lanes: LaneCounter::default(), operator_limit: OperatorLimit::new() }
+impl LinkLimits {
+    pub fn set_nic_speed(&self, bytes_per_second: Option<u64>) {
+        self.nic_bytes_per_second.store(bytes_per_second.unwrap_or(0), Ordering::Relaxed);
     }
 }
 
 pub(crate) struct LinkShaper {
     /// By `Direction`.
     queues: [DirectionQueue; 2],
-    prober: QueueProber,
-    probing_end_time: Timestamp,
+    nic_bytes_per_second: Arc<AtomicU64>,
+    /// Bytes per second. While it is `None`, no message is counted or delayed.
+    capacity: Option<u64>,
     pub lanes: LaneCounter,
 }
 
 impl LinkShaper {
-    pub fn new(limits: &LinkLimits, shard: usize) -> Self {
-        let queues = limits.controllers.each_ref().map(|controller| DirectionQueue {
-            controller: controller.create_handle(shard),
+    pub fn new(limits: &LinkLimits) -> Self {
+        let queues = limits.budgets.clone().map(|budget| DirectionQueue {
+            budget,
             messages: Scheduler::new(MIN_CHUNK_BYTES as u32),
             urgent_count: 0,
         });
-        Self {
-            queues,
-            prober: QueueProber::default(),
-            probing_end_time: Timestamp::default(),
-            lanes: limits.lanes.clone(),
-        }
+        let nic_bytes_per_second = limits.nic_bytes_per_second.clone();
+        Self { queues, nic_bytes_per_second, capacity: None, lanes: limits.lanes.clone() }
     }
 
-    /// Returns the reply if `message` is a probe.
-    pub fn handle_message(&mut self, now: Timestamp, source: NodeId, message: &Message) -> Option<NetworkOutput> {
-        self.record_message(Direction::Ingress, message);
-        let NodeId::Server(peer) = source else { return None };
-        match *message {
-            Message::QueueProbe { volume_id, send_time } => {
-                let message = Message::QueueProbeReply { volume_id, send_time, reply_time: now.0 };
-                return Some(NetworkOutput::Send { destination: source, lane: Lane::Foreground, message });
-            }
-            Message::QueueProbeReply { send_time, reply_time, .. } => {
-                let delays = self.prober.split_round_trip(now, peer, send_time, reply_time)?;
-                self.queues.iter_mut().zip(delays).for_each(|(queue, delay)| queue.controller.record_delay(delay));
-            }
-            _ if now < self.probing_end_time => self.prober.record_receipt(now, peer, message.find_volume_id()?),
-            _ => {}
-        }
-        None
+    pub fn update_capacity(&mut self, settings: &RebuildSettings, is_paced: bool) {
+        let nic_share =
+            self.nic_bytes_per_second.load(Ordering::Relaxed) / u64::from(settings.host_server_count.max(1));
+        let capacity = settings.link_bytes_per_second.unwrap_or(nic_share);
+        self.capacity = (is_paced && capacity > 0).then_some(capacity);
     }
 
     /// Counts a message as it crosses the link. A chunk is counted when it or its receipt leaves the queue.
-    pub fn record_message(&mut self, direction: Direction, message: &Message) {
-        if !matches!(message, Message::Primary(Fenced { body: PrimaryMessage::BaseChunk { .. }, .. })) {
+    pub fn record_message(&self, now: Timestamp, direction: Direction, message: &Message) {
+        if let Some(capacity) = self.capacity
+            && !matches!(message, Message::Primary(Fenced { body: PrimaryMessage::BaseChunk { .. }, .. }))
+        {
             let byte_count = postcard::experimental::serialized_size(message).unwrap_or_default() as u64;
-            self.queues[direction as usize].controller.record_other_transfer(0, byte_count + MESSAGE_OVERHEAD_BYTES);
+            self.queues[direction as usize].budget.record_transfer(now, byte_count + MESSAGE_OVERHEAD_BYTES, capacity);
         }
     }
 
     pub fn has_spare_egress(&self, now: Timestamp) -> bool {
-        self.queues[Direction::Egress as usize].controller.get_ready_time() <= now
+        self.queues[Direction::Egress as usize].budget.get_ready_time() <= now
     }
 
     pub fn push_message(&mut self, now: Timestamp, direction: Direction, bulk: BulkMessage) {
-        self.probing_end_time = now + PROBING_TIMEOUT;
         let queue = &mut self.queues[direction as usize];
         queue.urgent_count += usize::from(bulk.is_urgent);
         let class = if bulk.is_urgent { Class::Guest } else { Class::Bulk };
@@ -135,20 +115,8 @@ impl LinkShaper {
     }
 
     /// Passes the messages that may leave to `send`, and returns when the next one may.
-    pub fn send_due_messages(
-        &mut self,
-        now: Timestamp,
-        is_paced: bool,
-        mut send: impl FnMut(NetworkOutput),
-    ) -> Option<Timestamp> {
-        if is_paced
-            && now < self.probing_end_time
-            && let Some((peer, volume_id)) = self.prober.poll_destination(now)
-        {
-            let message = Message::QueueProbe { volume_id, send_time: now.0 };
-            send(NetworkOutput::Send { destination: NodeId::Server(peer), lane: Lane::Foreground, message });
-        }
-        self.queues.iter_mut().filter_map(|queue| queue.send_due_messages(now, is_paced, &mut send)).min()
+    pub fn send_due_messages(&mut self, now: Timestamp, mut send: impl FnMut(NetworkOutput)) -> Option<Timestamp> {
+        self.queues.iter_mut().filter_map(|queue| queue.send_due_messages(now, self.capacity, &mut send)).min()
     }
 }
 
@@ -156,24 +124,24 @@ impl DirectionQueue {
     fn send_due_messages(
         &mut self,
         now: Timestamp,
-        is_paced: bool,
+        capacity: Option<u64>,
         mut send: impl FnMut(NetworkOutput),
     ) -> Option<Timestamp> {
-        self.controller.update_limits(now);
         loop {
-            if is_paced
+            if capacity.is_some()
                 && self.urgent_count == 0
                 && (1..MAX_QUEUE_LENGTH).contains(&self.messages.len())
-                && let Err(retry_time) = self.controller.request_start(now)
+                && let Err(retry_time) = self.budget.request_start(now)
             {
                 return Some(retry_time);
             }
             let queued = self.messages.pop()?;
             self.urgent_count -= usize::from(queued.bulk.is_urgent);
-            let cost = queued.bulk.byte_count + MESSAGE_OVERHEAD_BYTES;
-            let record_transfer =
-                if queued.bulk.is_urgent { RateLimit::record_urgent_transfer } else { RateLimit::record_bulk_transfer };
-            self.controller.modify_controller(now, |controller| record_transfer(&mut controller.limits[0], now, cost));
+            if let Some(capacity) = capacity {
+                let record_transfer =
+                    if queued.bulk.is_urgent { LinkBudget::record_transfer } else { LinkBudget::record_bulk_transfer };
+                record_transfer(&self.budget, now, queued.bulk.byte_count + MESSAGE_OVERHEAD_BYTES, capacity);
+            }
             send(queued.into_output(now));
         }
     }
@@ -199,9 +167,31 @@ impl QueuedMessage {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tervol_protocol::{ReplicaId, Session};
 
     use super::*;
+
+    fn create_shaper() -> LinkShaper {
+        LinkShaper { capacity: Some(100 << 20), ..LinkShaper::new(&LinkLimits::default()) }
+    }
+
+    #[test]
+    fn prefer_the_configured_capacity_to_a_share_of_the_nic() {
+        let limits = LinkLimits::default();
+        let mut shaper = LinkShaper::new(&limits);
+        for (nic_speed, link_bytes_per_second, expected) in
+            [(None, None, None), (Some(1200), None, Some(300)), (Some(1200), Some(500), Some(500))]
+        {
+            limits.set_nic_speed(nic_speed);
+            shaper.update_capacity(
+                &RebuildSettings { link_bytes_per_second, host_server_count: 4, ..Default::default() },
+                true,
+            );
+            assert_eq!(shaper.capacity, expected);
+        }
+    }
 
     fn create_chunk(volume_id: VolumeId, is_urgent: bool) -> BulkMessage {
         let body = PrimaryMessage::BaseChunk { sequence: 0, versions: Default::default(), flow: Default::default() };
@@ -212,33 +202,32 @@ mod tests {
 
     #[test]
     fn send_urgent_chunks_while_others_wait() {
-        let mut shaper = LinkShaper::new(&LinkLimits::default(), 0);
+        let mut shaper = create_shaper();
         let now = Timestamp(Duration::from_secs(1));
         let mut sent_volumes = Vec::new();
         for (volume_id, is_urgent) in [(1, false), (1, false), (2, true), (2, true)] {
             shaper.push_message(now, Direction::Egress, create_chunk(VolumeId(volume_id), is_urgent));
-            shaper.send_due_messages(now, true, |output| {
+            shaper.send_due_messages(now, |output| {
                 if let NetworkOutput::Send { message: Message::Primary(fenced), .. } = output {
                     sent_volumes.push(fenced.volume_id.0);
                 }
             });
         }
         assert_eq!(sent_volumes, [1, 2, 2]);
-        let deadline = shaper.send_due_messages(now, true, |_| panic!("the link is busy")).unwrap();
-        assert_eq!(shaper.send_due_messages(deadline, true, drop), None);
+        let deadline = shaper.send_due_messages(now, |_| panic!("the link is busy")).unwrap();
+        assert_eq!(shaper.send_due_messages(deadline, drop), None);
     }
 
     #[test]
     fn keep_the_minimum_share_beside_urgent_chunks() {
-        let mut shaper = LinkShaper::new(&LinkLimits::default(), 0);
+        let mut shaper = create_shaper();
         let mut now = Timestamp(Duration::from_secs(1));
         (0..3).for_each(|_| shaper.push_message(now, Direction::Egress, create_chunk(VolumeId(1), false)));
         let mut sent_count = 0;
         // An urgent lane saturates a link of 100 MiB/s for 3 s.
         for _ in 0..300 {
             shaper.push_message(now, Direction::Egress, create_chunk(VolumeId(2), true));
-            shaper.queues[Direction::Egress as usize].controller.record_delay(Duration::from_millis(20));
-            shaper.send_due_messages(now, true, |_| sent_count += 1);
+            shaper.send_due_messages(now, |_| sent_count += 1);
             now = now + Duration::from_millis(10);
         }
         assert_eq!(sent_count, 303);

@@ -7,7 +7,6 @@ pub(crate) mod lane_counter;
 pub(crate) mod link_shaper;
 mod memory;
 pub(crate) mod operator_limit;
-pub(crate) mod queue_prober;
 pub(crate) mod repair_budget;
 mod reserve;
 mod shards;
@@ -77,13 +76,13 @@ impl ServerState {
             peers: PeerMonitor::new(failure_timeout, timeouts.tick_interval, tervol_protocol::PING_INTERVAL),
             activity: Activity::default(),
             memory: MemoryAccount::default(),
-            operator_limit: OperatorLimit::new(),
+            operator_limit: OperatorLimit::default(),
             repair_budget: RepairBudget::default(),
             reserve: ReserveAccount::default(),
             controller_probe: ControllerProbe::default(),
             free_space_time: Timestamp::default(),
             retention_time: None,
-            link_shaper: LinkShaper::new(&Default::default(), 0),
+            link_shaper: LinkShaper::new(&Default::default()),
         }
     }
 
@@ -145,12 +144,11 @@ impl ServerState {
     }
 
     /// Base lanes use the capacity that the server's other messages leave, so each of those is counted.
-    /// Returns the reply if `message` is a probe.
-    pub fn record_received_message(&mut self, source: NodeId, message: &Message) -> Option<NetworkOutput> {
+    pub fn record_received_message(&mut self, source: NodeId, message: &Message) {
         if source == NodeId::Controller && controller_probe::implies_acceptance(message) {
             self.controller_probe.receive_time = Some(self.now);
         }
-        self.link_shaper.handle_message(self.now, source, message)
+        self.link_shaper.record_message(self.now, Direction::Ingress, message);
     }
 
     pub fn record_controller_disconnect(&mut self) {
@@ -158,23 +156,23 @@ impl ServerState {
     }
 
     pub fn record_sent_message(&mut self, message: &Message) {
-        self.link_shaper.record_message(Direction::Egress, message);
+        self.link_shaper.record_message(self.now, Direction::Egress, message);
     }
 
     pub(crate) fn push_bulk_message(&mut self, direction: Direction, bulk: BulkMessage) {
-        if bulk.is_urgent {
-            self.activity.record_urgent_chunk(self.now);
-        }
+        self.activity.record_chunk(self.now, bulk.is_urgent);
         self.link_shaper.push_message(self.now, direction, bulk);
     }
 
     /// Passes the chunks and receipts that may leave to `send`, and returns when the next one may.
     pub fn send_bulk_messages(&mut self, send: impl FnMut(NetworkOutput)) -> Option<Timestamp> {
-        self.link_shaper.send_due_messages(self.now, self.is_link_paced(), send)
+        let is_paced = self.is_link_paced() && self.activity.has_rebuild(self.now);
+        self.link_shaper.update_capacity(&self.environment.settings, is_paced);
+        self.link_shaper.send_due_messages(self.now, send)
     }
 
     pub(crate) fn is_link_paced(&self) -> bool {
-        self.settings.is_pacing_enabled && self.has_guest_traffic()
+        self.settings.is_pacing_enabled && !self.settings.has_priority_queues && self.has_guest_traffic()
     }
 
     /// The store cannot tell a learner's log lane from a guest.

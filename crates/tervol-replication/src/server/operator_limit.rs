@@ -39,11 +39,13 @@ impl ReservationQueue {
     }
 }
 
-impl OperatorLimit {
-    pub fn new() -> Self {
+impl Default for OperatorLimit {
+    fn default() -> Self {
         Self(Arc::new(Mutex::new(ReservationQueue::new(0))))
     }
+}
 
+impl OperatorLimit {
     pub(crate) fn reserve_time(&self, now: Timestamp, byte_count: u64, bytes_per_second: u64) -> Reservation {
         let mut queue = self.0.lock().expect("no thread panics while it reserves time");
         if bytes_per_second != queue.bytes_per_second {
@@ -62,7 +64,7 @@ mod tests {
     fn apply_a_raised_rate_at_once() {
         const CHUNK_BYTES: u64 = 1 << 20;
         let create_time = |seconds| Timestamp(Duration::from_secs(seconds));
-        let limit = OperatorLimit::new();
+        let limit = OperatorLimit::default();
         let slow = limit.reserve_time(create_time(0), CHUNK_BYTES, 10_000);
         assert!(slow.is_active(create_time(100), Some(10_000)));
         assert!(!slow.is_active(create_time(1), Some(CHUNK_BYTES)) && !slow.is_active(create_time(1), None));

@@ -24,8 +24,8 @@ impl ReplicationLoad {
 
 impl ServerState {
     /// Must precede the first replica. Its base lanes then count toward `limits`, and yield to the guests of all shards.
-    pub fn share_link_limits(&mut self, limits: &LinkLimits, shard: usize) {
-        self.link_shaper = LinkShaper::new(limits, shard);
+    pub fn share_link_limits(&mut self, limits: &LinkLimits) {
+        self.link_shaper = LinkShaper::new(limits);
         self.operator_limit = limits.operator_limit.clone();
     }
 

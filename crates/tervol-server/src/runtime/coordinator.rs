@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::nic_speed::start_nic_monitor;
 use super::{MIN_SHARD_MEMORY_BYTES, RuntimeError, ShardEvent, ShardRequest, ShardThread};
 use crate::{Coordinator, Counters, Gauges, ServerOptions, ShardContent, SharedResources};
 
@@ -135,6 +136,9 @@ pub async fn run_server(
         events,
         contents: Vec::new(),
     };
+    if let Err(error) = start_nic_monitor(shards.options.address.clone(), shards.resources.link_limits.clone()) {
+        tracing::warn!(%error, "cannot start the thread that reads the speed of the network interface");
+    }
     let open_all_shards = async {
         // A directory that cannot be opened gets no new files.
         shards.open_shards(&mut network, shards.directory.count_shards()?).await?;

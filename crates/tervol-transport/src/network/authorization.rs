@@ -10,7 +10,6 @@ pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
     match (source, message) {
         (_, Message::Ping) | (NodeId::Server(_) | NodeId::Gateway(_) | NodeId::Controller, Message::Pong) => true,
         (NodeId::Server(_), Message::Echo { .. } | Message::EchoReply { .. }) => true,
-        (NodeId::Server(_), Message::QueueProbe { .. } | Message::QueueProbeReply { .. }) => true,
         (NodeId::Server(_) | NodeId::GatewayShard(_), Message::PollHint { .. }) => true,
         (NodeId::Controller, Message::ControlCommand(_)) => true,
         (NodeId::GatewayShard(_), Message::GuestRequest(_) | Message::ReaderRequest(_)) => true,

@@ -12,6 +12,7 @@ use tervol_api::{BaseSource, RebuildLimits};
 use super::Client;
 use crate::output::Format;
 
+const AUTO: &str = "auto";
 const UNLIMITED: &str = "unlimited";
 /// A smaller number without a unit was probably meant in kB or MB.
 const MIN_RATE_WITHOUT_UNIT: u64 = 1_000_000;
@@ -39,7 +40,14 @@ pub struct LimitsArguments {
     /// Base-lane bytes that one server may send per second, such as 50MB
     #[arg(long, value_name = "SIZE|unlimited", value_parser = parse_rate)]
     max_rate: Option<Limit<ByteSize>>,
-    /// Whether rebuilds slow down when guest latency rises
+    /// Each server's link capacity per second and direction, such as 1.2GB. `auto` is the speed of its NIC, divided by
+    /// the servers on its host
+    #[arg(long, value_name = "SIZE|auto", value_parser = parse_capacity)]
+    link_capacity: Option<Limit<ByteSize>>,
+    /// Whether the network serves DSCP CS1 last, so that rebuilds may fill the links
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    priority_queues: Option<bool>,
+    /// Whether rebuilds yield to guests
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pacing: Option<bool>,
     /// Whether log lanes omit overwritten data
@@ -82,6 +90,11 @@ pub fn parse_rate(text: &str) -> Result<Limit<ByteSize>> {
     text.parse().map_err(|error| anyhow!("{error}"))
 }
 
+fn parse_capacity(text: &str) -> Result<Limit<ByteSize>> {
+    ensure!(text != UNLIMITED, "the capacity is a rate, such as 1.2GB, or {AUTO}");
+    if text == AUTO { Ok(Limit(None)) } else { parse_rate(text) }
+}
+
 /// Omits the fields without a value, so that a request cannot undo a concurrent change of those.
 pub fn collect_changes(fields: impl IntoIterator<Item = (&'static str, Option<Value>)>) -> Map<String, Value> {
     fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
@@ -101,11 +114,23 @@ impl RebuildCommand {
 
 impl LimitsArguments {
     async fn update_limits(self, client: &Client) -> Result<()> {
-        let Self { source_slots, target_slots, max_rate, pacing, coalescing, base_source, format } = self;
+        let Self {
+            source_slots,
+            target_slots,
+            max_rate,
+            link_capacity,
+            priority_queues,
+            pacing,
+            coalescing,
+            base_source,
+            format,
+        } = self;
         let changes = collect_changes([
             ("source_slots", source_slots.map(|limit| json!(limit.0))),
             ("target_slots", target_slots.map(|limit| json!(limit.0))),
             ("max_bytes_per_second", max_rate.map(|limit| json!(limit.0.map(|size| size.0)))),
+            ("link_bytes_per_second", link_capacity.map(|limit| json!(limit.0.map(|size| size.0)))),
+            ("has_priority_queues", priority_queues.map(Value::from)),
             ("is_pacing_enabled", pacing.map(Value::from)),
             ("is_coalescing_enabled", coalescing.map(Value::from)),
             ("base_source", base_source.map(|source| json!(source))),
@@ -118,12 +143,16 @@ impl LimitsArguments {
 }
 
 fn format_limits(limits: &RebuildLimits) -> String {
+    let format_rate = |rate| format!("{}/s", ByteSize(rate));
     let format_switch = |is_enabled| if is_enabled { "on" } else { "off" };
     format!(
-        "Source slots:\t{}\nTarget slots:\t{}\nMaximum rate:\t{}\nPacing:\t{}\nCoalescing:\t{}\nBase source:\t{}",
+        "Source slots:\t{}\nTarget slots:\t{}\nMaximum rate:\t{}\nLink capacity:\t{}\nPriority queues:\t{}\n\
+         Pacing:\t{}\nCoalescing:\t{}\nBase source:\t{}",
         Limit(limits.source_slots),
         Limit(limits.target_slots),
-        Limit(limits.max_bytes_per_second.map(|rate| format!("{}/s", ByteSize(rate)))),
+        Limit(limits.max_bytes_per_second.map(format_rate)),
+        limits.link_bytes_per_second.map_or(AUTO.into(), format_rate),
+        format_switch(limits.has_priority_queues),
         format_switch(limits.is_pacing_enabled),
         format_switch(limits.is_coalescing_enabled),
         limits.base_source

@@ -9,7 +9,10 @@ use tervol_gateway::{
     ClientId, ClientPeer, ClientProcess, ExportRequest, GatewayCore, GatewayOptions, GuestEvent, IoError, IoOutput,
     IoRequest,
 };
-use tervol_protocol::{AttachmentGeneration, BootId, ExportMode, ExportName, ShardIndex, Timestamp};
+use tervol_protocol::{
+    AttachmentGeneration, BootId, ControlRequest, ExportMode, ExportName, GATEWAY_REPORT_INTERVAL, GatewayReport, Lane,
+    Message, NetworkOutput, NodeId, ShardIndex, Timestamp,
+};
 
 use super::guests::build_default_process;
 use super::{Input, Simulation, advance_node, get_volume_name};
@@ -30,6 +33,7 @@ pub(super) struct Gateway {
     /// Empty unless the process is running.
     pub shards: Vec<GatewayCore>,
     boot_id: BootId,
+    report_time: Option<Timestamp>,
     clients: BTreeMap<ClientId, ClientState>,
     pending_operations: BTreeSet<OperationId>,
     generations: BTreeMap<ClientId, AttachmentGeneration>,
@@ -272,6 +276,20 @@ impl Simulation {
         shard_indexes.map(|shard_index| self.advance_gateway_shard(gateway, shard_index, now, &inputs)).min()
     }
 
+    /// Does the work of the runtime's reporter.
+    fn poll_gateway_report(&mut self, gateway: usize, now: Timestamp) -> Option<NetworkOutput> {
+        let state = &mut self.gateways[gateway];
+        let duration = now - *state.report_time.get_or_insert(now);
+        (duration >= GATEWAY_REPORT_INTERVAL).then(|| {
+            state.report_time = Some(now);
+            let name = Address::Gateway(gateway).to_string();
+            let mut report = GatewayReport { name, boot_id: state.boot_id, duration, ..GatewayReport::default() };
+            state.shards.iter_mut().for_each(|core| core.extend_report(&mut report));
+            let message = Message::ControlRequest(Box::new(ControlRequest::GatewayReport(report)));
+            NetworkOutput::Send { destination: NodeId::Controller, lane: Lane::Control, message }
+        })
+    }
+
     fn advance_gateway_shard(
         &mut self,
         gateway: usize,
@@ -282,7 +300,9 @@ impl Simulation {
         let is_for_other_shard = |input: &Input| matches!(input, Input::Message(Address::Server(_), (index, _)) if *index != Some(shard_index));
         let inputs = inputs.iter().filter(|input| !is_for_other_shard(input)).cloned();
         let index = shard_index.get_index();
-        let (deadline, outputs) = advance_node(&mut self.gateways[gateway].shards[index], now, &self.node_ids, inputs);
+        let (deadline, mut outputs) =
+            advance_node(&mut self.gateways[gateway].shards[index], now, &self.node_ids, inputs);
+        outputs.extend(self.poll_gateway_report(gateway, now));
         while let Some(event) = self.gateways[gateway].shards[index].poll_event() {
             match event {
                 GuestEvent::Attached { client_id, result }

@@ -35,9 +35,12 @@ pub struct MatrixOptions {
     /// A rebuild that takes longer is reported as unfinished
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u16).range(1..))]
     pub rebuild_timeout_seconds: u16,
-    /// Do not slow base lanes when guest latency rises
+    /// Do not let base lanes yield to guests
     #[arg(long)]
     pub no_pacing: bool,
+    /// Do not configure the link capacity and the queue discipline
+    #[arg(long)]
+    pub unknown_network: bool,
 }
 
 struct MatrixRun {
@@ -132,6 +135,12 @@ impl MatrixRun {
             ..SimulationConfig::new(self.seed)
         };
         config.rebuild_limits.is_pacing_enabled = !options.no_pacing;
+        if let Some(fabric) = config.fabric.as_ref().filter(|_| !options.unknown_network) {
+            let uplink_share = fabric.uplink_bytes_per_second.map(|rate| rate / (SERVER_COUNT as u64 - 1));
+            let nic_share = fabric.nic_bytes_per_second / fabric.servers_per_nic as u64;
+            config.rebuild_limits.link_bytes_per_second = uplink_share.or(Some(nic_share));
+            config.rebuild_limits.has_priority_queues = fabric.is_prioritized;
+        }
         config
     }
 

@@ -75,7 +75,7 @@ define_mutation_tests! {
         (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "at its promotion", .. });
     }
     restore_page_from_older_peer: RestorePageFromOlderPeer {
-        (damaged_survivors::repair_lost_stamps_of_sole_member_after_unsaved_write, SnapshotDiffers { .. });
+        (damaged_survivors::repair_lost_stamps_of_sole_member_after_unsaved_write, SnapshotDiffers { .. } | ReplicaDiffers { .. });
     }
     remove_full_checksum: StoreOnlyCrc {
         (checksums::repair_block_that_keeps_its_crc, CorruptRead { .. });

@@ -243,6 +243,7 @@ fn validate_limits(limits: &RebuildLimits) -> Result<(), ApiError> {
         ("source_slots", limits.source_slots.map(u64::from)),
         ("target_slots", limits.target_slots.map(u64::from)),
         ("max_bytes_per_second", limits.max_bytes_per_second),
+        ("link_bytes_per_second", limits.link_bytes_per_second),
     ];
     match parameters.into_iter().find(|(_, value)| *value == Some(0)) {
         Some((parameter, _)) => Err(ApiError::InvalidLimit { parameter: parameter.into() }),

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tervol_protocol::ServerId;
+use tervol_protocol::{ServerId, VolumeId};
 
 use super::{Fleet, Handover, MAX_EXAMINED_COUNT, TOLERANCE_DIVISOR};
 use crate::leader::handover::iter_candidates;
@@ -13,7 +13,11 @@ const MAX_HANDOVERS_PER_SERVER: usize = 4;
 /// Failovers queue behind the elections of one round.
 const MAX_HANDOVER_COUNT: usize = 500;
 
-pub(super) fn plan_handovers(fleet: &Fleet, min_uptime: Duration) -> Vec<Handover> {
+pub(super) fn plan_handovers(
+    fleet: &Fleet,
+    min_uptime: Duration,
+    is_pinned: impl Fn(VolumeId) -> bool,
+) -> Vec<Handover> {
     let servers = fleet.state.get_servers();
     let mut primary_counts: BTreeMap<_, _> = (fleet.iter_servers())
         .filter(|(_, record, server)| fleet.is_server_stable(record, server, min_uptime))
@@ -23,6 +27,7 @@ pub(super) fn plan_handovers(fleet: &Fleet, min_uptime: Duration) -> Vec<Handove
     let volume_ids: BTreeSet<_> = (list_outliers(&primary_counts).iter())
         .flat_map(|server_id| &servers[server_id].load.volumes)
         .take(MAX_EXAMINED_COUNT)
+        .filter(|volume_id| !is_pinned(**volume_id))
         .collect();
     let deadline = fleet.now + fleet.timeouts.balancing_handover;
     let mut handover_counts = BTreeMap::<ServerId, usize>::new();

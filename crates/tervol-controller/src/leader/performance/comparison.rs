@@ -24,8 +24,6 @@ const BASE_LANE_WEIGHT: u64 = 8;
 const RATE_TOLERANCE_DIVISOR: u64 = 16;
 /// A store keeps 10 ms of work in its device, so at this delay requests also wait in the store.
 const QUEUED_DISK_DELAY: Duration = Duration::from_millis(25);
-/// Over the lowest round trip. A paced base lane causes less.
-const QUEUED_LINK_DELAY: Duration = Duration::from_millis(10);
 const LOAD_LEVELS_PER_DOUBLING: u8 = 4;
 
 /// A server's last report, and the least delay that it has reported at each level of load.
@@ -57,11 +55,6 @@ impl Measurements {
             *min_delay = delay.min(*min_delay);
         }
         self.report = report;
-    }
-
-    pub fn has_link_queue(&self) -> bool {
-        let delays = self.report.delays[DelayCause::Link].zip(self.min_delays[DelayCause::Link].values().min());
-        delays.is_some_and(|(delay, min_delay)| delay.mean.saturating_sub(*min_delay) > QUEUED_LINK_DELAY)
     }
 
     /// Returns the slow delay that best explains the last report, if any is slow.

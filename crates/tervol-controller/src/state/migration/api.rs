@@ -12,7 +12,7 @@ convert_structs! {
 
     RebuildLimits {
         source_slots, target_slots, max_bytes_per_second, is_pacing_enabled, is_coalescing_enabled, base_source,
-    };
+    } added { link_bytes_per_second: None, has_priority_queues: false };
 
     RetentionSettings { period_seconds };
 
