@@ -85,6 +85,11 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
+    /// All generated blocks have one CRC32C, so nothing can detect that a misdirected write has replaced an unconverted one.
+    pub fn exclude_misdirected_writes(&mut self) {
+        self.faults.retain(|(fault, _)| *fault != Fault::MisdirectedWrite);
+    }
+
     pub fn run(mut self) -> Result<(), Violation> {
         let duration = self.failure_timeout * choose(&mut self.random, &[10, 20, 40]);
         let end_time = self.simulation.get_time() + duration;

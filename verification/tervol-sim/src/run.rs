@@ -14,25 +14,26 @@ pub struct RunReport {
 
 /// Runs a random workload under the random faults of `config.seed`, then ends the faults and runs the final checks.
 pub fn run_seed(config: SimulationConfig) -> Result<RunReport, Violation> {
-    run_with_faults(config, |_| Ok(()))
+    run_with_faults(config, None)
 }
 
 /// Like [`run_seed`], but the faults start after a migration, and meet the conversion of its checksums.
 pub fn run_migrated_seed(mut config: SimulationConfig) -> Result<RunReport, Violation> {
     config.scrub.conversion_bytes_per_second = 0;
     let bytes_per_second = 32 << (10 + config.seed % 4);
-    run_with_faults(config, |simulation| simulation.migrate_cluster(bytes_per_second))
+    run_with_faults(config, Some(bytes_per_second))
 }
 
-fn run_with_faults(
-    config: SimulationConfig,
-    prepare_cluster: impl FnOnce(&mut Simulation) -> Result<(), Violation>,
-) -> Result<RunReport, Violation> {
+fn run_with_faults(config: SimulationConfig, conversion_bytes_per_second: Option<u64>) -> Result<RunReport, Violation> {
     let run = || {
         let mut simulation = Simulation::start(config)?;
-        prepare_cluster(&mut simulation)?;
+        conversion_bytes_per_second.map(|rate| simulation.migrate_cluster(rate)).transpose()?;
         simulation.start_workload();
-        FaultInjector::new(&mut simulation).run()?;
+        let mut injector = FaultInjector::new(&mut simulation);
+        if conversion_bytes_per_second.is_some() {
+            injector.exclude_misdirected_writes();
+        }
+        injector.run()?;
         Ok(RunReport { statistics: simulation.finish()?, fingerprint: simulation.get_fingerprint() })
     };
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {

@@ -43,8 +43,7 @@ impl TrafficBalancer {
         let timeouts = &fleet.timeouts;
         self.handover_times.retain(|_, time| fleet.now - *time < timeouts.balancing_interval * PINNED_ROUND_COUNT);
         // An evicted replica is a learner too.
-        if fleet.iter_servers().all(|(_, record, _)| record.load.learner_count == 0)
-        {
+        if fleet.iter_servers().all(|(_, record, _)| record.load.learner_count == 0) {
             self.handover_times.clear();
             return Vec::new();
         }
