@@ -130,12 +130,11 @@ mod tests {
     fn pass_each_renewal_on_once_and_let_the_lease_lapse() {
         let start = Instant::now();
         let mut volumes = SerialVolumes::new(POLL_DURATION, start);
-        let probe = Message::QueueProbe { volume_id: VOLUME_ID, send_time: Duration::ZERO };
         for _ in 0..2 {
             volumes.record_message(start, VOLUME_ID, &Message::PollHint { volume_id: VOLUME_ID });
             assert_eq!([(); 2].map(|()| volumes.mark_hinted(VOLUME_ID, NodeId::Controller)), [true, false]);
         }
-        assert_eq!(volumes.record_message(start, VOLUME_ID, &probe), Some(start + POLL_DURATION));
-        assert_eq!(volumes.record_message(start + LEASE_DURATION, VOLUME_ID, &probe), None);
+        assert_eq!(volumes.record_message(start, VOLUME_ID, &Message::Ping), Some(start + POLL_DURATION));
+        assert_eq!(volumes.record_message(start + LEASE_DURATION, VOLUME_ID, &Message::Ping), None);
     }
 }

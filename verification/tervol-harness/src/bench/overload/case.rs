@@ -263,5 +263,7 @@ fn list_false_failures(cluster: &FaultCluster, after: u64, killed_server: &Optio
     let kinds = format!("--kind={},{}", EventKind::Eviction, EventKind::ElectionStarted);
     let text = cluster.run_tervol(&["events", "--json", "--limit=1000", &kinds, &format!("--after={after}")])?;
     let events: Vec<Event> = serde_json::from_str(&text)?;
-    Ok(events.into_iter().filter(|event| killed_server.is_none() || event.server != *killed_server).collect())
+    // After a kill, the balancer plans handovers that even out the survivors' traffic.
+    let is_due_to_kill = |event: &Event| event.server == *killed_server || event.detail.contains("handover");
+    Ok(events.into_iter().filter(|event| killed_server.is_none() || !is_due_to_kill(event)).collect())
 }
