@@ -216,7 +216,7 @@ impl Network {
         self.local_address
     }
 
-    /// Keeps the runtime's thread awake for `poll_duration` after each message of a guest that waits for every reply.
+    /// Keeps the runtime's thread awake for `poll_duration` after each message of a serial or busy volume.
     pub fn enable_polling(&mut self, poll_duration: Duration) {
         self.poller = Poller::start(poll_duration);
     }
@@ -303,9 +303,11 @@ impl Network {
             }
         }
         if let Some(poller) = self.poller.as_mut().filter(|_| lane == Lane::Foreground)
-            && poller.record_message(&message)
+            && let Some(is_serial) = poller.record_message(&message)
         {
-            self.links[index].record_serial_message();
+            if is_serial {
+                self.links[index].record_serial_message();
+            }
             if let Some(hint) = poller.take_hint(&message, destination) {
                 self.links[index].enqueue_message(hint);
             }
@@ -455,7 +457,7 @@ impl Network {
                 break;
             }
             if link.lane == Lane::Foreground
-                && self.poller.as_mut().is_some_and(|poller| poller.record_message(&message))
+                && self.poller.as_mut().and_then(|poller| poller.record_message(&message)) == Some(true)
             {
                 link.record_serial_message();
             }
