@@ -21,6 +21,8 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Resuming after an outage](outages.md)
 - [The CPU cost of a busy volume](cpu-cost.md)
 - [Data path speed](data-path.md)
+- [Transfer threads](transfer-threads.md)
+- [When to poll](polling.md)
 - [Dead space](dead-space.md)
 - [Following the deployment guide](deployment.md)
 - [Design review: defaults, structure and documentation](design-review.md)

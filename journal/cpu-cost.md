@@ -54,3 +54,16 @@ Two causes of needless work were removed, and not timed separately:
 | Now, tmpfs | 0.96 | 1.18 | 1.2 | 179 |
 
 The core carries four volumes, at 90% of its time. The one virtual disk, which then takes the 60,000 writes/s of all three servers, does not.
+
+## Batches as a setting
+The gateway's `batch_interval` now spaces a volume's batches, but only while it has requests in flight and fewer than 16 wait. So it delays neither a serial guest nor a burst.
+5,000 writes/s, in the rounds of [transfer-threads.md](transfer-threads.md):
+
+| `batch_interval` | CPU per write, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| **0** | 418, 406, 422 | 1.03, 0.95, 1.08 | 1.66, 1.64, 1.87 |
+| 500 µs | 314, 319, 307 | 1.43, 1.50, 1.44 | 2.90, 2.70, 2.54 |
+| 1 ms | 273, 279, 281 | 1.63, 1.74, 1.72 | 3.12, 3.23, 3.48 |
+
+A third less CPU time costs twice the p99, and a database's commits matter more, so it is off by default. Tokio's timers have a resolution of 1 ms, which
+a request can wait in addition if no other request or reply arrives. Half the CPU time remains out of reach.

@@ -66,3 +66,9 @@ that may be in flight beside a guest is an untested suspect.
   then deposed a waiting primary for a slow processor, because the echo's timer was late.
 - The first limit on the space of further WALs applied per start, so restarts would have added shards to a small disk one by one.
 - Three tests derived their sizes from one WAL, and two matched file names by their start.
+
+## Spreading the first volumes
+
+`min_shard_replicas` now defaults to 1, so no two volumes share a shard while another is empty. The price is their common flush: four busy volumes on one shard took
+half the [CPU time per write](sharded-performance.md#cpu-cost) of one. With more volumes than shards, two busy ones can still meet. Only their
+[large transfers](transfer-threads.md) then use other cores. Moving a replica between stores was not built.

@@ -96,8 +96,8 @@ pub struct GatewayConfig {
     /// How long to poll for the next message of a serial or busy volume. Zero disables polling.
     #[serde(default, with = "crate::duration")]
     pub poll_duration: Option<Duration>,
-    /// The least time between two batches of a volume with requests in flight. Off by default, because it adds up to its value to
-    /// a request's latency. Set it to 1 ms if the servers lack CPU time. See `journal/cpu-cost.md`.
+    /// The least time between two batches of a volume with requests in flight. Off by default, because 1 ms doubles the p99 at
+    /// 5,000 writes/s. It also saves a third of the CPU time, so set it if the nodes lack that. See `journal/cpu-cost.md`.
     #[serde(default, with = "crate::duration")]
     pub batch_interval: Option<Duration>,
     /// Threads that serve volumes. Defaults to half the cores, at least 2 and at most 8.
