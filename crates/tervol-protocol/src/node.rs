@@ -39,11 +39,9 @@ pub enum Message {
         send_time: std::time::Duration,
         padding_bytes: u64,
     },
-    /// The receiver should poll for the volume's messages. The transport consumes it.
+    /// The volume's guest waits for each reply, so the receiver should poll for its messages. The transport consumes it.
     PollHint {
         volume_id: VolumeId,
-        /// The guest waits for each reply. Otherwise its request rate is high.
-        is_serial: bool,
     },
 }
 
@@ -62,7 +60,7 @@ impl Message {
             Self::GuestRequest(GuestRequest { volume_id, .. })
             | Self::GuestReply(GuestReply { volume_id, .. })
             | Self::ReaderRequest(crate::ReaderRequest { volume_id, .. })
-            | Self::PollHint { volume_id, .. }
+            | Self::PollHint { volume_id }
             | Self::Primary(Fenced { volume_id, .. })
             | Self::Follower(Fenced { volume_id, .. })
             | Self::Repair(RepairMessage::Request { volume_id, .. } | RepairMessage::Reply { volume_id, .. }) => {

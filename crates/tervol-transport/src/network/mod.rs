@@ -216,7 +216,7 @@ impl Network {
         self.local_address
     }
 
-    /// Keeps the runtime's thread awake for `poll_duration` after each message of a serial or busy volume.
+    /// Keeps the runtime's thread awake for `poll_duration` after each message of a guest that waits for every reply.
     pub fn enable_polling(&mut self, poll_duration: Duration) {
         self.poller = Poller::start(poll_duration);
     }
@@ -303,11 +303,9 @@ impl Network {
             }
         }
         if let Some(poller) = self.poller.as_mut().filter(|_| lane == Lane::Foreground)
-            && let Some(is_serial) = poller.record_message(&message)
+            && poller.record_message(&message)
         {
-            if is_serial {
-                self.links[index].record_serial_message();
-            }
+            self.links[index].record_serial_message();
             if let Some(hint) = poller.take_hint(&message, destination) {
                 self.links[index].enqueue_message(hint);
             }
@@ -457,7 +455,7 @@ impl Network {
                 break;
             }
             if link.lane == Lane::Foreground
-                && self.poller.as_mut().and_then(|poller| poller.record_message(&message)) == Some(true)
+                && self.poller.as_mut().is_some_and(|poller| poller.record_message(&message))
             {
                 link.record_serial_message();
             }

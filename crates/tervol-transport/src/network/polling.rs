@@ -1,9 +1,9 @@
-//! Keeps a node's thread awake between the messages of a guest that waits for each reply, or that sends very many.
+//! Keeps a node's thread awake between the messages of a guest that waits for each reply.
 //!
 //! A write wakes four threads in sequence, and waking an idle CPU takes longer than the work that follows. Polling costs a
 //! core per node, so it is limited to the volumes whose throughput it raises. See `journal/polling.md`.
 
-mod volumes;
+mod serial_volumes;
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tervol_protocol::{Message, NodeId};
 use tokio::sync::{Semaphore, watch};
 
-use self::volumes::PolledVolumes;
+use self::serial_volumes::SerialVolumes;
 
 /// A longer yield shows that another thread needs the core. The kernel's I/O workers take tens of microseconds.
 const MAX_YIELD_DURATION: Duration = Duration::from_micros(500);
@@ -24,7 +24,7 @@ static POLLING_PERMITS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from) / 2));
 
 pub(crate) struct Poller {
-    volumes: PolledVolumes,
+    volumes: SerialVolumes,
     /// Until when to poll. Dropping it ends the polling task.
     deadline: watch::Sender<Instant>,
 }
@@ -37,21 +37,21 @@ impl Poller {
         }
         let (deadline, receiver) = watch::channel(Instant::now());
         tokio::spawn(poll_reactor(receiver));
-        Some(Self { volumes: PolledVolumes::new(poll_duration, Instant::now()), deadline })
+        Some(Self { volumes: SerialVolumes::new(poll_duration, Instant::now()), deadline })
     }
 
-    /// Takes a sent or received `message` of the foreground lane. If its volume is polled, returns whether that is serial.
-    pub fn record_message(&mut self, message: &Message) -> Option<bool> {
-        let volume_id = self.volumes.find_relevant_volume(message)?;
-        let (deadline, is_serial) = self.volumes.record_message(Instant::now(), volume_id, message)?;
-        self.deadline.send_replace(deadline);
-        Some(is_serial)
+    /// Takes a sent or received `message` of the foreground lane. Returns whether its volume is serial.
+    pub fn record_message(&mut self, message: &Message) -> bool {
+        let volume_id = self.volumes.find_relevant_volume(message);
+        let deadline = volume_id.and_then(|volume_id| self.volumes.record_message(Instant::now(), volume_id, message));
+        deadline.map(|deadline| self.deadline.send_replace(deadline)).is_some()
     }
 
-    /// Returns the hint that must precede `message`, whose volume is polled.
+    /// Returns the hint that must precede `message`, whose volume is serial.
     pub fn take_hint(&mut self, message: &Message, destination: NodeId) -> Option<Message> {
         let is_request = matches!(message, Message::GuestRequest(_) | Message::Primary(_));
-        self.volumes.take_hint(message.find_volume_id().filter(|_| is_request)?, destination)
+        let volume_id = message.find_volume_id().filter(|_| is_request)?;
+        self.volumes.mark_hinted(volume_id, destination).then_some(Message::PollHint { volume_id })
     }
 }
 

@@ -48,7 +48,7 @@ pub struct ServerConfig {
     pub rack: Option<String>,
     #[serde(default, with = "crate::duration")]
     pub failure_timeout: Option<Duration>,
-    /// How long to poll for the next message of a serial or busy volume. Zero disables polling.
+    /// How long to poll for the next message of a guest that waits for each reply. Zero disables polling.
     #[serde(default, with = "crate::duration")]
     pub poll_duration: Option<Duration>,
     /// Applies when the data directory is formatted.
@@ -93,7 +93,7 @@ pub struct GatewayConfig {
     pub controllers: Vec<String>,
     #[serde(default, with = "crate::duration")]
     pub failure_timeout: Option<Duration>,
-    /// How long to poll for the next message of a serial or busy volume. Zero disables polling.
+    /// How long to poll for the next message of a guest that waits for each reply. Zero disables polling.
     #[serde(default, with = "crate::duration")]
     pub poll_duration: Option<Duration>,
     /// The least time between two batches of a volume with requests in flight. Off by default, because 1 ms doubles the p99 at

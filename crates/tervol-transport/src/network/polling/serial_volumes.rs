@@ -1,5 +1,4 @@
-//! Finds the volumes for which nodes poll. The guest of a serial one sends each request just after it has all earlier replies.
-//! A busy one has so many requests that its threads would sleep only for moments.
+//! Finds the serial volumes: those whose guest sends each request just after it has all earlier replies.
 //!
 //! The gateway decides, and renews a lease at the primary with a `PollHint`, which the primary passes to its followers.
 
@@ -12,9 +11,6 @@ use tervol_protocol::{GuestReply, GuestReplyBody, GuestRequest, GuestRequestBody
 const SAMPLE_REQUEST_COUNT: u32 = 64;
 /// With independent arrivals, less than 60% of the requests look serial at any rate.
 const MIN_SERIAL_COUNT: u32 = 52;
-/// A busy volume has this many requests within `BUSY_SAMPLE_DURATION`, which is 20,000 per second.
-const BUSY_REQUEST_COUNT: u32 = 16 * SAMPLE_REQUEST_COUNT;
-const BUSY_SAMPLE_DURATION: Duration = Duration::from_millis(50);
 /// It lapses between samples if requests take over 1.5 ms, of which polling would save little.
 const LEASE_DURATION: Duration = Duration::from_millis(100);
 /// The entries of volumes without a lease are removed at this interval.
@@ -26,44 +22,18 @@ struct VolumeTraffic {
     last_reply: Option<(u64, Instant)>,
     request_count: u32,
     serial_count: u32,
-    busy_sample_start: Option<Instant>,
     lease_end: Option<Instant>,
-    /// As of the last renewal.
-    is_serial: bool,
     /// The peers that know of the last renewal.
     hinted_peers: Vec<NodeId>,
 }
 
-impl VolumeTraffic {
-    fn renew_lease(&mut self, now: Instant, is_serial: bool) {
-        self.lease_end = Some(now + LEASE_DURATION);
-        self.is_serial = is_serial;
-        self.hinted_peers.clear();
-    }
-
-    fn record_request(&mut self, now: Instant, is_serial: bool) {
-        self.serial_count += u32::from(is_serial);
-        self.request_count = (self.request_count + 1) % BUSY_REQUEST_COUNT;
-        if self.request_count == 0
-            && self.busy_sample_start.replace(now).is_some_and(|start| now - start <= BUSY_SAMPLE_DURATION)
-        {
-            self.renew_lease(now, false);
-        }
-        if self.request_count.is_multiple_of(SAMPLE_REQUEST_COUNT)
-            && std::mem::take(&mut self.serial_count) >= MIN_SERIAL_COUNT
-        {
-            self.renew_lease(now, true);
-        }
-    }
-}
-
-pub(super) struct PolledVolumes {
+pub(super) struct SerialVolumes {
     poll_duration: Duration,
     volumes: FxHashMap<VolumeId, VolumeTraffic>,
     cleanup_time: Instant,
 }
 
-impl PolledVolumes {
+impl SerialVolumes {
     pub fn new(poll_duration: Duration, now: Instant) -> Self {
         Self { poll_duration, volumes: FxHashMap::default(), cleanup_time: now }
     }
@@ -74,34 +44,39 @@ impl PolledVolumes {
         message.find_volume_id().filter(|volume_id| can_start_lease || self.volumes.contains_key(volume_id))
     }
 
-    /// Returns until when to poll for the volume's next message, and whether the volume is serial.
-    pub fn record_message(&mut self, now: Instant, volume_id: VolumeId, message: &Message) -> Option<(Instant, bool)> {
+    /// Returns until when to poll for the volume's next message.
+    pub fn record_message(&mut self, now: Instant, volume_id: VolumeId, message: &Message) -> Option<Instant> {
         if now >= self.cleanup_time {
             self.cleanup_time = now + CLEANUP_INTERVAL;
             self.volumes.retain(|_, traffic| Some(now) < traffic.lease_end);
         }
         let traffic = self.volumes.entry(volume_id).or_default();
-        match *message {
+        let is_renewed = match *message {
             Message::GuestRequest(GuestRequest { body: GuestRequestBody::Operation { sequence, .. }, .. }) => {
                 let is_serial = traffic.last_reply.is_some_and(|(reply_sequence, reply_time)| {
                     reply_sequence.wrapping_add(1) == sequence && now - reply_time < self.poll_duration
                 });
-                traffic.record_request(now, is_serial);
+                traffic.serial_count += u32::from(is_serial);
+                traffic.request_count = (traffic.request_count + 1) % SAMPLE_REQUEST_COUNT;
+                traffic.request_count == 0 && std::mem::take(&mut traffic.serial_count) >= MIN_SERIAL_COUNT
             }
             Message::GuestReply(GuestReply { body: GuestReplyBody::Completed { reply_sequence, .. }, .. }) => {
                 traffic.last_reply = Some((reply_sequence, now));
+                false
             }
-            Message::PollHint { is_serial, .. } => traffic.renew_lease(now, is_serial),
-            _ => {}
+            _ => matches!(message, Message::PollHint { .. }),
+        };
+        if is_renewed {
+            traffic.lease_end = Some(now + LEASE_DURATION);
+            traffic.hinted_peers.clear();
         }
-        (Some(now) < traffic.lease_end).then(|| (now + self.poll_duration, traffic.is_serial))
+        (Some(now) < traffic.lease_end).then(|| now + self.poll_duration)
     }
 
-    /// Returns a hint if `peer` has yet to learn of the volume's last renewal.
-    pub fn take_hint(&mut self, volume_id: VolumeId, peer: NodeId) -> Option<Message> {
-        let traffic = self.volumes.get_mut(&volume_id).filter(|traffic| !traffic.hinted_peers.contains(&peer))?;
-        traffic.hinted_peers.push(peer);
-        Some(Message::PollHint { volume_id, is_serial: traffic.is_serial })
+    /// Returns whether `peer` has yet to learn of the volume's last renewal.
+    pub fn mark_hinted(&mut self, volume_id: VolumeId, peer: NodeId) -> bool {
+        let traffic = self.volumes.get_mut(&volume_id).filter(|traffic| !traffic.hinted_peers.contains(&peer));
+        traffic.map(|traffic| traffic.hinted_peers.push(peer)).is_some()
     }
 }
 
@@ -119,7 +94,7 @@ mod tests {
     fn measure_polled_fraction(latency_us: u64, mut draw_gap_us: impl FnMut() -> f64) -> f64 {
         let (volume_id, stream_id) = (VOLUME_ID, Default::default());
         let mut time = Instant::now();
-        let mut volumes = PolledVolumes::new(POLL_DURATION, time);
+        let mut volumes = SerialVolumes::new(POLL_DURATION, time);
         let mut messages = Vec::new();
         for sequence in 1..=10_000 {
             time += Duration::from_secs_f64(draw_gap_us() / 1e6);
@@ -143,14 +118,9 @@ mod tests {
     }
 
     #[test]
-    fn poll_for_a_busy_volume() {
-        assert!(measure_polled_fraction(2000, || 30.0) > 0.75);
-    }
-
-    #[test]
     fn do_not_poll_for_independent_arrivals() {
         let mut random = StdRng::seed_from_u64(1);
-        for mean_gap_us in [100.0, 200.0, 500.0, 1000.0, 5000.0] {
+        for mean_gap_us in [20.0, 200.0, 500.0, 1000.0, 5000.0] {
             let fraction = measure_polled_fraction(250, || -mean_gap_us * (1.0 - random.random::<f64>()).ln());
             assert_eq!(fraction, 0.0, "mean_gap_us={mean_gap_us}");
         }
@@ -159,13 +129,12 @@ mod tests {
     #[test]
     fn pass_each_renewal_on_once_and_let_the_lease_lapse() {
         let start = Instant::now();
-        let mut volumes = PolledVolumes::new(POLL_DURATION, start);
-        let hint = Message::PollHint { volume_id: VOLUME_ID, is_serial: true };
+        let mut volumes = SerialVolumes::new(POLL_DURATION, start);
         for _ in 0..2 {
-            volumes.record_message(start, VOLUME_ID, &hint);
-            assert_eq!([(); 2].map(|()| volumes.take_hint(VOLUME_ID, NodeId::Controller)), [Some(hint.clone()), None]);
+            volumes.record_message(start, VOLUME_ID, &Message::PollHint { volume_id: VOLUME_ID });
+            assert_eq!([(); 2].map(|()| volumes.mark_hinted(VOLUME_ID, NodeId::Controller)), [true, false]);
         }
-        assert_eq!(volumes.record_message(start, VOLUME_ID, &Message::Ping), Some((start + POLL_DURATION, true)));
+        assert_eq!(volumes.record_message(start, VOLUME_ID, &Message::Ping), Some(start + POLL_DURATION));
         assert_eq!(volumes.record_message(start + LEASE_DURATION, VOLUME_ID, &Message::Ping), None);
     }
 }
