@@ -6,13 +6,11 @@ to confirm a probe on a loaded machine, and no function in user space had 3% of 
 [doubled the CPU time](cpu-cost.md), so it was off. It also compared the whole machine's load with the process's own cores.
 
 ## Design
-A node polls only where that raises the guest's throughput.
+A node polls only for a *serial* volume, whose throughput is the inverse of its latency:
+52 of 64 requests start within 500 µs after all earlier ones were answered. With Poisson arrivals at rate r and latency L, that share is
+`exp(-rL) * (1 - exp(-r * 500 µs))`, which is below 60% for any rate if L is at least 100 µs.
 
-- **A serial volume.** 52 of 64 requests start within 500 µs after all earlier ones were answered. With Poisson arrivals at rate r and latency L, that share is
-  `exp(-rL) * (1 - exp(-r * 500 µs))`, which is below 60% for any rate if L is at least 100 µs.
-- **A busy volume,** with over 20,000 requests/s.
-
-The transport reads both from the sequence numbers of a stream. Backups see no stream, so a `PollHint` passes a lease of 100 ms along with the volume's messages.
+The transport reads that from the sequence numbers of a stream. Backups see no stream, so a `PollHint` passes a lease of 100 ms along with the volume's messages.
 
 A thread finds out by itself whether its core is spare: if one `sched_yield` takes over 500 µs, it stops polling for 20 times as long.
 
@@ -30,3 +28,17 @@ The rounds of [transfer-threads.md](transfer-threads.md), on the disk:
 | Its CPU time, µs | 402, 415, 408 | 418, 406, 422 | 703, 701, 698 |
 
 The remaining wake-ups are outside the nodes: the client's, the disk's interrupt, and the kernel worker that issues a write's flush.
+
+## Busy volumes
+Polling on all threads had raised the rates at depth 128 by about a quarter, so the commit "Poll for volumes with over 20,000 requests per second" let their shards poll.
+"Poll only for serial volumes" removes that again, because the gain is within the noise. Thousands of requests per second on tmpfs, in the runs of `docs/performance.md`:
+
+| | Without | With | CPU µs per request without | With |
+|---|---|---|---|---|
+| Reads, one volume | 75, 77, 65 | 87, 78, 81 | 52, 51, 60 | 62, 69, 65 |
+| Writes, one volume | 57, 47, 47 | 53, 43, 49 | 109, 123, 126 | 127, 145, 133 |
+| Reads, 16 volumes | 315, 304, 246 | 337, 289, 308 | 73, 75, 84 | 73, 83, 80 |
+| Writes, 16 volumes | 223, 210, 160 | 222, 192, 180 | 105, 109, 117 | 106, 116, 114 |
+
+## Idle nodes
+They never poll, but take 1.5 to 2% of a core, as before. An empty shard runs 42 times per second, and one with a newly filled replica 125 times.
