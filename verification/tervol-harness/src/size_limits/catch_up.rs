@@ -29,6 +29,12 @@ pub enum Layout {
     Clones,
 }
 
+impl Layout {
+    fn get_extent_bytes(self) -> u64 {
+        if self == Self::Scattered { BLOCK_SIZE } else { REGION_BYTES }
+    }
+}
+
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[arg(long, value_enum, default_value = "dense")]
@@ -41,6 +47,9 @@ pub struct Arguments {
     /// Written in scattered blocks of 4 KiB during the absence
     #[arg(long, default_value = "16MiB")]
     pub missed_size: ByteSize,
+    /// Spread those blocks over all regions. Otherwise every size misses as many regions as the smallest has
+    #[arg(long)]
+    pub spread: bool,
     /// Time without requests before the absence
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     pub idle_duration: Duration,
@@ -81,7 +90,10 @@ fn measure_catch_up(arguments: &Arguments, stored_bytes: u64) -> Result<Figures>
     cluster.kill_node(ABSENT_SERVER)?;
     let kill_time = Instant::now();
     let block_count = arguments.missed_size.0 / BLOCK_SIZE / arguments.volume_count;
-    map_in_parallel(&volumes, |volume| volume.rewrite_blocks(block_count))?;
+    let sizes = arguments.stored_sizes.iter().filter(|_| !arguments.spread).map(|size| size.0);
+    let extent_count =
+        sizes.fold(stored_bytes, u64::min) / arguments.volume_count / arguments.layout.get_extent_bytes();
+    map_in_parallel(&volumes, |volume| volume.rewrite_blocks(block_count, extent_count))?;
     crate::wait_until(TIMEOUT, || {
         let events: Vec<Event> =
             serde_json::from_str(&cluster.run_tervol(&["events", "--json", "--limit=1000", "--kind=eviction"])?)?;
@@ -114,8 +126,8 @@ fn measure_catch_up(arguments: &Arguments, stored_bytes: u64) -> Result<Figures>
 }
 
 fn create_volume(cluster: &LocalCluster, name: &str, layout: Layout, data_bytes: u64) -> Result<ScatteredVolume> {
-    let (extent_bytes, stride_bytes) =
-        if layout == Layout::Scattered { (BLOCK_SIZE, REGION_BYTES) } else { (REGION_BYTES, 2 * REGION_BYTES) };
+    let extent_bytes = layout.get_extent_bytes();
+    let stride_bytes = (2 * extent_bytes).max(REGION_BYTES);
     let extent_count = data_bytes / extent_bytes;
     let mut volume = ScatteredVolume::create(cluster, name, extent_count * stride_bytes, extent_bytes, extent_count)?;
     volume.write_extents()?;

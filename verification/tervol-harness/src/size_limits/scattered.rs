@@ -80,16 +80,17 @@ impl ScatteredVolume {
         data
     }
 
-    /// Gives up to `block_count` blocks new data. They lie in as many extents as possible.
-    pub fn rewrite_blocks(&self, block_count: u64) -> Result<()> {
+    /// Gives up to `block_count` blocks new data. They lie in up to `max_extent_count` scattered extents.
+    pub fn rewrite_blocks(&self, block_count: u64, max_extent_count: u64) -> Result<()> {
+        let extent_count = self.extent_count.min(max_extent_count);
         let blocks_per_extent = self.extent_bytes / BLOCK_SIZE;
         let send_write = |sender: &mut RequestSender, sequence| {
-            let index = u128::from(sequence / self.extent_count) * BLOCK_MULTIPLIER % u128::from(blocks_per_extent);
-            let offset = self.get_offset(sequence % self.extent_count) + index as u64 * BLOCK_SIZE;
+            let index = u128::from(sequence / extent_count) * BLOCK_MULTIPLIER % u128::from(blocks_per_extent);
+            let offset = self.get_offset(sequence % extent_count) + index as u64 * BLOCK_SIZE;
             self.changed_offsets.write().unwrap().insert(offset);
             sender.send_request(sequence, Command::Write { offset, data: &self.generate_data(offset, BLOCK_SIZE) })
         };
-        self.pipeline_requests(block_count.min(self.extent_count * blocks_per_extent), send_write, |_, _| Ok(()))
+        self.pipeline_requests(block_count.min(extent_count * blocks_per_extent), send_write, |_, _| Ok(()))
     }
 
     pub fn write_extents(&mut self) -> Result<()> {
