@@ -9,4 +9,6 @@ The wrong block was served until the next comparison, up to a day later, and a d
 
 **Rejected.** Waiting for each repair within the comparison would serialize the repairs of a lost data file, and add a timeout for each region without an intact copy.
 
+**Remains.** While a damaged block has no intact copy, its region is not compared on the members that have the damage.
+
 **Tests.** `hold_region_of_member_with_detectable_damage`, `hold_damaged_region_after_late_repair` and `retire_no_member_with_divergence_in_damaged_region`.

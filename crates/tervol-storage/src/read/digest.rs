@@ -19,8 +19,8 @@ use crate::table::{ALL_INDEXES, BlockEntry, RegionContent, hash_page, hash_versi
 /// The event loop decodes the table pages of one step at once.
 const STEP_REGION_COUNT: usize = 16;
 const CONCURRENT_STEP_COUNT: usize = 4;
-/// Each batch has at most one region of data in memory.
-const CONCURRENT_BATCH_COUNT: usize = 4;
+/// Per step. Each batch has at most one region of data in memory.
+const CONCURRENT_BATCH_COUNT: usize = 2;
 
 struct RegionSummary {
     region: Region,
@@ -76,43 +76,40 @@ impl View {
                 let (entry, deltas) = self.own.get_region(region);
                 !can_skip(region) || entry.has_stamp_after(deltas, watermark)
             });
-            let hash_step = |summaries: Vec<RegionSummary>| {
-                for summary in summaries.iter().filter(|summary| summary.live_hash != 0) {
-                    hasher.update(&summary.live_hash.to_le_bytes());
-                }
-                let summaries = summaries.into_iter().filter(|_| read_back != ReadBack::None);
-                let versions = summaries.flat_map(move |RegionSummary { region, versions, .. }| {
-                    let is_read = move |version: &BlockEntry| {
-                        version.has_data()
-                            && (version.stamp > watermark || read_back.covers_old_versions(region.into()))
-                    };
-                    versions.into_iter().filter(is_read).map(move |version| (region, version))
-                });
-                stream::iter(versions).chunks(REGION_BLOCK_COUNT).map(Ok)
+            let select_versions = |RegionSummary { region, versions, .. }| {
+                let reads_old_versions = read_back.covers_old_versions(u64::from(region));
+                let is_read = move |version: &BlockEntry| {
+                    read_back != ReadBack::None
+                        && version.has_data()
+                        && (version.stamp > watermark || reads_old_versions)
+                };
+                Vec::into_iter(versions).filter(is_read).map(move |version| (region, version))
             };
-            let batches = self.summarize_regions(&regions, options).map_ok(hash_step).try_flatten();
-            batches
-                .map_ok(|batch| self.read_back_versions(batch))
-                .try_buffered(CONCURRENT_BATCH_COUNT)
-                .try_collect::<()>()
-                .await?;
+            let prove_step = async |step| {
+                let summaries = self.summarize_step(step, options).await?;
+                let hashes =
+                    Vec::from_iter(summaries.iter().map(|summary| summary.live_hash).filter(|hash| *hash != 0));
+                let batches = stream::iter(summaries.into_iter().flat_map(select_versions)).chunks(REGION_BLOCK_COUNT);
+                let reads = batches.map(|batch| self.read_back_versions(batch)).buffered(CONCURRENT_BATCH_COUNT);
+                reads.try_collect::<()>().await.map(|()| hashes)
+            };
+            // The consumer of a buffered stream must not wait for I/O: the steps in the buffer would keep their permits.
+            let steps = self.split_steps(&regions).map(&prove_step).buffered(CONCURRENT_STEP_COUNT);
+            for hash in steps.try_concat().await? {
+                hasher.update(&hash.to_le_bytes());
+            }
             self.release_before(end_region);
         }
     }
 
-    /// Yields the summaries in order, one step at a time. The groups of `regions` must be loaded.
-    fn summarize_regions(
-        &self,
-        mut regions: &[Region],
-        options: SummaryOptions,
-    ) -> impl Stream<Item = Result<Vec<RegionSummary>, ReadError>> {
-        let steps = std::iter::from_fn(move || {
+    /// The groups of `regions` must be loaded.
+    fn split_steps(&self, mut regions: &[Region]) -> impl Stream<Item = Vec<Region>> {
+        stream::iter(std::iter::from_fn(move || {
             let candidates = regions.iter().copied().take(STEP_REGION_COUNT);
             let step = limit_step(candidates, |region| Some(self.own.get_region(region).0));
             regions = &regions[step.len()..];
             (!step.is_empty()).then_some(step)
-        });
-        stream::iter(steps).map(move |step| self.summarize_step(step, options)).buffered(CONCURRENT_STEP_COUNT)
+        }))
     }
 
     async fn summarize_step(

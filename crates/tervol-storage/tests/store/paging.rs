@@ -299,3 +299,17 @@ fn read_the_table_of_an_image_once_for_the_barriers_of_all_clones() {
         assert_eq!(barrier, (Ok(scan.0.unwrap()), expected_page_count * PAGE_SIZE));
     }
 }
+
+/// A step that is not polled while it holds an I/O permit would block the read-backs of all digests.
+#[test]
+fn finish_concurrent_digests_of_many_regions() {
+    let options = StoreOptions { replica_delta_limit: 0, wal_bytes: 32 << 20, ..StoreOptions::default() };
+    let create_record = |region| create_write(region + 1, region * BLOCKS_PER_REGION..region * BLOCKS_PER_REGION + 96);
+    let mut driver = start_driver(options, &Vec::from_iter((0..64).map(create_record)));
+    let scope = DigestScope::Content { regions: 0..END_REGION, watermark: Lsn(0) };
+    let expected =
+        driver.resolve_future(driver.store.compute_proof_digest(REPLICA, scope.clone(), ReadBack::None)).unwrap();
+    read_blocks(&mut driver, 0..1).unwrap();
+    let digests = futures::future::join_all([(); 6].map(|()| driver.store.compute_digest(REPLICA, scope.clone())));
+    assert_eq!(driver.resolve_future(digests), vec![Ok(expected); 6]);
+}

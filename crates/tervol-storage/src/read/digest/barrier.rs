@@ -7,13 +7,13 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::pin::pin;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use lru::LruCache;
 use roaring::RoaringBitmap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tervol_protocol::{Digest, DigestScope, Lsn, VolumeState};
 
-use super::{RegionSummary, SummaryOptions};
+use super::{CONCURRENT_STEP_COUNT, RegionSummary, SummaryOptions};
 use crate::error::ReadError;
 use crate::geometry::{Region, get_blocks};
 use crate::map::{GroupIndex, RegionEntry, get_group, get_group_regions};
@@ -83,7 +83,8 @@ impl View {
             self.own.load_groups(&self.reader, &regions).await;
             regions.retain(|&region| self.find_known_term(&state, region).map(|term| hash ^= term).is_none());
             {
-                let mut steps = pin!(self.summarize_regions(&regions, options));
+                let steps = self.split_steps(&regions).map(|step| self.summarize_step(step, options));
+                let mut steps = pin!(steps.buffered(CONCURRENT_STEP_COUNT));
                 while let Some(summaries) = steps.try_next().await? {
                     for summary in &summaries {
                         hash ^= self.compute_term(&state, summary)?;
