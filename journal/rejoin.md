@@ -25,3 +25,15 @@ An expected failure asked that A and B save writes while A's proposal to evict B
 can allow that. Cut {A, B} from {controllers, C} just as the proposal is sent. To A, that equals a lost proposal and three dead nodes, so it would
 save on A and B. To the controllers, it equals an eviction followed by the loss of A, so they elect C. A further phase only moves the uncertain message.
 The scenario now asserts that the write waits, and that B rejoins as soon as the controllers return.
+
+## Result
+
+`tervol-harness restart --absence 5s`: 1,000 replicas, 200 of them with a guest. One run of a development build on tmpfs and a busy machine, so it is noisy.
+
+| Absence | Healthy after the return | Longest request | Its target |
+|---|---|---|---|
+| Planned | 1.28 s | 168 ms | 50 ms |
+| Crash | 1.62 s | 451 ms | 250 ms |
+| Silence | 0.82 s | 238 ms | 1.5 s |
+
+Untried for the two misses: all of a server's elections start at once, so a guest probably waits behind those of idle volumes.

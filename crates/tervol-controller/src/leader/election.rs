@@ -128,15 +128,13 @@ impl Election {
             revisions.is_some_and(|(wal, activity)| wal >= activity)
                 || mutation::is_enabled(Mutation::IgnoreWalRevision)
         };
-        let has_guest_writes = match view.config.attachment {
-            // A fenced gateway may have saved writes through a primary that had not learned of the fence.
-            None => view.record.fences.iter_gateways().next().is_none(),
-            Some(holder) => self.saved_position.is_some_and(|(epoch, generation, position)| {
+        // The holder's write follows those of all earlier attachments. Without one, a superseded gateway may have saved more.
+        let has_guest_writes =
+            view.config.attachment.zip(self.saved_position).is_some_and(|(holder, (epoch, generation, position))| {
                 (epoch, generation) == (view.config.epoch, holder.generation)
                     && (self.reports.values().any(|report| report.position >= position)
                         || mutation::is_enabled(Mutation::IgnoreGatewayPosition))
-            }),
-        };
+            });
         has_guest_writes && self.reports.keys().all(is_wal_checked)
     }
 

@@ -3,12 +3,16 @@
 use rustc_hash::FxHashSet;
 use tervol_protocol::{REPLICA_COUNT, Timestamp, VolumeId};
 
+use super::claims::compute_demand;
 use super::placement::count_rack_peers;
 use super::repair::{RepairStep, find_replacement_server};
 use super::servers::{Resource, ServerObservation};
 use super::view::{ClusterView, VolumeView};
 use crate::{Command, MoveCause, Timeouts};
 use tervol_api::{ServerMode, SpaceLevel};
+
+/// A queued move holds a reservation, and delays the maintenance of its servers.
+const MAX_LEARNERS_PER_TARGET: u64 = 4;
 
 /// The racks that have had an active server for `Timeouts::settling_duration`.
 #[derive(Default)]
@@ -49,7 +53,7 @@ pub(super) fn separate_racks(view: &VolumeView) -> Option<RepairStep> {
     let is_movable =
         view.record.is_settled() && view.iter_voters().all(|voter| view.get_mode(voter).allows_primaries());
     (is_movable && can_use_more_racks(view, view.servers.settled_racks.rack_count)).then_some(())?;
-    // The other racks may be full now.
+    // The other racks may be full or busy now.
     view.has_passed(view.now + view.timeouts.settling_duration);
     view.iter_voters().filter(|voter| !view.record.is_primary(voter.replica_id)).find_map(|backup| {
         let retained_servers =
@@ -67,7 +71,9 @@ pub(super) fn separate_racks(view: &VolumeView) -> Option<RepairStep> {
         };
         let is_useful = count_peers(server_id) < count_peers(backup.server_id)
             && is_server_settled(view.now, &view.timeouts, server)
-            && server.space.get_level() == SpaceLevel::Normal
+            && server.space.project_level(compute_demand(view, server_id).copy_bytes, 0) == SpaceLevel::Normal
+            && view.state.get_servers()[&server_id].load.learner_count + server.get_reserved_count(Resource::Replica)
+                < MAX_LEARNERS_PER_TARGET
             && !view.servers.performance.is_slow(server_id);
         is_useful.then(|| RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
     })

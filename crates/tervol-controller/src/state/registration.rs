@@ -113,6 +113,7 @@ impl Transaction<'_> {
                 disk_state = DiskState::Returned;
             }
         }
+        server.wal_revision.take_if(|_| disk_state != DiskState::Current);
         let absent_disk_id = disk_state.is_other_disk().then_some(previous.disk_id);
         if absent_disk_id.is_some() {
             previous.wal_positions.advance_to(previous_wal_positions);

@@ -39,7 +39,7 @@ pub struct RestartCommand {
 
 impl RestartCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
-        let servers = self.select_servers(client).await?;
+        let mut servers = self.select_servers(client).await?;
         if servers.is_empty() {
             return Ok(());
         }
@@ -48,6 +48,11 @@ impl RestartCommand {
             return Err(error.context("no server was restarted"));
         }
         self.restart_servers(client, &servers).await.context("the servers stay in maintenance")?;
+        // An interrupted run has probably left them in that mode.
+        servers
+            .iter_mut()
+            .filter(|server| server.mode == ServerMode::Maintenance)
+            .for_each(|server| server.mode = ServerMode::Active);
         restore_modes(client, &servers).await?;
         self.wait_for_servers(&servers, async |server| find_lagging_replica(client, &server.name).await).await?;
         print_line(format_args!("Restarted server_count={}, and their replicas are in sync", servers.len()))
@@ -63,8 +68,8 @@ impl RestartCommand {
                 .any(|(expected, value)| expected.as_ref() == Some(value))
         });
         ensure!(!servers.is_empty(), "no server has that name, host or rack: see `tervol server list`");
-        for server in servers.extract_if(.., |server| !server.is_online || server.mode == ServerMode::Removed) {
-            eprintln!("Skipping {}, which is offline or removed", server.name);
+        for server in servers.extract_if(.., |server| !server.is_online || !server.mode.allows_replicas()) {
+            eprintln!("Skipping {}, which is offline, draining or removed", server.name);
         }
         Ok(servers)
     }
@@ -116,11 +121,9 @@ impl RestartCommand {
     }
 }
 
-/// A server that an interrupted run has left in maintenance becomes active.
 async fn restore_modes(client: &Client, servers: &[ServerStatus]) -> Result<()> {
     for server in servers {
-        let mode = if server.mode == ServerMode::Maintenance { ServerMode::Active } else { server.mode };
-        client.api.set_server_mode(&server.name, mode).await?;
+        client.api.set_server_mode(&server.name, server.mode).await?;
     }
     Ok(())
 }
@@ -129,7 +132,11 @@ async fn find_lagging_replica(client: &Client, server: &str) -> Result<Option<St
     let volumes =
         client.api.search_volumes(VolumeQuery { server: Some(server.into()), ..VolumeQuery::default() }).await?;
     let volume = volumes.iter().find(|volume| {
-        volume.replicas.iter().any(|replica| replica.server == server && replica.state != ReplicaState::InSync)
+        let mut lagging_replicas =
+            volume.replicas.iter().filter(|replica| replica.state != ReplicaState::InSync).peekable();
+        // A restarted member leaves the volume degraded until its primary has confirmed it.
+        let is_unconfirmed = lagging_replicas.peek().is_none() && volume.health == tervol_api::Health::Degraded;
+        is_unconfirmed || lagging_replicas.any(|replica| replica.server == server)
     });
     Ok(volume.map(|volume| format!("its replica of volume {:?} is not in sync", volume.name)))
 }

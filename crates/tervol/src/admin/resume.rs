@@ -1,8 +1,9 @@
 //! `tervol recovery resume`
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
 use tervol_api::{ControllerLock, ReplicaState, ResumptionPlan, WriteLoss, format_server_names};
 
@@ -15,6 +16,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(120);
 /// Each plan reads a whole replica.
 const CONCURRENT_RECOVERY_COUNT: usize = 16;
+const OUTDATED_PLAN_ADVICE: &str =
+    "which the plan did not show. No recovery was forced: check `tervol recovery resume` again";
 
 #[derive(clap::Args)]
 pub struct ResumeCommand {
@@ -44,7 +47,11 @@ impl ResumeCommand {
         if self.controllers_only {
             return Ok(());
         }
-        let names = resume_waiting_volumes(client).await?;
+        let names = resume_waiting_volumes(client, &plan.absent_servers).await?;
+        let planned_names = BTreeSet::from_iter(&plan.volumes_without_quorum);
+        if let Some(name) = names.iter().find(|name| !planned_names.contains(name)) {
+            bail!("volume {name:?} has no quorum either, {OUTDATED_PLAN_ADVICE}");
+        }
         let recoveries = futures::stream::iter(&names).map(async |name| (name, recover_volume(client, name).await));
         let mut results = recoveries.buffer_unordered(CONCURRENT_RECOVERY_COUNT);
         let mut failure_count = 0;
@@ -60,12 +67,18 @@ impl ResumeCommand {
     }
 }
 
-/// Returns the names of the volumes that lack a quorum.
-async fn resume_waiting_volumes(client: &Client) -> Result<Vec<String>> {
+/// Returns the names of the volumes that lack a quorum. Locked controllers have checked no disk, so this fails if more than
+/// `absent_servers` turn out to be absent.
+async fn resume_waiting_volumes(client: &Client, absent_servers: &[String]) -> Result<Vec<String>> {
     let _spinner = create_spinner("Waiting for the elections");
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     loop {
         let plan = client.api.get_resumption_plan().await?;
+        if plan.registering_server_count == 0
+            && let Some(server) = plan.absent_servers.iter().find(|server| !absent_servers.contains(server))
+        {
+            bail!("{server} is offline or runs without its disk, {OUTDATED_PLAN_ADVICE}");
+        }
         if plan.waiting_volumes.is_empty() && plan.registering_server_count == 0 {
             return Ok(plan.volumes_without_quorum);
         }
@@ -76,7 +89,7 @@ async fn resume_waiting_volumes(client: &Client) -> Result<Vec<String>> {
             plan.registering_server_count
         );
         if plan.registering_server_count == 0 {
-            client.api.resume_volumes(plan.absent_servers).await?;
+            client.api.resume_volumes(absent_servers.to_vec()).await?;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -170,7 +170,7 @@ define_mutation_tests! {
         (crate::outages::wait_for_write_that_gateway_has_saved, SavedWriteLost { .. });
     }
     remove_wal_revision: IgnoreWalRevision {
-        (crate::outages::wait_for_unrecorded_write_of_detached_volume, SavedWriteLost { .. });
+        (crate::outages::wait_for_unrecorded_snapshot, SavedWriteLost { .. });
     }
     remove_volume_locks: SkipVolumeLocks {
         (restored_controllers::lose_no_write_after_unwitnessed_promotion, SavedWriteLost { .. });

@@ -8,10 +8,11 @@ use crate::support::*;
 define_tests!(
     resume_after_clean_stop,
     resume_with_position_of_gateway,
-    resume_detached_volume,
     resume_on_request,
     wait_for_write_that_gateway_has_saved,
-    wait_for_unrecorded_write_of_detached_volume,
+    wait_for_write_of_detached_volume,
+    wait_for_unrecorded_snapshot,
+    wait_for_snapshot_on_disk_that_was_absent,
 );
 
 /// Returns once the controllers have recorded the WAL positions since the attachment.
@@ -72,14 +73,6 @@ fn resume_with_position_of_gateway(seed: u64) -> Outcome {
     check_election(simulation)
 }
 
-fn resume_detached_volume(seed: u64) -> Outcome {
-    let (mut simulation, client, members) = start_cluster(SimulationConfig::new(seed))?;
-    detach_volume(&mut simulation, client)?;
-    simulation.run_for(TIMEOUT / 6)?;
-    restart_backups(&mut simulation, members, cut_power)?;
-    check_election(simulation)
-}
-
 fn resume_on_request(seed: u64) -> Outcome {
     let (mut simulation, _, members) = start_recorded_cluster(seed)?;
     simulation.crash_gateway(0, CrashKind::PowerLoss);
@@ -89,27 +82,54 @@ fn resume_on_request(seed: u64) -> Outcome {
     check_election(simulation)
 }
 
-/// Only A and B save a write, and B returns on a copy from before it.
-fn roll_back_backup(seed: u64, is_detached: bool) -> Outcome {
+/// Only A and B store what `save_record` saves, and B returns on a copy from before it.
+fn roll_back_backup(
+    seed: u64,
+    is_disk_absent_first: bool,
+    save_record: impl Fn(&mut Simulation, Client) -> Outcome,
+) -> Outcome {
     let (mut simulation, client, members @ [_, b, c]) = start_recorded_cluster(seed)?;
     let rule = simulation.drop_appends_to(c);
     simulation.cut_both_directions(Server(b), Controller);
     let old_disk = simulation.snapshot_disk(b);
-    simulation.write_block(client, 1)?;
-    if is_detached {
-        detach_volume(&mut simulation, client)?;
+    save_record(&mut simulation, client)?;
+    if is_disk_absent_first {
+        simulation.wipe_disk(b)
+    } else {
+        simulation.restore_disk(b, &old_disk)
     }
-    simulation.restore_disk(b, &old_disk);
     restart_backups(&mut simulation, members, cut_power)?;
     simulation.disable_rule(rule);
+    if is_disk_absent_first {
+        simulation.run_for(TIMEOUT / 4)?;
+        simulation.restore_disk(b, &old_disk);
+        simulation.start_server(b);
+    }
     check_no_election(&mut simulation)?;
+    assert!(simulation.get_volume_config(0).members.iter().all(|member| member.has_vote));
     simulation.finish().map(drop)
 }
 
-pub fn wait_for_write_that_gateway_has_saved(seed: u64) -> Outcome {
-    roll_back_backup(seed, false)
+fn create_snapshot(simulation: &mut Simulation, _: Client) -> Outcome {
+    simulation.change_snapshots(0, tervol_controller::SnapshotCommandKind::Create, "last").map(drop)
 }
 
-pub fn wait_for_unrecorded_write_of_detached_volume(seed: u64) -> Outcome {
-    roll_back_backup(seed, true)
+pub fn wait_for_write_that_gateway_has_saved(seed: u64) -> Outcome {
+    roll_back_backup(seed, false, |simulation, client| simulation.write_block(client, 1).map(drop))
+}
+
+fn wait_for_write_of_detached_volume(seed: u64) -> Outcome {
+    roll_back_backup(seed, false, |simulation, client| {
+        simulation.write_block(client, 1)?;
+        detach_volume(simulation, client)
+    })
+}
+
+pub fn wait_for_unrecorded_snapshot(seed: u64) -> Outcome {
+    roll_back_backup(seed, false, create_snapshot)
+}
+
+/// The WAL positions that the controllers record meanwhile are those of the empty disk.
+fn wait_for_snapshot_on_disk_that_was_absent(seed: u64) -> Outcome {
+    roll_back_backup(seed, true, create_snapshot)
 }

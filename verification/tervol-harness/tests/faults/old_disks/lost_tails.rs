@@ -150,6 +150,25 @@ fn resume_all_volumes_with_one_command_and_let_absent_servers_return() -> Result
     scenario.volume.read_back().map(drop)
 }
 
+/// Locked controllers count a server on an empty directory as present, so their plan states no loss.
+#[test]
+fn force_no_recovery_that_the_plan_has_not_shown() -> Result<()> {
+    let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    scenario.list_node_names("controller")?.iter().try_for_each(|name| scenario.kill_node(name))?;
+    scenario.kill_all_nodes()?;
+    scenario.wipe_node(&scenario.backups[0])?;
+    start_nodes(&scenario, "controller")?;
+    scenario.backups.iter().try_for_each(|backup| scenario.start_node(backup))?;
+    wait_for_condition("two servers are connected", || {
+        Ok(scenario.run_tervol(&["recovery", "status"]).is_ok_and(|output| output.contains("2 connected")))
+    })?;
+    scenario.check_refusal(&["recovery", "resume", "--confirm"], "which the plan did not show")?;
+    assert!(scenario.get_status()?.retained_replicas.is_empty());
+    assert!(scenario.run_tervol(&["recovery", "resume"])?.contains("ARE LOST"));
+    Ok(())
+}
+
 #[test]
 fn fail_removal_and_advise_recovery_while_volumes_stay_unavailable() -> Result<()> {
     let (scenario, absent_servers) = start_without_two_servers()?;
