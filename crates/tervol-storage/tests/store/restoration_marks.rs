@@ -85,6 +85,11 @@ fn read_a_clone_after_a_second_restoration(prepare_repair: impl FnOnce(&mut Driv
     ];
     let content = Content::from_records(&records);
     let mut driver = start_with_records(&records);
+    // Without a clone, a table merge would drop the first marks.
+    driver
+        .store
+        .clone_replica(ReplicaId(9), create_header(0), REPLICA, SNAPSHOT.into(), Coverage::new_complete())
+        .unwrap();
     driver.run_for(8 * SECOND);
     let expected_data = read_blocks(&mut driver, 0..40).unwrap().data;
     damage_table(&mut driver);
