@@ -36,6 +36,8 @@ pub struct SimulationConfig {
     pub link_bytes_per_second: u64,
     pub fabric: Option<FabricConfig>,
     pub disk_limits: Option<DiskLimits>,
+    /// Each server has one core, which its messages and disk requests occupy.
+    pub has_cpu_costs: bool,
     /// The longest time for which a node batches inputs before it processes them.
     pub batch_delay: Duration,
     /// The fraction of acknowledgments at which all members are recovered from their flushed bytes and compared.
@@ -117,6 +119,7 @@ impl SimulationConfig {
             link_bytes_per_second: 100 << 20,
             fabric: None,
             disk_limits: None,
+            has_cpu_costs: false,
             batch_delay: Duration::from_micros(20),
             audit_probability: 0.2,
             workload: WorkloadConfig {
@@ -216,6 +219,7 @@ impl SimulationConfig {
                 is_prioritized: queue_random.random(),
                 packet_bytes: choose(queue_random, &[1500, 9000]),
             }),
+            has_cpu_costs: false,
             disk_limits: queue_random.random_bool(0.25).then(|| DiskLimits {
                 bytes_per_second: choose(queue_random, &[5, 100]) << 20,
                 operations_per_second: choose(queue_random, &[500, 5000]),

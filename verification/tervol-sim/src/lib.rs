@@ -7,6 +7,7 @@ mod audit;
 mod cluster;
 mod config;
 mod content;
+mod cpu_costs;
 mod damage_log;
 mod disk;
 mod disk_throttle;

@@ -39,35 +39,37 @@ pub struct Envelope {
     pub message: Message,
 }
 
+pub(crate) fn estimate_message_bytes(message: &Message) -> u64 {
+    let payload_bytes = match message {
+        Message::GuestRequest(request) => match &request.body {
+            GuestRequestBody::Operation { operation: Operation::Write { payload, .. }, .. } => payload.data.len(),
+            _ => 0,
+        },
+        Message::GuestReply(reply) => match &reply.body {
+            GuestReplyBody::Completed { result: Ok(OperationOutput::Blocks(payload)), .. } => payload.data.len(),
+            _ => 0,
+        },
+        Message::Echo { padding: payload, .. }
+        | Message::Follower(Fenced { body: FollowerMessage::HedgedBlocks { payload, .. }, .. }) => payload.data.len(),
+        Message::Primary(fenced) => match &fenced.body {
+            PrimaryMessage::Append(append) => {
+                append.records.iter().map(|record| record.get_size_bytes() as usize).sum()
+            }
+            PrimaryMessage::BaseChunk { versions, .. } => versions.payload.data.len(),
+            _ => 0,
+        },
+        _ => 0,
+    };
+    64 + payload_bytes as u64
+}
+
 impl Envelope {
     pub fn get_kind(&self) -> MessageKind {
         MessageKind::classify_message(&self.message)
     }
 
     pub(crate) fn estimate_size_bytes(&self) -> u64 {
-        let payload_bytes = match &self.message {
-            Message::GuestRequest(request) => match &request.body {
-                GuestRequestBody::Operation { operation: Operation::Write { payload, .. }, .. } => payload.data.len(),
-                _ => 0,
-            },
-            Message::GuestReply(reply) => match &reply.body {
-                GuestReplyBody::Completed { result: Ok(OperationOutput::Blocks(payload)), .. } => payload.data.len(),
-                _ => 0,
-            },
-            Message::Echo { padding: payload, .. }
-            | Message::Follower(Fenced { body: FollowerMessage::HedgedBlocks { payload, .. }, .. }) => {
-                payload.data.len()
-            }
-            Message::Primary(fenced) => match &fenced.body {
-                PrimaryMessage::Append(append) => {
-                    append.records.iter().map(|record| record.get_size_bytes() as usize).sum()
-                }
-                PrimaryMessage::BaseChunk { versions, .. } => versions.payload.data.len(),
-                _ => 0,
-            },
-            _ => 0,
-        };
-        64 + payload_bytes as u64
+        estimate_message_bytes(&self.message)
     }
 }
 

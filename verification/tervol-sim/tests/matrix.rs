@@ -4,6 +4,10 @@ use tervol_matrix::{Bottleneck, Case, LoadPattern, QueueDiscipline, RunResult, V
 use tervol_sim::matrix::{MatrixOptions, run_case};
 
 fn run_unpaced(bottleneck: Bottleneck, queue: QueueDiscipline, seed: u64) -> RunResult {
+    run_small_case(bottleneck, queue, seed, false)
+}
+
+fn run_small_case(bottleneck: Bottleneck, queue: QueueDiscipline, seed: u64, cpu_costs: bool) -> RunResult {
     let case = Case { bottleneck, queue, layout: VolumeLayout::Full, load: LoadPattern::Steady, mtu: 9000 };
     let options = MatrixOptions {
         volumes: 4,
@@ -13,6 +17,7 @@ fn run_unpaced(bottleneck: Bottleneck, queue: QueueDiscipline, seed: u64) -> Run
         rebuild_timeout_seconds: 30,
         no_pacing: true,
         unknown_network: false,
+        cpu_costs,
     };
     run_case(case, options, seed).unwrap()
 }
@@ -42,4 +47,13 @@ fn shield_guests_only_with_priority_queues() {
     let sum_medians = |latencies: [(f64, f64); 4]| latencies.iter().map(|(p50_ms, _)| p50_ms).sum::<f64>();
     assert!(sum_medians(fifo_ms) > 2.0 * sum_medians(priority_ms), "{message}");
     assert_eq!(measure_latencies(QueueDiscipline::Fifo, 1), fifo_ms[0]);
+}
+
+#[test]
+fn delay_guests_by_the_cpu_time_of_a_rebuild() {
+    let [free_ms, charged_ms] = [false, true].map(|cpu_costs| {
+        let result = run_small_case(Bottleneck::Link, QueueDiscipline::Priority, 1, cpu_costs);
+        result.find_worst_group(true).unwrap().p99_ms.rebuild
+    });
+    assert!(charged_ms > free_ms, "charged_ms={charged_ms} free_ms={free_ms}");
 }

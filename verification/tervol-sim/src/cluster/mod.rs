@@ -91,6 +91,8 @@ struct Process {
     /// The host is up but the process is not, so connections are refused.
     is_refusing: bool,
     wake_time: Option<Duration>,
+    /// When the CPU time of the last iteration has passed.
+    idle_time: Duration,
     inputs: VecDeque<Input>,
     /// When each peer last had a connection to this process refused.
     refusal_times: BTreeMap<Address, Duration>,
@@ -316,6 +318,7 @@ impl Simulation {
 
     fn schedule_wake(&mut self, address: Address, time: Duration) {
         let process = self.get_process(address);
+        let time = time.max(process.idle_time);
         if process.wake_time.is_none_or(|wake_time| time < wake_time) {
             process.wake_time = Some(time);
             self.scheduler.schedule_event(time, Event::Wake(address));

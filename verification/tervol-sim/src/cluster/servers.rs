@@ -11,6 +11,7 @@ use tervol_storage::{DiskOperation, FileName, MemoryDisk, PAGE_SIZE, Store};
 
 use super::{Event, Input, Simulation, advance_node};
 use crate::audit::Audit;
+use crate::cpu_costs::{ITERATION_COST, compute_disk_cost, compute_message_cost};
 use crate::disk::{CAPACITY_BYTES, SimulatedDisk};
 use crate::disk_throttle::DiskThrottle;
 use crate::scheduler::sample_duration;
@@ -430,7 +431,18 @@ impl Simulation {
         now: Timestamp,
         inputs: VecDeque<Input>,
     ) -> Option<Timestamp> {
+        let mut cpu_time = ITERATION_COST;
+        for input in &inputs {
+            if let Input::Message(_, (_, message)) = input {
+                cpu_time += compute_message_cost(message);
+            }
+        }
         let (deadline, outputs) = advance_node(self.servers[server].core.as_mut()?, now, &self.node_ids, inputs);
+        for output in &outputs {
+            if let tervol_protocol::NetworkOutput::Send { message, .. } = output {
+                cpu_time += compute_message_cost(message);
+            }
+        }
         self.sample_segments(server);
         while let Some((shard, request)) = self.servers[server].core.as_ref()?.poll_disk_request() {
             trace!(
@@ -439,6 +451,7 @@ impl Simulation {
                 request.id,
                 describe_operation(&request.operation)
             );
+            cpu_time += compute_disk_cost(&request.operation);
             let throttle = &mut self.servers[server].throttle;
             let service_time = self
                 .config
@@ -453,6 +466,9 @@ impl Simulation {
             self.record_write_damage(server, shard);
             records.iter().for_each(|(replica_id, record)| self.observe_record(*replica_id, record));
             self.schedule_disk_completion(server, shard, request_id, service_time);
+        }
+        if self.config.has_cpu_costs {
+            self.get_process(Address::Server(server)).idle_time = self.now + cpu_time;
         }
         self.send_outputs(Address::Server(server), outputs);
         self.check_log_bound(server);

@@ -41,6 +41,9 @@ pub struct MatrixOptions {
     /// Do not configure the link capacity and the queue discipline
     #[arg(long)]
     pub unknown_network: bool,
+    /// Give each server one core, which its messages and disk requests occupy
+    #[arg(long)]
+    pub cpu_costs: bool,
 }
 
 struct MatrixRun {
@@ -131,6 +134,7 @@ impl MatrixRun {
                 bytes_per_second: find_capacity(&[Bottleneck::Disk]).unwrap_or(AMPLE_BYTES_PER_SECOND),
                 operations_per_second: find_capacity(&[Bottleneck::Iops]).unwrap_or(AMPLE_OPERATIONS_PER_SECOND),
             }),
+            has_cpu_costs: options.cpu_costs,
             audit_probability: 0.0,
             ..SimulationConfig::new(self.seed)
         };
