@@ -33,6 +33,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [A proof from checksums, and a catch-up that costs what was missed](catch-up.md)
 - [No reset without a common epoch](epoch-history.md)
 - [The server's event loop](event-loop.md)
+- [Background work beside guests](background-work.md)
 - [Failure detection](failure-detection.md)
 - [Limits and fair sharing](fair-sharing.md)
 - [Fault tests on real processes](fault-tests.md)

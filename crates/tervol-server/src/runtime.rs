@@ -1,5 +1,6 @@
 //! Drives each [`ShardCore`] with real sockets, files and time, on a thread of its own.
 
+mod background;
 mod coordinator;
 mod nic_speed;
 
@@ -15,6 +16,7 @@ use tervol_transport::{Network, NetworkEvent, ShardAcceptor};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use self::background::BackgroundScheduler;
 pub use self::coordinator::run_server;
 use crate::{Counters, Gauges, ServerOptions, ShardContent, ShardCore, ShardInput, SharedResources};
 
@@ -98,8 +100,11 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
     let mut events = Vec::<NetworkEvent>::new();
     let mut has_waited = true;
     let mut stop_sender = None;
+    let mut background = BackgroundScheduler::default();
+    let mut turn_end_time = None;
     loop {
         let now = Timestamp(origin.elapsed());
+        let has_input = !events.is_empty();
         for request in received_requests.drain(..) {
             handle_request(&mut core, &mut network, now, request, &mut stop_sender);
         }
@@ -126,10 +131,23 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         disk.submit_requests(&queue);
 
         let content = core.take_content().map(ShardEvent::Opened);
+        core.get_store().filter(|_| content.is_some()).map(Store::defer_background_steps);
         let messages = std::iter::from_fn(|| core.poll_controller_message()).map(ShardEvent::ToController);
         // The queue is empty while the shards open. Later, it may lose a message like the network.
         content.into_iter().chain(messages).for_each(|event| drop(event_sender.try_send((shard, event))));
         core.sample_segments(|peer| network.take_segment_counts(NodeId::Server(peer)));
+
+        let background_store = core.get_store().filter(|store| store.has_background_step());
+        if let Some(store) = background_store {
+            let now = Timestamp(origin.elapsed());
+            turn_end_time = turn_end_time.or_else(|| background.start_turn(now, has_input));
+            if turn_end_time.is_some_and(|end_time| now < end_time) {
+                store.start_background_step();
+                continue;
+            }
+        }
+        turn_end_time = None;
+        let is_runnable = deadline <= now || background_store.is_some();
 
         // An early wake-up is harmless, so the timer is not moved for every later deadline.
         if timer.is_elapsed() || origin + deadline.0 < timer.deadline() {
@@ -146,7 +164,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
             let _ = requests.poll_recv_many(context, &mut received_requests, usize::MAX);
             let has_events = has_events || !received_requests.is_empty();
             let has_completions = disk.poll_completions(context, &queue).is_ready();
-            if has_events || has_completions || deadline <= now || timer.as_mut().poll(context).is_ready() {
+            if has_events || has_completions || is_runnable || timer.as_mut().poll(context).is_ready() {
                 return Poll::Ready(());
             }
             has_waited = true;

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tervol_protocol::MAX_SHARD_COUNT;
 use tervol_replication::{LinkLimits, ReplicationLoad};
-use tervol_storage::{DiskLimits, StoreLoad};
+use tervol_storage::StoreLoad;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ShardLoad {
@@ -40,7 +40,6 @@ struct PublishedLoad(Mutex<ShardLoad>);
 #[derive(Clone, Default)]
 pub struct SharedResources {
     loads: Arc<[PublishedLoad; MAX_SHARD_COUNT]>,
-    pub(crate) disk_limits: DiskLimits,
     pub(crate) link_limits: LinkLimits,
 }
 

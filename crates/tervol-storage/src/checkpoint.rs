@@ -128,6 +128,8 @@ impl Checkpointer {
     async fn write_checkpoints(self: Rc<Self>, replica: Rc<DiskReplica>) {
         while replica.read_state(|state| !state.is_deleted && !state.checkpoint.runs.is_idle()) {
             replica.modify_state(|state| state.checkpoint.runs.start_run());
+            // A round starts the checkpoints of all replicas at once.
+            self.io.yield_to_guests().await;
             self.write_checkpoint(&replica).await;
             replica.update_state(|state| state.checkpoint.runs.complete_run());
         }

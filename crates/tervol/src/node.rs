@@ -23,7 +23,7 @@ use tervol_storage::StoreOptions;
 use tervol_transport::{ClusterInfoFile, Credentials, Network, NetworkOptions, RevocationStore, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::allocator::limit_freed_memory;
+use self::allocator::{limit_freed_memory, start_purge_thread};
 use self::data_directory::{claim_data_directory, resolve_data_directory};
 use crate::address::{resolve_address, validate_address, validate_controllers};
 use crate::config_file::{load_config, resolve_path};
@@ -135,7 +135,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     revocation_store.start_saving()?;
     info_file.start_saving(network.watch_cluster_info())?;
     let stop_signal = watch_signals(&STOP_SIGNALS)?;
-    limit_freed_memory(&data_directory, shards.count, affordable_shard_count);
+    limit_freed_memory(&data_directory, shards.count, affordable_shard_count, memory_limit.0)?;
     tervol_server::runtime::run_server(
         options,
         &data_directory,
@@ -203,6 +203,7 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         return Ok(cluster_info.validate_version()?);
     };
     let revocation_store = RevocationStore::open(credentials.clone(), state_directory);
+    start_purge_thread(memory_limit.0)?;
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),
         listen_address: None,

@@ -16,6 +16,8 @@ use tervol_storage::{DiskCompletion, DiskQueue, DiskRequest};
 const PREEMPTION_FACTOR: u32 = 50;
 const PREEMPTION_PROBABILITY: f64 = 0.02;
 
+const TURN_STEP_COUNT: usize = 2;
+
 /// A channel between two threads. Each item has the time at which it can be received.
 type Channel<Item> = VecDeque<(Timestamp, Item)>;
 
@@ -147,6 +149,15 @@ impl ServerProcess {
             return;
         }
         shard.deadline = shard.core.advance(now);
+        if let Some(store) = shard.core.get_store() {
+            // As in the real event loop, the next inputs may precede the remaining steps.
+            store.defer_background_steps();
+            for _ in 0..TURN_STEP_COUNT {
+                if store.start_background_step() {
+                    shard.deadline = now;
+                }
+            }
+        }
         shard.content = shard.content.take().or(shard.core.take_content());
         while let Some(output) = shard.core.poll_network_output() {
             if let NetworkOutput::Send { destination, message: Message::Echo { .. }, .. } = output {

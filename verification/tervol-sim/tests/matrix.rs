@@ -49,11 +49,12 @@ fn shield_guests_only_with_priority_queues() {
     assert_eq!(measure_latencies(QueueDiscipline::Fifo, 1), fifo_ms[0]);
 }
 
+/// The p99 of so few writes shows only the random pauses of the disks.
 #[test]
 fn delay_guests_by_the_cpu_time_of_a_rebuild() {
     let [free_ms, charged_ms] = [false, true].map(|cpu_costs| {
         let result = run_small_case(Bottleneck::Link, QueueDiscipline::Priority, 1, cpu_costs);
-        result.find_worst_group(true).unwrap().p99_ms.rebuild
+        result.find_worst_group(true).unwrap().p50_ms.rebuild
     });
     assert!(charged_ms > free_ms, "charged_ms={charged_ms} free_ms={free_ms}");
 }

@@ -17,10 +17,12 @@ use super::spare_files::SpareFiles;
 use super::{DataDirectory, DiskOperation, DiskOutput, DiskSpace, FileName, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::error::{StoreError, is_resource_exhausted};
 
+const MAX_EXTENSION_BYTES: u64 = 256 << 20;
+
 pub(crate) struct Directory {
     root: DataDirectory,
     shard: usize,
-    files: Mutex<FxHashMap<FileName, OpenFile>>,
+    files: Mutex<FxHashMap<FileName, Arc<OpenFile>>>,
     /// Whether the file system honors `RWF_NOWAIT`. Known once a file has been opened.
     supports_nowait: OnceLock<bool>,
     /// A file has been opened without `O_DIRECT`, or its file system may ignore that flag.
@@ -28,14 +30,35 @@ pub(crate) struct Directory {
     spare_files: Mutex<SpareFiles>,
 }
 
-#[derive(Clone)]
 struct OpenFile {
     handle: Arc<File>,
     /// The size of the file before its last flush.
-    durable_size: Arc<AtomicU64>,
+    durable_size: AtomicU64,
+    /// A data file has at least this size.
+    min_size: AtomicU64,
+    extension_lock: Mutex<()>,
 }
 
 impl OpenFile {
+    fn new(handle: Arc<File>) -> Self {
+        Self { handle, durable_size: 0.into(), min_size: 0.into(), extension_lock: Mutex::default() }
+    }
+
+    /// Appends a hole, so that the file ends well after `end_offset`.
+    ///
+    /// ext4 and XFS hold a file's exclusive lock for a direct write that extends it, and ext4 until the write completes.
+    fn extend_size(&self, end_offset: u64) -> io::Result<()> {
+        // Every write past `min_size` takes the lock first, so none can extend the file between these two calls.
+        let _lock = self.extension_lock.lock().expect("no thread panics while it extends a file");
+        let mut size = self.handle.metadata()?.len();
+        if size < end_offset {
+            size = end_offset + end_offset.min(MAX_EXTENSION_BYTES);
+            self.handle.set_len(size)?;
+        }
+        self.min_size.store(size, Ordering::Release);
+        Ok(())
+    }
+
     fn flush_data(&self) -> io::Result<()> {
         let size = self.handle.metadata()?.len();
         self.handle.sync_data()?;
@@ -60,15 +83,15 @@ impl Directory {
         }
     }
 
-    fn lock_files(&self) -> MutexGuard<'_, FxHashMap<FileName, OpenFile>> {
+    fn lock_files(&self) -> MutexGuard<'_, FxHashMap<FileName, Arc<OpenFile>>> {
         self.files.lock().expect("no thread panics while it holds the file map")
     }
 
     pub(super) fn get_file(&self, file: FileName) -> io::Result<Arc<File>> {
-        Ok(self.get_open_file(file)?.handle)
+        Ok(self.get_open_file(file)?.handle.clone())
     }
 
-    fn get_open_file(&self, file: FileName) -> io::Result<OpenFile> {
+    fn get_open_file(&self, file: FileName) -> io::Result<Arc<OpenFile>> {
         self.lock_files().get(&file).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
@@ -84,6 +107,14 @@ impl Directory {
         let DiskOperation::Write { file, offset, data, is_durable: true } = operation else { return false };
         let durable_size = self.lock_files().get(file).map_or(0, |file| file.durable_size.load(Ordering::Relaxed));
         offset + data.len() as u64 > durable_size || self.is_buffered.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether `operation` may write past the end of a data file.
+    pub(super) fn needs_extension(&self, operation: &DiskOperation) -> bool {
+        let DiskOperation::Write { file: file @ FileName::Data { .. }, offset, data, .. } = operation else {
+            return false;
+        };
+        offset + data.len() as u64 > self.lock_files().get(file).map_or(0, |file| file.min_size.load(Ordering::Acquire))
     }
 
     fn open_file(&self, file: FileName, should_create: bool) -> io::Result<File> {
@@ -155,12 +186,13 @@ impl Directory {
 
     pub(crate) fn execute(&self, operation: DiskOperation) -> io::Result<DiskOutput> {
         let has_separate_flush = self.needs_separate_flush(&operation);
+        let needs_extension = self.needs_extension(&operation);
         match operation {
             DiskOperation::Open { file, should_create } => {
                 let handle = Arc::new(self.open_file_with_reserve(file, should_create)?);
                 self.acquire_file_lock(file, &handle, should_create)?;
                 self.supports_nowait.get_or_init(|| probe_nowait(&handle));
-                self.lock_files().entry(file).or_insert(OpenFile { handle, durable_size: Arc::default() });
+                self.lock_files().entry(file).or_insert_with(|| OpenFile::new(handle).into());
             }
             DiskOperation::Read { file, offset, length } => {
                 let handle = self.get_file(file)?;
@@ -177,6 +209,9 @@ impl Directory {
             }
             DiskOperation::Write { file, offset, data, is_durable } => {
                 let file = self.get_open_file(file)?;
+                if needs_extension {
+                    file.extend_size(offset + data.len() as u64)?;
+                }
                 let mut written_length = 0;
                 let flags = get_write_flags(is_durable && !has_separate_flush);
                 while written_length < data.len() {

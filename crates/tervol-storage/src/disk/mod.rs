@@ -29,7 +29,7 @@ pub use file_disk::FileDisk;
 #[cfg(feature = "test-util")]
 pub use memory_disk::MemoryDisk;
 pub use queue::DiskQueue;
-pub(crate) use queue::{Direction, DiskProgress, TransferCounts};
+pub(crate) use queue::{Direction, DiskProgress};
 
 use crate::file_name::FileName;
 

@@ -28,8 +28,6 @@ struct QueueState {
     foreground_ids: BTreeSet<u64>,
     /// When any write last completed.
     foreground_progress_time: Option<Timestamp>,
-    /// By `Direction`.
-    transfer_counts: [TransferCounts; 2],
     /// As of the last `record_time`.
     own_progress: DiskProgress,
     /// Of the other queues on the same disk.
@@ -56,13 +54,6 @@ impl DiskProgress {
 pub(crate) enum Direction {
     Read,
     Write,
-}
-
-/// Reads or writes, and their total size.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct TransferCounts {
-    pub byte_count: u64,
-    pub request_count: u64,
 }
 
 struct PendingRequest {
@@ -130,9 +121,6 @@ impl DiskQueue {
         }
         let direction =
             if matches!(operation, DiskOperation::Write { .. }) { Direction::Write } else { Direction::Read };
-        let transfer_bytes = operation.get_transfer_bytes() as u64;
-        state.transfer_counts[direction as usize].byte_count += transfer_bytes;
-        state.transfer_counts[direction as usize].request_count += u64::from(transfer_bytes > 0);
         let request = PendingRequest { sender, file, direction, start_time: None };
         state.pending_requests.insert(id, request);
         state.requests.push_back(DiskRequest { id, operation });
@@ -148,11 +136,6 @@ impl DiskQueue {
         for request in state.pending_requests.values_mut().rev().take_while(|request| request.start_time.is_none()) {
             request.start_time = Some(now);
         }
-    }
-
-    /// By `Direction`.
-    pub(crate) fn get_transfer_counts(&self) -> [TransferCounts; 2] {
-        self.0.borrow().transfer_counts
     }
 
     /// Returns whether a request that a guest write waits for is outstanding.

@@ -69,7 +69,7 @@ impl Ring {
         else {
             return Some(request);
         };
-        if directory.needs_separate_flush(&request.operation) {
+        if directory.needs_separate_flush(&request.operation) || directory.needs_extension(&request.operation) {
             return Some(request);
         }
         let (Ok(file), true) = (directory.get_file(file), self.requests.len() < ENTRY_COUNT as usize) else {

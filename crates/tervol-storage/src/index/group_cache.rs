@@ -57,7 +57,7 @@ impl GroupCache {
             history.compute_content(body)
         } else {
             let history = history.clone();
-            self.io.compute(move || history.compute_content(body)).await
+            self.io.compute_for_guest(move || history.compute_content(body)).await
         };
         content.ok_or(FormatError::Malformed)
     }

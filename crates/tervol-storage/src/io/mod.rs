@@ -1,5 +1,6 @@
 //! File I/O with the store's policies: transfers are throttled, a write waits for free space, and a failed write is fatal.
 
+mod bulk_window;
 mod duty_cycle;
 mod open_files;
 mod pacer;
@@ -17,11 +18,10 @@ use futures::future::join_all;
 
 pub(crate) use self::duty_cycle::DutyCycleTimer;
 pub(crate) use self::open_files::OpenFiles;
-pub use self::pacer::DiskLimits;
 pub(crate) use self::punching::HolePuncher;
 pub(crate) use self::scheduler::{IoClass, create_device_window};
 pub(crate) use self::throttle::Throttle;
-use crate::disk::{Direction, DiskOperation, DiskQueue, PooledBuffer};
+use crate::disk::{Direction, DiskOperation, DiskQueue, PAGE_SIZE, PooledBuffer};
 use crate::error::StoreError;
 use crate::file_name::FileName;
 use crate::replica::DiskReplica;
@@ -108,11 +108,11 @@ impl Io {
         data: Bytes,
     ) -> Result<(), StoreError> {
         self.create_replica_file(replica, file).await?;
-        let write_part = async |range: Range<usize>| {
-            let _permit = self.throttle.acquire_permit(IoClass::Guest, Direction::Write, (file, range.len(), 1)).await;
-            let mut buffer = PooledBuffer::allocate(range.len());
-            buffer.copy_from_slice(&data[range.clone()]);
-            self.disk.write_durably(file, offset + range.start as u64, buffer.freeze()).await
+        let write_part = |range: Range<usize>| {
+            let part = data.slice(range.clone());
+            self.throttle.run_transfer(IoClass::Guest, Direction::Write, (file, part.len(), 1), async move {
+                self.disk.write_durably(file, offset + range.start as u64, align_buffer(part)).await
+            })
         };
         let parts = self.throttle.get_scheduler().split_transfer(Direction::Write, data.len());
         join_all(parts.map(&write_part)).await.into_iter().collect()
@@ -140,9 +140,10 @@ impl Io {
     ) {
         self.runtime.wait_until(|| replica.is_deleted() || !self.open_files.is_removing_files(replica.id)).await;
         self.retry_until_space(Some(replica), || self.create_replica_file(replica, file)).await;
-        let write_data = || async {
-            let _permit = self.throttle.acquire_permit(class, Direction::Write, (file, length, request_count)).await;
-            replica.ignore_error_if_deleted(self.disk.write_all(file, build_writes()).await)
+        let write_data = || {
+            self.throttle.run_transfer(class, Direction::Write, (file, length, request_count), async {
+                replica.ignore_error_if_deleted(self.disk.write_all(file, build_writes()).await)
+            })
         };
         self.retry_until_space(Some(replica), write_data).await;
     }
@@ -167,17 +168,35 @@ impl Io {
     }
 
     async fn read_part(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<Bytes> {
-        let _permit = self.throttle.acquire_permit(class, Direction::Read, (file, length, 1)).await;
-        let start_time = self.runtime.get_time();
-        let result = self.disk.read(file, offset, length).await;
-        if class == IoClass::Guest {
-            self.throttle.record_guest_read(start_time);
-        }
+        let read = self.disk.read(file, offset, length);
+        let result = self.throttle.run_transfer(class, Direction::Read, (file, length, 1), read).await;
         result.inspect_err(|error| tracing::debug!(%error, offset, length, "read failed")).ok()
     }
 
+    /// Ends a step of background work.
+    pub async fn yield_to_guests(&self) {
+        self.throttle.yield_to_guests().await;
+    }
+
+    /// Runs `job` on another thread, for background work.
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let output = self.compute_for_guest(job).await;
+        self.yield_to_guests().await;
+        output
+    }
+
+    pub async fn compute_for_guest<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let _permit = self.throttle.get_scheduler().acquire_permit(IoClass::Compute, Direction::Read, None, 0, 1).await;
         self.runtime.require_success(self.disk.compute(job).await).await
     }
+}
+
+/// Copies `data` unless direct I/O accepts it.
+fn align_buffer(data: Bytes) -> Bytes {
+    if data.as_ptr().addr().is_multiple_of(PAGE_SIZE) {
+        return data;
+    }
+    let mut buffer = PooledBuffer::allocate(data.len());
+    buffer.copy_from_slice(&data);
+    buffer.freeze()
 }

@@ -9,6 +9,7 @@ use futures::channel::oneshot;
 use tervol_flow::{Class, ThroughputWindow};
 use tervol_protocol::{ReplicaId, Timestamp};
 
+use super::bulk_window::BulkWindow;
 use crate::disk::{COMPUTE_JOB_COUNT, Direction};
 
 /// A small transfer costs as much as one of this size.
@@ -17,9 +18,8 @@ const MIN_COST_BYTES: usize = 64 << 10;
 const MIN_WINDOW_COST_BYTES: usize = 8 << 10;
 /// Four small writes or one large one. See `journal/storage-engine.md` for the effect on WAL latency.
 const SHALLOW_WRITEBACK_BYTES: usize = 256 << 10;
-/// The bulk limits apply to reads and to writes separately.
-const SHALLOW_BULK_BYTES: usize = 256 << 10;
 const DEEP_BYTES: usize = 2 << 20;
+/// Applies to reads and to writes separately.
 const DEEP_BULK_BYTES: usize = 6 << 20;
 const GUEST_BYTES: usize = 32 << 20;
 const BULK_WRITE_INDEX: usize = 5;
@@ -47,6 +47,8 @@ pub(crate) enum IoClass {
 pub(crate) struct IoScheduler {
     /// By class, and then for the writes of the classes that also read.
     semaphores: [Rc<Semaphore>; 7],
+    /// By `Direction`.
+    bulk_windows: [RefCell<BulkWindow>; 2],
     update_time: Cell<Timestamp>,
 }
 
@@ -55,24 +57,25 @@ impl IoScheduler {
         let semaphores = [
             Semaphore::with_window(GUEST_BYTES),
             Semaphore::with_window(SHALLOW_WRITEBACK_BYTES),
-            Semaphore::new(SHALLOW_BULK_BYTES),
+            Semaphore::new(DEEP_BULK_BYTES),
             Semaphore::new(COMPUTE_JOB_COUNT * MIN_COST_BYTES),
             Semaphore::with_window(SHALLOW_WRITEBACK_BYTES),
-            Semaphore::new(SHALLOW_BULK_BYTES),
+            Semaphore::new(DEEP_BULK_BYTES),
             Semaphore::with_window(GUEST_BYTES),
         ];
-        Self { semaphores: semaphores.map(Rc::new), update_time: Cell::default() }
+        Self { semaphores: semaphores.map(Rc::new), bulk_windows: Default::default(), update_time: Cell::default() }
     }
 
     /// Background I/O runs deep only if no foreground request would notice, or if the WAL would otherwise fill up.
     pub fn update_capacities(&self, now: Timestamp, is_foreground_idle: bool, is_wal_filling: bool) {
         let writeback_bytes = if is_foreground_idle || is_wal_filling { DEEP_BYTES } else { SHALLOW_WRITEBACK_BYTES };
-        let bulk_bytes = if is_foreground_idle { DEEP_BULK_BYTES } else { SHALLOW_BULK_BYTES };
+        let get_bulk_bytes =
+            |direction| if is_foreground_idle { DEEP_BULK_BYTES } else { self.get_bulk_window_bytes(direction) };
         let capacities = [
             (IoClass::Writeback as usize, writeback_bytes),
             (IoClass::TableWriteback as usize, writeback_bytes),
-            (IoClass::Bulk as usize, bulk_bytes),
-            (BULK_WRITE_INDEX, bulk_bytes),
+            (IoClass::Bulk as usize, get_bulk_bytes(Direction::Read)),
+            (BULK_WRITE_INDEX, get_bulk_bytes(Direction::Write)),
         ];
         for (index, capacity) in capacities {
             self.semaphores[index].capacity.set(capacity);
@@ -82,6 +85,20 @@ impl IoScheduler {
             semaphore.busy_time.update(|time| time + elapsed);
             semaphore.grant_permits();
         }
+    }
+
+    pub fn get_bulk_window_bytes(&self, direction: Direction) -> usize {
+        self.bulk_windows[direction as usize].borrow().get_size_bytes()
+    }
+
+    /// Counts the bytes that have a permit.
+    pub fn count_bulk_bytes(&self, direction: Direction) -> usize {
+        self.get_semaphore(IoClass::Bulk, direction).used_window_bytes.get()
+    }
+
+    /// `queued_bytes` is the result of [`Self::count_bulk_bytes`] at the start of the transfer.
+    pub fn record_bulk_transfer(&self, direction: Direction, queued_bytes: usize, latency: Duration) {
+        self.bulk_windows[direction as usize].borrow_mut().record_transfer(queued_bytes, latency);
     }
 
     pub fn has_guest_request(&self) -> bool {
@@ -108,7 +125,8 @@ impl IoScheduler {
         direction: Direction,
         length: usize,
     ) -> impl ExactSizeIterator<Item = Range<usize>> + use<> {
-        let part_length = (self.get_semaphore(IoClass::Guest, direction).window_size.get() / 3).next_power_of_two();
+        let window_size = self.get_semaphore(IoClass::Guest, direction).window_size.get();
+        let part_length = if length <= window_size { window_size } else { (window_size / 3).next_power_of_two() };
         (0..length).step_by(part_length).map(move |start| start..length.min(start + part_length))
     }
 

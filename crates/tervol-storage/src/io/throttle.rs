@@ -1,4 +1,4 @@
-//! Decides when a transfer may start: the scheduler bounds the depth of its class, and the pacer its rate.
+//! Decides when a transfer may start: the scheduler bounds the depth of its class, and the pacer the rate of writeback.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tervol_protocol::Timestamp;
 
-use super::pacer::{DiskLimits, DiskPacer};
+use super::pacer::WritebackPacer;
 use super::scheduler::{IoClass, IoScheduler, Permit};
-use crate::disk::{Direction, DiskQueue, TransferCounts};
+use crate::disk::{Direction, DiskQueue, PAGE_SIZE};
 use crate::file_name::FileName;
 use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT};
 use crate::runtime::{Runtime, Signal};
@@ -21,8 +21,7 @@ pub(crate) struct Throttle {
     /// Returns whether writes would soon have to wait for checkpoints.
     is_writeback_urgent: Box<dyn Fn() -> bool>,
     scheduler: IoScheduler,
-    pacer: RefCell<DiskPacer>,
-    /// Whether bulk I/O yields to WAL latency.
+    pacer: RefCell<WritebackPacer>,
     is_pacing_enabled: Cell<bool>,
     /// The earliest start time that a paced transfer waits for.
     pacer_deadline: Cell<Option<Timestamp>>,
@@ -62,15 +61,10 @@ impl Throttle {
             self.last_foreground_time.set(now);
         }
         self.scheduler.update_capacities(now, self.is_foreground_idle(), (self.is_writeback_urgent)());
-        self.pacer.borrow_mut().update_limits(now, self.disk.get_transfer_counts());
         if self.pacer_deadline.get().is_some_and(|deadline| deadline <= now) {
             self.pacer_deadline.set(None);
             self.pacer_signal.notify_all();
         }
-    }
-
-    pub fn share_limits(&self, limits: &DiskLimits, shard: usize) {
-        self.pacer.borrow_mut().share_limits(limits, shard);
     }
 
     pub fn get_last_foreground_time(&self) -> Timestamp {
@@ -95,13 +89,8 @@ impl Throttle {
     }
 
     /// The write has completed now.
-    pub fn record_wal_write(&self, byte_count: usize, start_time: Timestamp) {
-        self.pacer.borrow_mut().record_wal_write(byte_count, start_time, self.runtime.get_time());
-    }
-
-    /// The read has completed now.
-    pub(super) fn record_guest_read(&self, start_time: Timestamp) {
-        self.pacer.borrow_mut().record_guest_read(start_time, self.runtime.get_time());
+    pub fn record_wal_write(&self, byte_count: usize) {
+        self.pacer.borrow_mut().record_wal_write(self.runtime.get_time(), byte_count);
     }
 
     pub(super) fn get_scheduler(&self) -> &IoScheduler {
@@ -114,11 +103,43 @@ impl Throttle {
     }
 
     /// Returns the size limit of one background transfer.
-    pub fn get_background_page_count(&self) -> usize {
-        if self.is_foreground_idle() { REGION_BLOCK_COUNT } else { MAX_BACKGROUND_PAGE_COUNT }
+    pub fn get_background_page_count(&self, direction: Direction) -> usize {
+        if self.is_foreground_idle() {
+            return REGION_BLOCK_COUNT;
+        }
+        MAX_BACKGROUND_PAGE_COUNT.min(self.scheduler.get_bulk_window_bytes(direction) / PAGE_SIZE)
     }
 
-    pub(super) async fn acquire_permit(
+    /// Lets the event loop serve guests first, unless they are about to wait for background work.
+    pub async fn yield_to_guests(&self) {
+        if !(self.is_writeback_urgent)() {
+            self.runtime.steps.wait_for_step().await;
+        }
+    }
+
+    /// Runs `transfer`, which must submit nothing before it is polled, once its class may use the disk.
+    pub(super) async fn run_transfer<Output>(
+        &self,
+        class: IoClass,
+        direction: Direction,
+        (file, transfer_bytes, request_count): (FileName, usize, usize),
+        transfer: impl Future<Output = Output>,
+    ) -> Output {
+        let _permit = self.acquire_permit(class, direction, (file, transfer_bytes, request_count)).await;
+        let start_time = self.runtime.get_time();
+        let queued_bytes = self.scheduler.count_bulk_bytes(direction);
+        let output = transfer.await;
+        if class == IoClass::Bulk && !self.is_foreground_idle() {
+            self.scheduler.record_bulk_transfer(direction, queued_bytes, self.runtime.get_time() - start_time);
+        }
+        if class != IoClass::Guest {
+            // With the permit, because its release starts the next transfer.
+            self.yield_to_guests().await;
+        }
+        output
+    }
+
+    async fn acquire_permit(
         &self,
         class: IoClass,
         direction: Direction,
@@ -130,28 +151,26 @@ impl Throttle {
             .scheduler
             .acquire_permit(queue_class, direction, file.get_replica_id(), transfer_bytes, request_count)
             .await;
-        let counts = TransferCounts { byte_count: transfer_bytes as u64, request_count: request_count as u64 };
-        if class == IoClass::Bulk {
-            let try_start = |now| self.pacer.borrow_mut().try_start_transfer(now, direction, counts, self.is_paced());
-            self.wait_for_pacer(try_start).await;
-        } else if class == IoClass::Writeback {
-            let start_time =
-                self.pacer.borrow_mut().reserve_writeback(self.runtime.get_time(), counts.byte_count, self.is_paced());
-            self.wait_for_pacer(|now| if now >= start_time { Ok(()) } else { Err(start_time) }).await;
+        if class == IoClass::Writeback {
+            self.wait_for_pacer(transfer_bytes).await;
+        }
+        if class != IoClass::Bulk && direction == Direction::Write {
+            self.pacer.borrow_mut().record_write(self.runtime.get_time(), transfer_bytes);
         }
         permit
     }
 
-    /// Writeback waits for earlier bulk transfers of its blocks, so pacing them would let the WAL fill up.
-    fn is_paced(&self) -> bool {
-        self.is_pacing_enabled.get() && !self.is_foreground_idle() && !(self.is_writeback_urgent)()
-    }
-
-    /// `try_start` receives the time, and fails with the time of its next attempt.
-    async fn wait_for_pacer(&self, try_start: impl Fn(Timestamp) -> Result<(), Timestamp>) {
-        let set_deadline = |time: &Timestamp| {
-            self.pacer_deadline.update(|deadline| Some(deadline.map_or(*time, |deadline| deadline.min(*time))));
+    async fn wait_for_pacer(&self, transfer_bytes: usize) {
+        let is_paced = self.is_pacing_enabled.get() && !self.is_foreground_idle() && !(self.is_writeback_urgent)();
+        let start_time =
+            self.pacer.borrow_mut().reserve_writeback(self.runtime.get_time(), transfer_bytes as u64, is_paced);
+        let is_due = || {
+            let is_due = self.runtime.get_time() >= start_time;
+            if !is_due {
+                self.pacer_deadline.update(|deadline| Some(deadline.unwrap_or(start_time).min(start_time)));
+            }
+            is_due
         };
-        self.pacer_signal.wait_until(|| try_start(self.runtime.get_time()).inspect_err(set_deadline).is_ok()).await;
+        self.pacer_signal.wait_until(is_due).await;
     }
 }

@@ -8,7 +8,7 @@ use tervol_protocol::BLOCK_SIZE;
 
 use super::Io;
 use super::scheduler::IoClass;
-use crate::disk::PooledBuffer;
+use crate::disk::{Direction, PooledBuffer};
 use crate::file_name::FileName;
 use crate::geometry::{Address, locate_address};
 use crate::replica::DiskReplica;
@@ -34,7 +34,7 @@ impl Io {
                 let mut addresses = remaining.get();
                 let max_block_count = self
                     .throttle
-                    .get_background_page_count()
+                    .get_background_page_count(Direction::Write)
                     .min(self.throttle.get_scheduler().get_max_writeback_bytes(class) / BLOCK_SIZE);
                 let batch =
                     replica.modify_state(|state| state.dirty_blocks.lock_batch(&mut addresses, max_block_count));

@@ -124,6 +124,7 @@ impl VersionMerger {
         let replaces_lost = !matches!(kind, MergeKind::Restoration { .. });
         let mut addresses = Vec::new();
         for (region, versions) in group_by_region(versions) {
+            self.io.yield_to_guests().await;
             // Replacing an unreadable frame loses its stamps, which only a merge with `replaces_lost` can restore.
             let pin = self.groups.load_group(replica, get_group(region), replaces_lost).await;
             if pin.is_none() && !replaces_lost {

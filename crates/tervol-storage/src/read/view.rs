@@ -14,7 +14,7 @@ use tervol_protocol::{BLOCK_SIZE, LineageId, Lsn, SnapshotCatalog, VolumeState};
 
 use super::BlockReader;
 use super::file_view::FileView;
-use crate::disk::PAGE_SIZE;
+use crate::disk::{Direction, PAGE_SIZE};
 use crate::error::ReadError;
 use crate::file_name::FileName;
 use crate::geometry::{Address, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_regions, locate_address};
@@ -50,8 +50,11 @@ impl PageBuffers {
         class: IoClass,
         locate_page: impl Fn(u64) -> (FileName, u64),
     ) -> Self {
-        let max_length =
-            if class == IoClass::Guest { REGION_BLOCK_COUNT } else { reader.throttle.get_background_page_count() };
+        let max_length = if class == IoClass::Guest {
+            REGION_BLOCK_COUNT
+        } else {
+            reader.throttle.get_background_page_count(Direction::Read)
+        };
         let read_range = |range: Range<u64>| {
             let (file, offset) = locate_page(range.start);
             let length = (range.end - range.start) as usize * PAGE_SIZE;

@@ -1,6 +1,7 @@
 //! The clock and the tasks of a store.
 
 mod signal;
+mod steps;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -14,6 +15,7 @@ use futures::stream::FuturesUnordered;
 use tervol_protocol::Timestamp;
 
 pub(crate) use self::signal::{RunCounter, Signal};
+use self::steps::StepQueue;
 use crate::error::StoreError;
 
 /// Resolution of all timers.
@@ -26,6 +28,7 @@ pub(crate) struct TaskReceiver(mpsc::UnboundedReceiver<Task>);
 
 /// Everything that writes runs as a task, so that dropping a caller's future never abandons a write.
 pub(crate) struct Runtime {
+    pub steps: StepQueue,
     now: Cell<Timestamp>,
     last_tick_time: Cell<Timestamp>,
     tick: Signal,
@@ -37,6 +40,7 @@ impl Runtime {
     pub fn new() -> (Rc<Self>, TaskReceiver) {
         let (task_sender, task_receiver) = mpsc::unbounded();
         let runtime = Self {
+            steps: StepQueue::default(),
             now: Cell::default(),
             last_tick_time: Cell::default(),
             tick: Signal::default(),

@@ -133,7 +133,7 @@ impl Store {
         runtime.fire_timers();
     }
 
-    /// While enabled, bulk I/O slows down when it delays WAL writes.
+    /// While enabled, checkpoints spread their writes over the time that the WAL leaves them.
     pub fn set_pacing(&self, is_enabled: bool) {
         self.engine.context.throttle.set_pacing(is_enabled);
     }
@@ -143,6 +143,20 @@ impl Store {
         let StoreContext { runtime, throttle, space, .. } = &self.engine.context;
         let batch_deadline = space.get_budget().get_batch_deadline(runtime.get_time());
         throttle.get_deadline().into_iter().chain(batch_deadline).min()
+    }
+
+    /// From now on, background work continues only through [`Self::start_background_step`], unless the WAL is filling up.
+    pub fn defer_background_steps(&self) {
+        self.engine.context.runtime.steps.enable_deferral();
+    }
+
+    pub fn has_background_step(&self) -> bool {
+        self.engine.context.runtime.steps.has_waiter()
+    }
+
+    /// Wakes one deferred task or read, and returns whether there was one.
+    pub fn start_background_step(&self) -> bool {
+        self.engine.context.runtime.steps.start_step()
     }
 
     /// Returns each ticket once, when its write has become durable.

@@ -5,7 +5,6 @@ use tervol_protocol::Timestamp;
 use super::Store;
 use crate::context::StoreContext;
 use crate::disk::DiskProgress;
-use crate::io::DiskLimits;
 use crate::memory::{MemoryKind, MemoryLoad};
 use crate::space::SpaceLoad;
 
@@ -32,11 +31,6 @@ impl StoreLoad {
 }
 
 impl Store {
-    /// From now on, the bulk I/O of this store counts toward `limits`, and yields to the guests of all stores there.
-    pub fn share_disk_limits(&self, limits: &DiskLimits, shard: usize) {
-        self.engine.context.throttle.share_limits(limits, shard);
-    }
-
     pub fn get_load(&self) -> StoreLoad {
         let StoreContext { io, memory, map_budget, space, throttle, .. } = &self.engine.context;
         StoreLoad {

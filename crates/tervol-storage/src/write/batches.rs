@@ -84,9 +84,8 @@ impl LogWriter {
         let capacity_bytes = self.wal.get_status().capacity_bytes;
         let offset = position % capacity_bytes;
         let wrapped_part = frame.split_off(frame_size.min((capacity_bytes - offset) as usize));
-        let start_time = self.runtime.get_time();
         self.io.write_durably(FileName::Wal, offset, frame).await;
-        self.throttle.record_wal_write(frame_size, start_time);
+        self.throttle.record_wal_write(frame_size);
         if !wrapped_part.is_empty() {
             self.io.write_durably(FileName::Wal, 0, wrapped_part).await;
         }
