@@ -16,6 +16,8 @@ use tervol_storage::{DiskCompletion, DiskQueue, DiskRequest};
 const PREEMPTION_FACTOR: u32 = 50;
 const PREEMPTION_PROBABILITY: f64 = 0.02;
 
+/// One boot in this many defers background steps, which multiplies its events.
+const DEFERRING_BOOT_STRIDE: u64 = 4;
 const TURN_STEP_COUNT: usize = 2;
 
 /// A channel between two threads. Each item has the time at which it can be received.
@@ -149,7 +151,9 @@ impl ServerProcess {
             return;
         }
         shard.deadline = shard.core.advance(now);
-        if let Some(store) = shard.core.get_store() {
+        if let Some(store) =
+            shard.core.get_store().filter(|_| self.options.boot_id.0.is_multiple_of(DEFERRING_BOOT_STRIDE))
+        {
             // As in the real event loop, the next inputs may precede the remaining steps.
             store.defer_background_steps();
             for _ in 0..TURN_STEP_COUNT {

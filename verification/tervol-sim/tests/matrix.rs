@@ -4,15 +4,15 @@ use tervol_matrix::{Bottleneck, Case, LoadPattern, QueueDiscipline, RunResult, V
 use tervol_sim::matrix::{MatrixOptions, run_case};
 
 fn run_unpaced(bottleneck: Bottleneck, queue: QueueDiscipline, seed: u64) -> RunResult {
-    run_small_case(bottleneck, queue, seed, false)
+    run_small_case(bottleneck, queue, seed, 500, false)
 }
 
-fn run_small_case(bottleneck: Bottleneck, queue: QueueDiscipline, seed: u64, cpu_costs: bool) -> RunResult {
+fn run_small_case(bottleneck: Bottleneck, queue: QueueDiscipline, seed: u64, rate: u32, cpu_costs: bool) -> RunResult {
     let case = Case { bottleneck, queue, layout: VolumeLayout::Full, load: LoadPattern::Steady, mtu: 9000 };
     let options = MatrixOptions {
         volumes: 4,
         volume_mib: 8,
-        rate: 500,
+        rate,
         window_seconds: 1,
         rebuild_timeout_seconds: 30,
         no_pacing: true,
@@ -49,12 +49,11 @@ fn shield_guests_only_with_priority_queues() {
     assert_eq!(measure_latencies(QueueDiscipline::Fifo, 1), fifo_ms[0]);
 }
 
-/// The p99 of so few writes shows only the random pauses of the disks.
 #[test]
 fn delay_guests_by_the_cpu_time_of_a_rebuild() {
     let [free_ms, charged_ms] = [false, true].map(|cpu_costs| {
-        let result = run_small_case(Bottleneck::Link, QueueDiscipline::Priority, 1, cpu_costs);
+        let result = run_small_case(Bottleneck::None, QueueDiscipline::Fifo, 1, 8000, cpu_costs);
         result.find_worst_group(true).unwrap().p50_ms.rebuild
     });
-    assert!(charged_ms > free_ms, "charged_ms={charged_ms} free_ms={free_ms}");
+    assert!(charged_ms > 1.1 * free_ms, "charged_ms={charged_ms} free_ms={free_ms}");
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tervol_protocol::{NetworkOutput, NodeId, ShardIndex};
 
 use super::{Event, Input, Simulation};
+use crate::cpu_costs::compute_message_cost;
 use crate::{Address, Envelope, LinkFault, MessageFaults, Violation};
 
 pub(super) type MessagePredicate = Box<dyn FnMut(&Envelope) -> bool>;
@@ -60,6 +61,10 @@ impl Simulation {
         if self.is_running(destination) {
             trace!(self, "receive {envelope}");
             let gateway_shard = (destination != Address::Controller).then_some(envelope.gateway_shard);
+            if self.config.has_cpu_costs && matches!(destination, Address::Server(_)) {
+                let start_time = self.now.max(self.get_process(destination).idle_time);
+                self.get_process(destination).idle_time = start_time + compute_message_cost(&envelope.message);
+            }
             self.get_process(destination).inputs.push_back(Input::Message(source, (gateway_shard, envelope.message)));
             return self.schedule_batch(destination);
         }

@@ -91,7 +91,7 @@ struct Process {
     /// The host is up but the process is not, so connections are refused.
     is_refusing: bool,
     wake_time: Option<Duration>,
-    /// When the CPU time of the last iteration has passed.
+    /// When the CPU time of the last iteration and of the queued inputs has passed.
     idle_time: Duration,
     inputs: VecDeque<Input>,
     /// When each peer last had a connection to this process refused.

@@ -432,11 +432,6 @@ impl Simulation {
         inputs: VecDeque<Input>,
     ) -> Option<Timestamp> {
         let mut cpu_time = ITERATION_COST;
-        for input in &inputs {
-            if let Input::Message(_, (_, message)) = input {
-                cpu_time += compute_message_cost(message);
-            }
-        }
         let (deadline, outputs) = advance_node(self.servers[server].core.as_mut()?, now, &self.node_ids, inputs);
         for output in &outputs {
             if let tervol_protocol::NetworkOutput::Send { message, .. } = output {
