@@ -77,7 +77,8 @@ pub enum Job {
     ComputeDigest(DigestScope, ReadBack),
     MergeVersions(BlockVersions),
     /// Has no effect on a region whose digest has started in this session.
-    MergeBaseChunk(BlockVersions),
+    /// If one of them fails its checksums, the job has no result, so that the sender times out as after a lost chunk.
+    MergeBaseChunks(Vec<BlockVersions>),
     /// Merges versions that may be outdated, so it skips each block whose stored stamp is unreadable and may exceed
     /// `watermark`. Up to that stamp, `versions` are complete.
     RestoreVersions {

@@ -33,7 +33,7 @@ impl WriteOwner {
     }
 }
 
-/// `None` if the replica was deleted.
+/// `None` if the replica was deleted, or a base chunk is invalid.
 pub(crate) type JobResult = Option<(ReplicaKey, JobTag, JobOutput)>;
 
 pub(crate) struct Effects {
@@ -157,8 +157,9 @@ impl ReplicaIo for ReplicaEffects<'_> {
             Job::MergeVersions(versions) => {
                 self.spawn_job(tag, store.merge_versions(id, versions), |()| JobOutput::Done)
             }
-            Job::MergeBaseChunk(versions) => {
-                self.spawn_job(tag, store.merge_base_chunk(id, versions), |()| JobOutput::Done)
+            Job::MergeBaseChunks(chunks) => {
+                let (key, merge) = (self.key, store.merge_base_chunks(id, chunks));
+                self.effects.jobs.spawn(async move { merge.await.ok().map(|()| (key, tag, JobOutput::Done)) })
             }
             Job::RestoreVersions { versions, watermark } => {
                 self.spawn_job(tag, store.restore_versions(id, versions, watermark), |()| JobOutput::Done)

@@ -46,7 +46,7 @@ impl BaseReceiver {
         versions: BlockVersions,
         flow: ChunkFlow,
     ) {
-        let Some(next_sequence) = sequence.checked_add(1).filter(|_| versions.is_valid(local.get_lineage_id())) else {
+        let Some(next_sequence) = sequence.checked_add(1) else {
             return;
         };
         let byte_count = versions::get_size_bytes(&versions);
@@ -99,6 +99,6 @@ impl Batch {
     fn start_merge(self, context: &mut Context, session: Session) {
         let Self { sender, sequences, chunks, .. } = self;
         let tag = JobTag::BaseWrite { session, sender, sequences };
-        context.io.start_job(tag, Job::MergeBaseChunk(versions::concatenate(chunks)));
+        context.io.start_job(tag, Job::MergeBaseChunks(chunks));
     }
 }

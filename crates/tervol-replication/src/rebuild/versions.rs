@@ -68,23 +68,6 @@ pub(crate) fn can_concatenate(first: &BlockVersions, second: &BlockVersions) -> 
     })
 }
 
-/// Each of `parts` must satisfy `can_concatenate` with the next.
-pub(crate) fn concatenate(parts: Vec<BlockVersions>) -> BlockVersions {
-    let mut data = Vec::with_capacity(parts.iter().map(|part| part.payload.data.len()).sum());
-    let mut parts = parts.into_iter();
-    let mut whole = parts.next().unwrap_or_default();
-    if parts.len() > 0 {
-        data.extend_from_slice(&whole.payload.data);
-        for part in parts {
-            whole.runs.extend(part.runs);
-            whole.payload.checksums.extend(part.payload.checksums);
-            data.extend_from_slice(&part.payload.data);
-        }
-        whole.payload.data = data.into();
-    }
-    whole
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -47,9 +47,8 @@ impl Cloner {
                 return Ok(());
             }
             self.version_merger
-                .start_merge(replica.clone(), versions, MergeKind::Restoration { watermark: None })?
-                .await
-                .map_err(|_| ReadError::Deleted)?;
+                .start_merge(replica.clone(), vec![versions], MergeKind::Restoration { watermark: None })
+                .await?;
         }
     }
 

@@ -104,30 +104,32 @@ impl FileDisk {
         while let Some(request) = queue.poll_request() {
             let Some(request) = self.read_window.intercept_request(request) else { continue };
             let is_offloaded = offloads_reads && matches!(request.operation, DiskOperation::Read { .. });
-            self.push_request(request, is_offloaded);
+            self.push_request(queue, request, is_offloaded);
         }
-        self.push_large_reads();
+        self.push_large_reads(queue);
         self.ring.iter_mut().chain(&mut self.read_ring).for_each(Ring::submit_requests);
     }
 
-    fn push_request(&mut self, request: DiskRequest, is_offloaded: bool) {
+    fn push_request(&mut self, queue: &DiskQueue, request: DiskRequest, is_offloaded: bool) {
+        // The file system takes tens of microseconds per request, and may wait for its journal.
+        let uses_worker = queue.is_background_request(request.id);
         let refused = match if is_offloaded { &mut self.read_ring } else { &mut self.ring } {
-            Some(ring) => ring.push_request(&self.directory, request),
+            Some(ring) => ring.push_request(&self.directory, request, uses_worker),
             None => Some(request),
         };
         refused.into_iter().for_each(|request| self.submit_to_pool(request));
     }
 
-    fn push_large_reads(&mut self) {
+    fn push_large_reads(&mut self, queue: &DiskQueue) {
         while let Some(request) = self.read_window.start_read(Instant::now) {
-            self.push_request(request, false);
+            self.push_request(queue, request, false);
         }
     }
 
     /// The next large read starts at once, so that the disk works while the store verifies this one.
     fn complete_request(&mut self, queue: &DiskQueue, completion: DiskCompletion) {
         if self.read_window.record_completion(completion.id, Instant::now) {
-            self.push_large_reads();
+            self.push_large_reads(queue);
             self.ring.iter_mut().for_each(Ring::submit_requests);
         }
         queue.complete(completion);

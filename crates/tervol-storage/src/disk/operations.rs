@@ -26,7 +26,8 @@ impl DiskQueue {
         file: FileName,
         writes: impl Iterator<Item = (u64, Bytes)>,
     ) -> Result<(), StoreError> {
-        let submit_write = |(offset, data)| self.submit(DiskOperation::Write { file, offset, data, is_durable: false });
+        let submit_write =
+            |(offset, data)| self.push_request(DiskOperation::Write { file, offset, data, is_durable: false }, true);
         let mut result: Result<(), StoreError> = Ok(());
         for completion in writes.map(submit_write).collect::<Vec<_>>() {
             if let Err(source) = completion.await
@@ -45,7 +46,19 @@ impl DiskQueue {
     }
 
     pub(crate) async fn read(&self, file: FileName, offset: u64, length: usize) -> Result<Bytes, StoreError> {
-        match self.execute(DiskOperation::Read { file, offset, length }).await? {
+        self.read_range(file, offset, length, false).await
+    }
+
+    /// With `is_background`, no guest waits for the result.
+    pub(crate) async fn read_range(
+        &self,
+        file: FileName,
+        offset: u64,
+        length: usize,
+        is_background: bool,
+    ) -> Result<Bytes, StoreError> {
+        let result = self.push_request(DiskOperation::Read { file, offset, length }, is_background).await;
+        match result.map_err(|source| StoreError::Io { operation: "read", file: Some(file), source })? {
             DiskOutput::Data(data) => Ok(data),
             _ => unreachable!("a read returns data"),
         }

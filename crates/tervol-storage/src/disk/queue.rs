@@ -59,7 +59,8 @@ pub(crate) enum Direction {
 struct PendingRequest {
     sender: oneshot::Sender<io::Result<DiskOutput>>,
     file: Option<FileName>,
-
+    /// No guest waits for it.
+    is_background: bool,
     direction: Direction,
     start_time: Option<Timestamp>,
 }
@@ -109,6 +110,18 @@ impl DiskQueue {
 
     /// Queues `operation` at once. Dropping the future does not cancel it.
     pub fn submit(&self, operation: DiskOperation) -> impl Future<Output = io::Result<DiskOutput>> + use<> {
+        self.push_request(operation, false)
+    }
+
+    pub(super) fn is_background_request(&self, id: u64) -> bool {
+        self.0.borrow().pending_requests.get(&id).is_some_and(|request| request.is_background)
+    }
+
+    pub(super) fn push_request(
+        &self,
+        operation: DiskOperation,
+        is_background: bool,
+    ) -> impl Future<Output = io::Result<DiskOutput>> + use<> {
         let (sender, receiver) = oneshot::channel();
         let mut state = self.0.borrow_mut();
         let id = state.next_id;
@@ -121,7 +134,7 @@ impl DiskQueue {
         }
         let direction =
             if matches!(operation, DiskOperation::Write { .. }) { Direction::Write } else { Direction::Read };
-        let request = PendingRequest { sender, file, direction, start_time: None };
+        let request = PendingRequest { sender, file, is_background, direction, start_time: None };
         state.pending_requests.insert(id, request);
         state.requests.push_back(DiskRequest { id, operation });
         async move { receiver.await.unwrap_or_else(|_| Err(io::Error::other("the disk queue was dropped"))) }

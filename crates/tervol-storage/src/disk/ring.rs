@@ -63,8 +63,13 @@ impl Ring {
         self.read_count
     }
 
-    /// Returns the request if the ring cannot take it.
-    pub fn push_request(&mut self, directory: &Directory, request: DiskRequest) -> Option<DiskRequest> {
+    /// Returns the request if the ring cannot take it. With `uses_worker`, a kernel worker passes it to the file system.
+    pub fn push_request(
+        &mut self,
+        directory: &Directory,
+        request: DiskRequest,
+        uses_worker: bool,
+    ) -> Option<DiskRequest> {
         let (DiskOperation::Read { file, offset, .. } | DiskOperation::Write { file, offset, .. }) = request.operation
         else {
             return Some(request);
@@ -87,7 +92,7 @@ impl Ring {
         };
         // io_uring tries a request in the submitting thread if its file can be polled, even if the file system (FUSE)
         // then sleeps. A hung disk would stop the event loop.
-        let entry = if directory.supports_nowait() { entry } else { entry.flags(squeue::Flags::ASYNC) };
+        let entry = if directory.supports_nowait() && !uses_worker { entry } else { entry.flags(squeue::Flags::ASYNC) };
         let entry = entry.user_data(self.requests.vacant_key() as u64);
         // SAFETY: `requests` keeps the buffer and the file alive until the completion; `drop` leaks them.
         if unsafe { self.ring.get_mut().submission().push(&entry) }.is_err() {
@@ -170,7 +175,7 @@ mod tests {
         directory.execute(DiskOperation::Write { file, offset: 0, data, is_durable: false }).unwrap();
         for _ in 0..2 {
             let operation = DiskOperation::Read { file, offset: 0, length: PAGE_SIZE };
-            assert!(ring.push_request(&directory, DiskRequest { id: 7, operation }).is_none());
+            assert!(ring.push_request(&directory, DiskRequest { id: 7, operation }, false).is_none());
         }
         assert_eq!(ring.requests.len(), 2);
         while ring.ring.get_mut().completion().len() < 2 {

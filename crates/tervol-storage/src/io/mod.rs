@@ -168,7 +168,7 @@ impl Io {
     }
 
     async fn read_part(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<Bytes> {
-        let read = self.disk.read(file, offset, length);
+        let read = self.disk.read_range(file, offset, length, class != IoClass::Guest);
         let result = self.throttle.run_transfer(class, Direction::Read, (file, length, 1), read).await;
         result.inspect_err(|error| tracing::debug!(%error, offset, length, "read failed")).ok()
     }

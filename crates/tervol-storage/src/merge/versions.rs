@@ -9,6 +9,7 @@ use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{BlockChecksum, BlockVersions, LayerId, LineageId, Lsn, VersionRun, mutation};
 
 use crate::context::StoreContext;
+use crate::disk::PooledBuffer;
 use crate::error::ReadError;
 use crate::geometry::{
     Address, END_BLOCK, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_index_in_region, get_region,
@@ -89,28 +90,38 @@ impl VersionMerger {
         Rc::new(Self { map_budget, replicas, io, groups, reader })
     }
 
-    /// Starts the merge at once. The future resolves when the accepted blocks are written.
+    /// Starts the merge of all `parts` at once. The future resolves when the accepted blocks are written.
     pub fn start_merge(
         self: &Rc<Self>,
         replica: Rc<DiskReplica>,
-        versions: BlockVersions,
+        parts: Vec<BlockVersions>,
         kind: MergeKind,
-    ) -> Result<oneshot::Receiver<()>, ReadError> {
-        validate_versions(&versions, replica.get_lineage_id())?;
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
         let (sender, receiver) = oneshot::channel();
         let sequence = replica.register_merge();
         let start = replica.read_state(MergeStart::capture);
+        let lineage_id = replica.get_lineage_id();
         let merger = self.clone();
         self.replicas.spawn_replica_task(&replica.clone(), async move {
+            let join_parts = move || join_versions(parts, lineage_id);
+            let versions =
+                if kind == MergeKind::BaseChunk { merger.io.compute(join_parts).await } else { join_parts() };
+            let versions = match versions {
+                Ok(versions) => versions,
+                Err(error) => {
+                    replica.finish_merge(sequence);
+                    return drop(sender.send(Err(error)));
+                }
+            };
             let addresses = merger.insert_versions(&replica, &versions, &start, kind).await;
             replica.finish_merge(sequence);
-            merger.io.write_back_blocks(&replica, addresses, IoClass::Bulk, drop).await;
+            merger.io.write_back_buffer(&replica, addresses, &versions.payload.data).await;
             merger.map_budget.wait_until_available().await;
             if !replica.is_gone() {
-                let _ = sender.send(());
+                let _ = sender.send(Ok(()));
             }
         });
-        Ok(receiver)
+        async { receiver.await.unwrap_or(Err(ReadError::Deleted)) }
     }
 
     /// Returns the addresses that got dirty blocks.
@@ -124,7 +135,6 @@ impl VersionMerger {
         let replaces_lost = !matches!(kind, MergeKind::Restoration { .. });
         let mut addresses = Vec::new();
         for (region, versions) in group_by_region(versions) {
-            self.io.yield_to_guests().await;
             // Replacing an unreadable frame loses its stamps, which only a merge with `replaces_lost` can restore.
             let pin = self.groups.load_group(replica, get_group(region), replaces_lost).await;
             if pin.is_none() && !replaces_lost {
@@ -337,6 +347,22 @@ fn group_by_region(BlockVersions { runs, payload }: &BlockVersions) -> BTreeMap<
         }
     }
     regions
+}
+
+/// Validates `parts`, and copies their data into one buffer for direct I/O.
+fn join_versions(parts: Vec<BlockVersions>, lineage_id: LineageId) -> Result<BlockVersions, ReadError> {
+    let mut versions = BlockVersions::default();
+    let mut buffer = PooledBuffer::allocate(parts.iter().map(|part| part.payload.data.len()).sum());
+    let mut offset = 0;
+    for part in parts {
+        validate_versions(&part, lineage_id)?;
+        buffer[offset..][..part.payload.data.len()].copy_from_slice(&part.payload.data);
+        offset += part.payload.data.len();
+        versions.runs.extend(part.runs);
+        versions.payload.checksums.extend(part.payload.checksums);
+    }
+    versions.payload.data = buffer.freeze();
+    Ok(versions)
 }
 
 fn validate_versions(versions: &BlockVersions, lineage_id: LineageId) -> Result<(), ReadError> {

@@ -54,17 +54,17 @@ impl Store {
         id: ReplicaId,
         versions: BlockVersions,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
-        self.start_merge(id, versions, MergeKind::Repair)
+        self.start_merge(id, vec![versions], MergeKind::Repair)
     }
 
-    /// Like [`Self::merge_versions`] for a chunk of the base lane. It restores no lost block of a region with a watermark,
+    /// Like [`Self::merge_versions`] for consecutive chunks of the base lane. It restores no lost block of a region with a watermark,
     /// and has no effect on a region whose digest has started, or after another reset.
-    pub fn merge_base_chunk(
+    pub fn merge_base_chunks(
         &self,
         id: ReplicaId,
-        versions: BlockVersions,
+        chunks: Vec<BlockVersions>,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
-        self.start_merge(id, versions, MergeKind::BaseChunk)
+        self.start_merge(id, chunks, MergeKind::BaseChunk)
     }
 
     /// Like [`Self::merge_versions`] for versions that may be outdated: a block whose stamp is lost stays damaged, unless
@@ -75,18 +75,18 @@ impl Store {
         versions: BlockVersions,
         watermark: Option<Lsn>,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
-        self.start_merge(id, versions, MergeKind::Restoration { watermark })
+        self.start_merge(id, vec![versions], MergeKind::Restoration { watermark })
     }
 
     fn start_merge(
         &self,
         id: ReplicaId,
-        versions: BlockVersions,
+        parts: Vec<BlockVersions>,
         kind: MergeKind,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
         let replica = self.find_replica(id).ok_or(ReadError::Deleted);
-        let receiver = replica.and_then(|replica| self.engine.version_merger.start_merge(replica, versions, kind));
-        async move { receiver?.await.map_err(|_| ReadError::Deleted) }
+        let merge = replica.map(|replica| self.engine.version_merger.start_merge(replica, parts, kind));
+        async move { merge?.await }
     }
 
     /// Returns the volumes and regions of clones whose repair an unreadable table page waits for. They repeat every 5 s.

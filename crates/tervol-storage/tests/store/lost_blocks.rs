@@ -26,7 +26,7 @@ fn catch_up_region(driver: &mut Driver, content: &Content, watermark: Lsn) {
     let coverage = Coverage { verified_watermarks: watermarks, ..Coverage::default() };
     driver.store.reset_replica(REPLICA, content.applied, content.state.clone(), coverage);
     let versions = content.read_versions(0..256, watermark.next()..=content.applied.lsn);
-    driver.resolve_future(driver.store.merge_base_chunk(REPLICA, versions)).unwrap();
+    driver.resolve_future(driver.store.merge_base_chunks(REPLICA, vec![versions])).unwrap();
 }
 
 #[test]

@@ -387,7 +387,7 @@ fn keep_the_versions_below_the_watermark_lost_after_a_base_chunk() {
     fixture.content = fixture.content.apply_records(&[create_write(3, 0..4)]);
     fixture.start_session(Lsn(2));
     let versions = fixture.content.read_versions(0..256, Lsn(3)..=Lsn(3));
-    fixture.driver.resolve_future(fixture.driver.store.merge_base_chunk(REPLICA, versions)).unwrap();
+    fixture.driver.resolve_future(fixture.driver.store.merge_base_chunks(REPLICA, vec![versions])).unwrap();
     let result = fixture.driver.resolve_future(fixture.driver.store.read_versions(REPLICA, 0..4, ALL_STAMPS));
     assert_eq!(result.map(|versions| versions.runs), Err(ReadError::Damaged { blocks: 0..4 }));
     fixture.end_read_errors();
@@ -401,13 +401,13 @@ fn ignore_a_base_chunk_that_is_merged_after_the_proof() {
     fixture.content = Content::from_records(&[create_write(1, 0..4)]);
     fixture.start_session(Lsn(0));
     let versions = fixture.content.read_versions(0..256, ALL_STAMPS);
-    fixture.driver.resolve_future(fixture.driver.store.merge_base_chunk(REPLICA, versions.clone())).unwrap();
+    fixture.driver.resolve_future(fixture.driver.store.merge_base_chunks(REPLICA, vec![versions.clone()])).unwrap();
     fixture.write_blocks(0..40);
     fixture.change_faults(|_| Fault::None);
     fixture.driver.resolve_future(fixture.driver.store.compute_digest(REPLICA, DigestScope::Barrier)).unwrap();
 
     fixture.change_faults(fail_metadata_reads);
-    let merge = fixture.driver.store.merge_base_chunk(REPLICA, versions);
+    let merge = fixture.driver.store.merge_base_chunks(REPLICA, vec![versions]);
     fixture.driver.store.set_coverage(REPLICA, Coverage::new_complete());
     fixture.driver.resolve_future(merge).unwrap();
     fixture.end_read_errors();
