@@ -121,6 +121,7 @@ impl ShardCore {
                 .or(store.get_durable_controller_position().map(|stored| stored.cluster_id)),
             keys: headers.map(|header| header.volume_id.get_shard_key()).collect(),
         });
+        store.share_disk_quotas(self.resources.disk_quotas.clone());
         let running = self.running.insert(RunningServer::new(&self.options, store, recovery, now));
         running.set.server.share_link_limits(&self.resources.link_limits);
     }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tervol_protocol::MAX_SHARD_COUNT;
 use tervol_replication::{LinkLimits, ReplicationLoad};
-use tervol_storage::StoreLoad;
+use tervol_storage::{DiskQuotas, StoreLoad};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ShardLoad {
@@ -40,6 +40,7 @@ struct PublishedLoad(Mutex<ShardLoad>);
 #[derive(Clone, Default)]
 pub struct SharedResources {
     loads: Arc<[PublishedLoad; MAX_SHARD_COUNT]>,
+    pub(crate) disk_quotas: DiskQuotas,
     pub(crate) link_limits: LinkLimits,
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tervol_protocol::Timestamp;
 
 use super::pacer::WritebackPacer;
+use super::quota::DiskQuotas;
 use super::scheduler::{IoClass, IoScheduler, Permit};
 use crate::disk::{Direction, DiskQueue, PAGE_SIZE};
 use crate::file_name::FileName;
@@ -22,6 +23,7 @@ pub(crate) struct Throttle {
     is_writeback_urgent: Box<dyn Fn() -> bool>,
     scheduler: IoScheduler,
     pacer: RefCell<WritebackPacer>,
+    quotas: RefCell<DiskQuotas>,
     is_pacing_enabled: Cell<bool>,
     /// The earliest start time that a paced transfer waits for.
     pacer_deadline: Cell<Option<Timestamp>>,
@@ -40,6 +42,7 @@ impl Throttle {
             is_writeback_urgent: Box::new(is_writeback_urgent),
             scheduler: IoScheduler::new(),
             pacer: RefCell::default(),
+            quotas: RefCell::default(),
             is_pacing_enabled: Cell::new(false),
             pacer_deadline: Cell::default(),
             pacer_signal: Signal::default(),
@@ -67,6 +70,10 @@ impl Throttle {
         }
     }
 
+    pub fn share_quotas(&self, quotas: DiskQuotas) {
+        self.quotas.replace(quotas);
+    }
+
     pub fn get_last_foreground_time(&self) -> Timestamp {
         self.last_foreground_time.get()
     }
@@ -91,6 +98,7 @@ impl Throttle {
     /// The write has completed now.
     pub fn record_wal_write(&self, byte_count: usize) {
         self.pacer.borrow_mut().record_wal_write(self.runtime.get_time(), byte_count);
+        self.quotas.borrow().lock_quota(Direction::Write).reserve_transfer(self.runtime.get_time(), byte_count);
     }
 
     pub(super) fn get_scheduler(&self) -> &IoScheduler {
@@ -130,7 +138,9 @@ impl Throttle {
         let queued_bytes = self.scheduler.count_bulk_bytes(direction);
         let output = transfer.await;
         if class == IoClass::Bulk && !self.is_foreground_idle() {
-            self.scheduler.record_bulk_transfer(direction, queued_bytes, self.runtime.get_time() - start_time);
+            let now = self.runtime.get_time();
+            self.scheduler.record_bulk_transfer(direction, queued_bytes, now - start_time);
+            self.quotas.borrow().lock_quota(direction).record_bulk_latency(now, now - start_time);
         }
         if class != IoClass::Guest {
             // With the permit, because its release starts the next transfer.
@@ -151,19 +161,26 @@ impl Throttle {
             .scheduler
             .acquire_permit(queue_class, direction, file.get_replica_id(), transfer_bytes, request_count)
             .await;
-        if class == IoClass::Writeback {
-            self.wait_for_pacer(transfer_bytes).await;
-        }
+        let now = self.runtime.get_time();
+        let quota_time = self.quotas.borrow().lock_quota(direction).reserve_transfer(now, transfer_bytes);
         if class != IoClass::Bulk && direction == Direction::Write {
-            self.pacer.borrow_mut().record_write(self.runtime.get_time(), transfer_bytes);
+            self.pacer.borrow_mut().record_write(now, transfer_bytes);
+        }
+        if class == IoClass::Writeback {
+            let start_time = self.pacer.borrow_mut().reserve_writeback(now, transfer_bytes as u64, self.is_paced());
+            self.wait_until_time(start_time).await;
+        } else if class == IoClass::Bulk && self.is_paced() {
+            self.wait_until_time(quota_time).await;
         }
         permit
     }
 
-    async fn wait_for_pacer(&self, transfer_bytes: usize) {
-        let is_paced = self.is_pacing_enabled.get() && !self.is_foreground_idle() && !(self.is_writeback_urgent)();
-        let start_time =
-            self.pacer.borrow_mut().reserve_writeback(self.runtime.get_time(), transfer_bytes as u64, is_paced);
+    /// Writeback waits for earlier bulk transfers of its blocks, so pacing them would let the WAL fill up.
+    fn is_paced(&self) -> bool {
+        self.is_pacing_enabled.get() && !self.is_foreground_idle() && !(self.is_writeback_urgent)()
+    }
+
+    async fn wait_until_time(&self, start_time: Timestamp) {
         let is_due = || {
             let is_due = self.runtime.get_time() >= start_time;
             if !is_due {

@@ -5,6 +5,7 @@ use tervol_protocol::Timestamp;
 use super::Store;
 use crate::context::StoreContext;
 use crate::disk::DiskProgress;
+use crate::io::DiskQuotas;
 use crate::memory::{MemoryKind, MemoryLoad};
 use crate::space::SpaceLoad;
 
@@ -31,6 +32,11 @@ impl StoreLoad {
 }
 
 impl Store {
+    /// From now on, the transfers of this store count toward `quotas`.
+    pub fn share_disk_quotas(&self, quotas: DiskQuotas) {
+        self.engine.context.throttle.share_quotas(quotas);
+    }
+
     pub fn get_load(&self) -> StoreLoad {
         let StoreContext { io, memory, map_budget, space, throttle, .. } = &self.engine.context;
         StoreLoad {
