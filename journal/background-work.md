@@ -24,7 +24,8 @@ work occupies the thread for at most 0.1 ms at a time, it adds at most about 0.4
 - **Wrong guess: encryption, hashing and merges.** AES-GCM had 2 to 3% and the checksums 2%. No function of the product had more than 1.3%.
 - The other long turns were sums: an iteration ran every task that its completions had woken before it sent anything.
 - The learner's io_uring workers took 0.19 cores. Most of its writes extended a data file, and ext4 holds the file's exclusive lock until such a write completes.
-- The disk's delay estimator started at 64 MB/s and took scheduling noise for congestion, as the link's did.
+- The disk's delay estimator started at 64 MB/s, and lowered its rate after any two delayed intervals. On the busy machine, `storm-disk` took 1.3 times its limit
+  with `--pacing off`, and did not end within 4.6 times with the disk's and the link's estimators.
 
 ## Options
 
@@ -32,9 +33,35 @@ work occupies the thread for at most 0.1 ms at a time, it adds at most about 0.4
 |---|---|
 | Never purge | A server would keep its peak forever, and fragmentation could exceed `memory_limit` |
 | Purge on a separate thread, by resident size and once per minute | Chosen |
-| Check and copy each merged batch on a compute thread | Not built. By the profile, each takes about 25 µs per 256 KiB, and so do the two wake-ups of a hand-off ([write-path.md](write-path.md)) |
+| Hand-offs: a compute thread checks and copies each merged batch, and kernel workers submit background transfers | Chosen, besides the steps |
 | Steps that the event loop starts while no message is ready | Chosen. A step ends where a task already waited, so it adds almost no interleaving, and one queue covers every kind of work |
 | Size bulk I/O by its latency above the minimum | Rejected on paper: one cache hit, or a disk with jitter, shrinks it to nothing |
 | Size it by the difference in latency between a full and a half window | Chosen. Noise and the fixed latency cancel |
 | Start no bulk I/O while a guest's is in flight | Rejected on paper: it delays the next request, not the current one, and arrivals have no memory |
 | Extend data files by a hole ahead of the writes | Chosen |
+
+## Results
+
+One run per row on a 32-core virtual machine, without LTO, with the ungated copy, the proof from checksums, the known link capacity and the transfer threads.
+Phases had 4 or 5 s, volumes 2 GiB or 40 MiB. Only the last two rows are valid: the others had 1 to 4% of steal. Milliseconds are the p99 of all writes.
+
+| Case | A, A, floor, rebuild in ms | Speed |
+|---|---|---|
+| `single-loaded`, steps only | 3.5, 1.9, 3.1, 13.6 | 518 MB/s |
+| The same with the hand-offs (chosen) | 2.3, 9.2, 4.2, 3.9 | 493 MB/s |
+| The same with a fixed window of 256 KiB, traced | 6.1, 1.9, 3.8, 4.8 | 507 MB/s |
+| `storm-cpu`, traced | 13.8, 2.5, 2.2, 8.4 | 1.03 times the limit |
+| `storm-disk` without any rate limit | 1.9, 1.8, 1.9, **23.3** | 1.19 times the limit |
+| `single-idle` | | 1.02 times the limit, 2.2 CPU seconds per GB on the learner |
+
+- **Wrong guess: a hand-off costs as much as it saves.** It adds 15% to the learner's CPU time, but at 500 MB/s the steps alone left the p99 three times as high.
+- **Small transfers do not replace a rate limit.** A control group's quota is fast until it is used up, and then stalls the WAL too. `io/quota.rs` takes the throughput between
+  two stalls as the quota. Unlike the estimator, it starts without a limit, never lowers one, and drops one that does not end the stalls.
+- **Two of five rebuilds never ended,** which lost the runs without steps and with the default purges. By reading: a digest does not poll its buffered table reads while its
+  read-back is full, and they held the permits that the read-back waited for. Background reads and computations now hold their permits in tasks of their own.
+- With one core per server, the slowest writes waited 2.5 ms for the backup's thread to get that core. A lower priority for the other threads is untried.
+
+## CPU time in the simulator
+
+`tervol-sim matrix --cpu-costs` charges each iteration, message and disk request to one core per server. The constants are estimates from the profiles above.
+A first model charged an iteration only after it had sent its outputs, so a lightly loaded server added no latency at all.
