@@ -131,7 +131,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         disk.submit_requests(&queue);
 
         let content = core.take_content().map(ShardEvent::Opened);
-        core.get_store().filter(|_| content.is_some()).map(Store::defer_background_steps);
+        core.get_store().filter(|_| content.is_some()).inspect(|store| store.defer_background_steps());
         let messages = std::iter::from_fn(|| core.poll_controller_message()).map(ShardEvent::ToController);
         // The queue is empty while the shards open. Later, it may lose a message like the network.
         content.into_iter().chain(messages).for_each(|event| drop(event_sender.try_send((shard, event))));
