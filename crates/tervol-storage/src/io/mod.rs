@@ -170,13 +170,8 @@ impl Io {
     }
 
     async fn read_part(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<Bytes> {
-        let (throttle, disk) = (self.throttle.clone(), self.disk.clone());
-        let transfer = async move {
-            let read = disk.read_range(file, offset, length, class != IoClass::Guest);
-            throttle.run_transfer(class, Direction::Read, (file, length, 1), read).await
-        };
-        let result =
-            if class == IoClass::Guest { transfer.await } else { self.runtime.run_in_task(Box::pin(transfer)).await };
+        let read = self.disk.read_range(file, offset, length, class != IoClass::Guest);
+        let result = self.throttle.run_transfer(class, Direction::Read, (file, length, 1), read).await;
         result.inspect_err(|error| tracing::debug!(%error, offset, length, "read failed")).ok()
     }
 
@@ -193,12 +188,8 @@ impl Io {
     }
 
     pub async fn compute_for_guest<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let (throttle, disk) = (self.throttle.clone(), self.disk.clone());
-        let result = self.runtime.run_in_task(Box::pin(async move {
-            let _permit = throttle.get_scheduler().acquire_permit(IoClass::Compute, Direction::Read, None, 0, 1).await;
-            disk.compute(job).await
-        }));
-        self.runtime.require_success(result.await).await
+        let _permit = self.throttle.get_scheduler().acquire_permit(IoClass::Compute, Direction::Read, None, 0, 1).await;
+        self.runtime.require_success(self.disk.compute(job).await).await
     }
 }
 

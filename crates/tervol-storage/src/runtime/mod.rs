@@ -9,8 +9,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::channel::{mpsc, oneshot};
-use futures::future::{Either, LocalBoxFuture, select};
+use futures::channel::mpsc;
+use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use tervol_protocol::Timestamp;
 
@@ -32,8 +32,6 @@ pub(crate) struct Runtime {
     now: Cell<Timestamp>,
     last_tick_time: Cell<Timestamp>,
     tick: Signal,
-    /// False during recovery, and in a store that is only read.
-    is_running: Cell<bool>,
     task_sender: mpsc::UnboundedSender<Task>,
     fatal_error: Cell<Option<StoreError>>,
 }
@@ -46,7 +44,6 @@ impl Runtime {
             now: Cell::default(),
             last_tick_time: Cell::default(),
             tick: Signal::default(),
-            is_running: Cell::default(),
             task_sender,
             fatal_error: Cell::default(),
         };
@@ -55,7 +52,6 @@ impl Runtime {
 
     /// Runs all tasks, and resolves with the first fatal error.
     pub fn run_tasks(self: Rc<Self>, TaskReceiver(mut receiver): TaskReceiver) -> impl Future<Output = StoreError> {
-        self.is_running.set(true);
         let mut tasks = FuturesUnordered::new();
         std::future::poll_fn(move |context| {
             loop {
@@ -77,23 +73,6 @@ impl Runtime {
     pub fn spawn_task(&self, task: impl Future<Output = ()> + 'static) {
         // Fails only after `Store::run` was dropped, when nothing runs any more.
         let _ = self.task_sender.unbounded_send(Box::pin(task));
-    }
-
-    /// Lets `work` advance while the caller is not polled, as in a buffered stream. It would otherwise keep its permit, for which
-    /// the consumer of that stream may wait. Dropping the caller cancels it.
-    pub async fn run_in_task<Output: 'static>(&self, work: LocalBoxFuture<'static, Output>) -> Output {
-        if !self.is_running.get() {
-            return work.await;
-        }
-        let (mut sender, receiver) = oneshot::channel();
-        self.spawn_task(async move {
-            if let Either::Right((output, _)) = select(sender.cancellation(), work).await {
-                let _ = sender.send(output);
-            }
-        });
-        // The task is dropped only after a fatal error.
-        let Ok(output) = receiver.await else { return std::future::pending().await };
-        output
     }
 
     pub fn get_time(&self) -> Timestamp {

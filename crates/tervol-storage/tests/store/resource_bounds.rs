@@ -119,13 +119,3 @@ fn free_the_versions_of_the_last_clone_after_a_crash() {
     driver.run_for(8 * SECOND);
     assert_eq!(driver.count_data_pages(), 20);
 }
-
-#[test]
-fn read_while_other_background_reads_are_not_polled() {
-    let mut driver = start_with_records(&[create_write(1, 0..40)]);
-    driver.run_for(8 * SECOND);
-    let start_read = || Box::pin(driver.store.read_versions(REPLICA, 0..40, ALL_STAMPS));
-    let mut suspended_reads: Vec<_> = std::iter::repeat_with(start_read).take(200).collect();
-    assert!(suspended_reads.iter_mut().all(|read| futures::FutureExt::now_or_never(read).is_none()));
-    driver.resolve_future(suspended_reads.pop().unwrap()).unwrap();
-}
