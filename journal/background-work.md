@@ -58,10 +58,12 @@ Phases had 4 or 5 s, volumes 2 GiB or 40 MiB. Only the last two rows are valid: 
 - **Small transfers do not replace a rate limit.** A control group's quota is fast until it is used up, and then stalls the WAL too. `io/quota.rs` takes the throughput between
   two stalls as the quota. Unlike the estimator, it starts without a limit, never lowers one, and drops one that does not end the stalls.
 - **Two of five rebuilds never ended,** which lost the runs without steps and with the default purges. By reading: a digest does not poll its buffered table reads while its
-  read-back is full, and they held the permits that the read-back waited for. Background reads and computations now hold their permits in tasks of their own.
+  read-back is full, and they held the permits that the read-back waited for. Digests now poll every step that they start. Holding all permits in separate tasks
+  would remove the whole class, and was built and reverted: the new order of requests exceeded a space bound and a memory bound of the store's tests by 1%. The space
+  bound is also exceeded without it, with one of eight other seeds.
 - With one core per server, the slowest writes waited 2.5 ms for the backup's thread to get that core. A lower priority for the other threads is untried.
 
 ## CPU time in the simulator
 
 `tervol-sim matrix --cpu-costs` charges each iteration, message and disk request to one core per server. The constants are estimates from the profiles above.
-A first model charged an iteration only after it had sent its outputs, so a lightly loaded server added no latency at all.
+A first model charged an iteration only after it had sent its outputs, so a lightly loaded server added no latency at all. The model is not yet compared with the benchmark.

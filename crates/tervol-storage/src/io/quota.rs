@@ -85,12 +85,13 @@ impl Quota {
         }
         let Some(sample) = self.sample.replace(Sample { start_time: now, ..Sample::default() }) else { return };
         let duration = now - sample.start_time;
-        // Otherwise the throughput was the demand.
-        if duration >= SAMPLE_DURATIONS.end || sample.bulk_duration < duration / 4 || sample.byte_count == 0 {
+        if duration >= SAMPLE_DURATIONS.end {
             return;
         }
         match &mut self.limit {
             Some(limit) => limit.refutation_count += 1,
+            // The throughput was the demand.
+            None if sample.bulk_duration < duration / 4 || sample.byte_count == 0 => {}
             None => {
                 self.limit = Some(Limit {
                     bytes_per_second: QUOTA_SHARE * sample.byte_count as f64 / duration.as_secs_f64(),

@@ -103,7 +103,9 @@ impl VersionMerger {
         let lineage_id = replica.get_lineage_id();
         let merger = self.clone();
         self.replicas.spawn_replica_task(&replica.clone(), async move {
-            let join_parts = move || join_versions(parts, lineage_id);
+            // Allocated here, because each compute thread would otherwise keep a pool.
+            let buffer = PooledBuffer::allocate(parts.iter().map(|part| part.payload.data.len()).sum());
+            let join_parts = move || join_versions(parts, lineage_id, buffer);
             let versions =
                 if kind == MergeKind::BaseChunk { merger.io.compute(join_parts).await } else { join_parts() };
             let versions = match versions {
@@ -349,10 +351,13 @@ fn group_by_region(BlockVersions { runs, payload }: &BlockVersions) -> BTreeMap<
     regions
 }
 
-/// Validates `parts`, and copies their data into one buffer for direct I/O.
-fn join_versions(parts: Vec<BlockVersions>, lineage_id: LineageId) -> Result<BlockVersions, ReadError> {
+/// Validates `parts`, and copies their data into `buffer`, which has their total size.
+fn join_versions(
+    parts: Vec<BlockVersions>,
+    lineage_id: LineageId,
+    mut buffer: PooledBuffer,
+) -> Result<BlockVersions, ReadError> {
     let mut versions = BlockVersions::default();
-    let mut buffer = PooledBuffer::allocate(parts.iter().map(|part| part.payload.data.len()).sum());
     let mut offset = 0;
     for part in parts {
         validate_versions(&part, lineage_id)?;
