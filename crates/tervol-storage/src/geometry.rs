@@ -108,6 +108,10 @@ pub(crate) fn coalesce_pages(pages: impl IntoIterator<Item = u64>, max_gap: u64,
 /// boundary, so it touches one or two cache lines of a full slice, where a binary search misses eight.
 pub(crate) fn count_indexes_before<T>(items: &[T], end: usize, get_index: impl Fn(&T) -> u8) -> usize {
     let is_before = |item: &T| usize::from(get_index(item)) < end;
+    // A rebuild or a sequential writer fills a region from its start, which is far from even spacing.
+    if items.len() <= end && items.last().is_none_or(is_before) {
+        return items.len();
+    }
     let estimate = items.len() * end.min(256) / 256;
     let mut distance = 0;
     loop {
