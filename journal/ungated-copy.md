@@ -34,11 +34,17 @@ Single runs of the rig at a load average of 60 to 90, so they are noisy: `single
 `--pacing off`. It retained 0.6 and 2 MiB of log. `convergence` with 192 MiB took 1.21 times the optimum. `single-idle` with 1 GiB ran at 409 MB/s.
 There the learner's shard thread was busy for 1.9 of 2.1 s: copies took 0.38 s, decryption 0.11, checksums 0.17 and the bookkeeping of blocks about 0.2.
 
+With transfer threads and the proof from checksums, `single-idle` gave 646 and 382 MB/s, for 2.4 and 2.5 CPU seconds per GB on the learner. Without the link
+estimators too, it gave 321 and 343 MB/s (3.3 and 2.9 s), `single-loaded` with 1 GiB 146 MB/s, and `convergence` 1.19. The load average was 80 to 140, and all but the
+first run reported `network` as their limit, so the lane's window is the next suspect. No function took over 6% of the learner's time in the first.
+Skipping the search for a version that is appended to its region cut that search from 59 to 33 ms per GiB.
+
 ## A learner that stopped its guest
 
 A rebuild beside a database once stopped all writes for 3 s. `single-bursts` did not reproduce that (longest stall 28 ms), so the cause is inferred from the code.
 The guest waited for a learner until that had been silent for 0.33 s plus two round trips. A round trip includes the queue of 4 MiB, so after a burst it can exceed a second.
 The allowance now covers only the next append's share of that round trip. The scenario `stop_waiting_for_learner_that_stalls_behind_a_long_queue` has round trips of 1.5 s.
+The first version of this change also made guests wait for a bypassed learner, which four scenarios in `slow_servers` caught.
 
 ## Moves
 
