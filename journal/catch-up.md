@@ -38,3 +38,34 @@ primary's or fails its read, exactly as on a member that never left. So it is tr
 | Update the hash with each write | Rejected on paper. A write does not know the version that it replaces, so each cold write would read 8 KiB |
 | Hash all versions ever applied | Rejected on paper. A catch-up skips overwritten versions, so the replicas would never agree |
 | Read their pages at the barrier (kept) | At most 550,000 regions have deltas, which is 0.04% of 10 TiB. Cold groups are merged |
+
+## Results
+
+`tervol-harness size-limits catch-up --missed-size 8MiB --absence-duration 0s`, in which the absence lasts until the eviction. Each figure is one run on a machine that other builds kept busy, and
+the builds did not alternate, so the times are only indications. The reads include 64 MiB of WALs. Their limit is the WALs, four times the missed data and 0.5% of the stored data.
+
+| Layout | Stored, MiB | de742801: read, MiB | Seconds | Now: read, MiB | Limit | Seconds |
+|---|---|---|---|---|---|---|
+| Dense | 200; 2,000 | 286; 2,114 | 1.2; 5.6 | 91; 79 | 97; 106 | 0.46; 0.63 |
+| Scattered | 25; 250 | 105; 342 | 2.1; 4.0 | 81; 88 | 96; 97 | 0.78; 1.16 |
+| Snapshots | 200; 2,000 | | | 72; 79 | 97; 106 | 0.71; 0.79 |
+| Clones | 200; 2,000 | 473; 4,126 | 1.0; 7.0 | 73; 101 | 97; 106 | 1.22; 0.79 |
+
+In the new runs both sizes miss equally many regions. The runs of de742801 spread the missed blocks over all regions, as `--spread` does.
+
+**With `--spread`, the dense layout misses the limit:** 110 to 121 MiB instead of 106, and 2.2 times the duration at ten times the size. Each missed block then has a region of its own, whose page of 8 KiB is
+read by the merge and again by the proof. The start also reads about 10 MiB of index logs. Not tried: a merge needs no page whose stamps are all at or below the watermark. Letting the proof use the
+cached page was rejected, because it would not read back the rewritten one. The changes were not measured separately.
+
+## A deadlock
+
+The first pipeline fed a buffered stream of steps into a buffered stream of read-backs. While the second was full, nothing polled the first, whose steps kept the permits that the read-backs waited for.
+500 seeds passed, because their volumes are small; a rebuild of 2 GiB hung. Each step now contains its read-backs (`finish_concurrent_digests_of_many_regions`).
+
+## Misses of the page cache
+
+A miss decoded all 256 versions of a page, hashed it twice, copied it and evicted another. A full cache now admits a page at its second miss, and the first decodes only the requested blocks.
+The second disk read remains: 16 bytes of checksum per block do not fit a hundredth of their memory.
+
+`tervol-harness size-limits metadata-cache --volume-size 1GiB --duration 3s` gave, for de742801 in one noisy run, 69% of the cached read rate at 12.3 KiB per read, and 108% of the write rate.
+The new code has not been measured, and neither has an aged volume (`--snapshot-count`).
