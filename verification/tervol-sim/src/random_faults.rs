@@ -59,6 +59,8 @@ pub(crate) struct FaultInjector<'a> {
     snapshots: Vec<(usize, DiskSnapshot)>,
     /// The one server whose disk may lack data.
     damaged_server: Option<usize>,
+    /// Whether the cluster has started with blocks that have only a CRC32C.
+    pub is_migrated: bool,
     failure_timeout: Duration,
     /// The longest that a fault lasts.
     max_duration: Duration,
@@ -81,13 +83,9 @@ impl<'a> FaultInjector<'a> {
             repeated_clones: Vec::new(),
             snapshots: Vec::new(),
             damaged_server: None,
+            is_migrated: false,
             failure_timeout,
         }
-    }
-
-    /// All generated blocks have one CRC32C, so nothing can detect that a misdirected write has replaced an unconverted one.
-    pub fn exclude_misdirected_writes(&mut self) {
-        self.faults.retain(|(fault, _)| *fault != Fault::MisdirectedWrite);
     }
 
     pub fn run(mut self) -> Result<(), Violation> {

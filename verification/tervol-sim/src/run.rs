@@ -30,9 +30,7 @@ fn run_with_faults(config: SimulationConfig, conversion_bytes_per_second: Option
         conversion_bytes_per_second.map(|rate| simulation.migrate_cluster(rate)).transpose()?;
         simulation.start_workload();
         let mut injector = FaultInjector::new(&mut simulation);
-        if conversion_bytes_per_second.is_some() {
-            injector.exclude_misdirected_writes();
-        }
+        injector.is_migrated = conversion_bytes_per_second.is_some();
         injector.run()?;
         Ok(RunReport { statistics: simulation.finish()?, fingerprint: simulation.get_fingerprint() })
     };

@@ -89,6 +89,16 @@ impl Simulation {
         Ok(())
     }
 
+    /// Returns false while a store of the server is not open.
+    pub(crate) fn is_server_converted(&self, server: usize) -> bool {
+        self.iter_configs().all(|config| {
+            let store = self.servers[server].find_store(config.volume_id);
+            let mut locations = config.iter_locations().filter(|location| self.find_server(location) == server);
+            locations
+                .all(|location| store.is_some_and(|store| store.count_unconverted_regions(location.replica_id) == 0))
+        })
+    }
+
     pub fn count_crc_only_versions(&mut self, server: usize, volume: usize) -> Result<usize, Violation> {
         let (store, replica_id) = self.get_replica_store(server, volume);
         Ok(self.resolve_store_future(store.count_crc_only_versions(replica_id))?.expect("the table is intact"))
