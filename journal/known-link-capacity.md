@@ -45,3 +45,17 @@ deleted anyway, because one option gives a better result there, and their failur
 | A guaranteed share of 10% instead of 5% | Guests at 80%, seed 2 | 1.25; 2.87 | 1.27; 2.49 | Yes |
 | The same without the traffic balancer, with two chunks | Guests at 80%, seed 1 | 4.87; 3.04 | 11.8; 2.06 | |
 | 15% | Guests at 80%, seed 2 | 1.25; 2.87 | 1.35; 2.16 | No: it would overload a link that guests use to 85% |
+
+## Real processes: no valid result yet
+
+The only series, with the changes to background work included, ran with 18 to 52% CPU steal. Three of its six runs exceeded their 110 s. The others were invalid by the rig's own rules:
+
+| Case | Steal | Write p99 without a fault; during the rebuild | Time ratio |
+|---|---|---|---|
+| `storm-default` | 52% | 3.6 to 6.3 s; 8.3 s | 3.3 |
+| `storm-uplink` | 32% | 61 to 239 ms; 6.5 s | Unfinished at 6.5 |
+| `convergence-contended` | 18% | 22 to 39 ms; 7.2 s | Unfinished at 2.2 |
+
+So deleting the estimators does not by itself prevent a collapse under heavy steal. In both storms, the lanes waited for their windows while the links were mostly idle. The window counts the
+least round trip and the scatter within 20 ms, so it probably misses longer pauses. With a configured capacity, it could follow the mean round trip instead. That is untried.
+In the last run, the target received only 17 of 25 MB/s, and the log lane was the limit.

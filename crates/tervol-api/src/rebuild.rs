@@ -44,7 +44,7 @@ pub struct RebuildLimits {
     #[serde(default)]
     pub link_bytes_per_second: Option<u64>,
     /// Whether the network serves DSCP CS1 only after all other packets. Base lanes are then not paced on links.
-    #[cbor(n(7), default)]
+    #[cbor(n(7), default, skip_if = "std::ops::Not::not")]
     #[serde(default)]
     pub has_priority_queues: bool,
 }

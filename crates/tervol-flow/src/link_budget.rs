@@ -59,7 +59,9 @@ impl LinkBudget {
 
     pub fn record_bulk_transfer(&self, now: Timestamp, byte_count: u64, capacity: u64) {
         self.link_queue.add_transfer(now, byte_count, SPARE_SHARE * capacity as f64);
-        self.guaranteed_queue.add_transfer(now, byte_count, MIN_SHARE * capacity as f64);
+        // Unlike the link, the guarantee can make up for a late wake-up.
+        let start_time = Timestamp(now.0.saturating_sub(MAX_LATENESS));
+        self.guaranteed_queue.add_transfer(start_time, byte_count, MIN_SHARE * capacity as f64);
     }
 
     /// Returns when the next bulk transfer may start.

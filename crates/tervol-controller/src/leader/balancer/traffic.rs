@@ -69,9 +69,12 @@ impl TrafficBalancer {
         let mut handovers = Vec::new();
         for (Reverse(rate), volume_id, source_id) in volumes.into_iter().take(MAX_EXAMINED_COUNT) {
             let get_rate = |server_id| servers.get(&server_id).map_or(0, |server| server.egress_rate);
+            // A handover restarts the session, so a rebuild gets at most one.
+            let learners = &fleet.state.get_volumes()[&volume_id].config.learners;
+            let has_session = learners.iter().any(|learner| learner.session_id.is_some());
             let source_rate = get_rate(source_id);
             if source_rate >= MIN_EGRESS_RATE
-                && self.handover_times.get(&volume_id).is_none_or(|time| fleet.now - *time >= cooldown)
+                && self.handover_times.get(&volume_id).is_none_or(|time| fleet.now - *time >= cooldown && !has_session)
                 && let Some(target_id) = find_target(fleet, volume_id, get_rate)
                 && (source_rate - rate).max(get_rate(target_id) + rate) <= source_rate / 100 * (100 - MIN_GAIN_PERCENT)
             {
