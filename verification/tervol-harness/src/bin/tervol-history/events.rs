@@ -42,6 +42,8 @@ struct VolumeState {
     primary: Option<String>,
     /// Servers whose replica is a learner, was evicted or lost its vote.
     non_voters: BTreeSet<String>,
+    /// The `non_voters` that were evicted with their vote, and so may rejoin without a session.
+    evicted_voters: BTreeSet<String>,
     /// The current session ID by server.
     sessions: BTreeMap<String, String>,
     used_session_ids: BTreeSet<String>,
@@ -67,17 +69,23 @@ impl VolumeState {
                 self.elected_epoch = epoch;
                 self.primary = Some(server);
             }
-            "vote_lost" | "learner_placed" | "retirement" => _ = self.non_voters.insert(server),
+            "vote_lost" | "learner_placed" | "retirement" => {
+                self.evicted_voters.remove(&server);
+                self.non_voters.insert(server);
+            }
             "forced_recovery" => {
                 let dropped = event.detail.split(['[', ']']).nth(1).context("detail has no dropped_replicas")?;
                 self.non_voters.extend(dropped.split_whitespace().map(String::from));
                 self.non_voters.remove(&server);
+                self.evicted_voters.clear();
                 self.promoted_lsn = event.parse_field("lsn")?;
             }
             "eviction" => {
                 self.check_epoch(event.parse_field("epoch")?)?;
                 ensure!(self.primary.as_ref() != Some(&server), "the evicted replica is the primary");
-                self.non_voters.insert(server);
+                if self.non_voters.insert(server.clone()) {
+                    self.evicted_voters.insert(server);
+                }
             }
             "session_started" => {
                 let session_id = event.get_field("session_id")?;
@@ -92,13 +100,20 @@ impl VolumeState {
                 self.sessions.remove(&server);
             }
             "promotion" => {
-                let proof = event.proof.as_ref().context("the promotion has no proof")?;
+                let may_rejoin = self.evicted_voters.remove(&server);
+                self.non_voters.remove(&server);
+                let Some(proof) = &event.proof else {
+                    ensure!(may_rejoin, "the promotion has no proof, and the replica is no evicted voter");
+                    let lsn = event.parse_field("lsn").ok().context("the promotion has no proof and no lsn")?;
+                    ensure!(self.primary.is_some(), "the replica rejoined during an election");
+                    self.promoted_lsn = self.promoted_lsn.max(lsn);
+                    return Ok(());
+                };
                 self.check_epoch(proof.epoch)?;
                 let session_id = self.sessions.remove(&server);
                 ensure!(session_id.as_ref() == Some(&proof.session_id), "the current session_id is {session_id:?}");
                 ensure!(proof.base_lsn < proof.target_lsn, "target_lsn does not exceed base_lsn");
                 ensure!(!proof.digest.trim_matches('0').is_empty(), "the proof has no digest");
-                self.non_voters.remove(&server);
                 self.promoted_lsn = self.promoted_lsn.max(proof.target_lsn);
             }
             // A reservation has no generation, and a handoff has one only at its takeover.

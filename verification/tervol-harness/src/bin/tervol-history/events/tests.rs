@@ -48,6 +48,22 @@ fn reject_invalid_promotions() {
 }
 
 #[test]
+fn accept_rejoin_only_of_evicted_voter() {
+    let convert_to_rejoin = |events: &mut Vec<Event>, previous_kind: &str, lsn: u64| {
+        events[2].kind = previous_kind.into();
+        events[4].proof = None;
+        events[4].detail = format!("replica_id=3 has followed the log through lsn={lsn}");
+    };
+    let mut events = create_valid_log();
+    convert_to_rejoin(&mut events, "proposal_refused", 9);
+    check_events(events, false).unwrap();
+    assert_rejected("no evicted voter", |events| convert_to_rejoin(events, "vote_lost", 9));
+    assert_rejected("no evicted voter", |events| convert_to_rejoin(events, "learner_placed", 9));
+    assert_rejected("during an election", |events| convert_to_rejoin(events, "election_started", 9));
+    assert_rejected("lacks promoted_lsn=13", |events| convert_to_rejoin(events, "proposal_refused", 13));
+}
+
+#[test]
 fn reject_invalid_elections() {
     assert_rejected("not a voting member", |events| events[4].kind = "proposal_refused".into());
     assert_rejected("already has a primary", |events| events[6].detail = "epoch=1 last_lsn=12".into());
