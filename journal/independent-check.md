@@ -327,3 +327,42 @@ after a gateway's crash.
 connection sends within an hour. A temporary test sent 2²⁵ records, and the keys changed without an error. These were already excluded by the code: a
 detach that one gateway shard repeats ends the next attachment in another; two sessions of a volume take a backup's one base lane from each other; a
 quarantined replica loses its shard key; replaying the first release's Raft log gives a volume another key.
+
+## Rejoins, outages, snapshot groups and backups
+
+Another model that wrote none of these changes updated the [promises](promises.md), and added faults to a recorder and checker that are not in this
+repository. Its disks are FUSE file systems that lose, reorder and tear unflushed writes.
+
+| Promises | Fault and check |
+|---|---|
+| D32 | A server is silent for 1.1 to 2.5 failure timeouts, and a second one fails within 0.8 s of its return |
+| P3, R12, R15 | A server returns on a rolled-back, restored, swapped or damaged disk. It then becomes the primary and another disk is erased, or, without damage, it is the only survivor of a forced recovery |
+| D33, D34 | All servers stop and one stays absent. In some outages a third server lags, and the other holder of the last writes returns on an older or empty disk |
+| S11, S13, BK1, BK3 | Groups and backups of three loaded volumes, each during a handover; backup commands are killed and repeated. Every image must hold all writes acknowledged before the last write that any of them holds was sent |
+| P1, P2 on transfer threads | 60% of the requests have up to 3 MiB, while connections are reset |
+| O13, O14, U8 | `server restart`; `controller add`, `controller remove` and `upgrade finalize` while controllers may lose power |
+
+The binaries were development builds on a machine with about three runnable threads per core, so no duration is reported. A fault of several steps counts once.
+
+| Build | Requests | Faults | Result |
+|---|---|---|---|
+| ce0d7fec | 173,418 | 76 | Passed |
+| The branch of ad07f6ea, before its merge | 94,334 | 64 | **Lost writes** |
+| ad07f6ea | 160,863 | 71 | Passed. A further run, of `scripts/check-history 18 9296`, was stopped after 11 faults and stalled proofs |
+| 0811c2d7, before its rebase | 53,172 | 16 | Passed |
+| 31353c53, with block devices | 239,663 | 18 | That seed again. The histories and replicas passed, and the event check failed |
+| eb635852, before its rebase | 82,203 | 60 | Passed |
+
+| Finding | Outcome |
+|---|---|
+| **`recovery resume --confirm` lost acknowledged writes although its plan listed no forced recovery.** One server was absent, and another ran on an empty directory. A reviewing model had found it by reading; three of three such outages lost writes | Fixed in 0811c2d7. In two of two such outages the command then stopped, and nothing was lost |
+| Proofs stalled at 0 B/s until `ProofTimeout`, also for a volume with one member | Not seen with the same seed after 31353c53, which fixes a deadlock of digests |
+| The event check rejected every rejoin, because it has no proof | It now accepts the rejoin of an evicted voter. The recorded log passes |
+
+**Not reproduced.** The review also described two losses through the proof that a volume was detached. With a disk that returned after a start without it, the
+election still waited. With a primary that was cut off from the controllers, a failover came first. That proof has been removed.
+
+One more run failed through the test's own error: a controller that was added again lacked a current one in its `[members]`.
+
+Not checked: S3, damaged backup objects (BK5), concurrent pruning of a running restore on purpose (BK6), rolling upgrades between two releases (U8, U9), racks (R17),
+D35, CR9, block devices, and every promise about rates or latency. Volumes held at most about 40 MiB, or 256 MiB in `scripts/check-history`.

@@ -62,8 +62,8 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D30 | *New.* The API acknowledges a change only after more than a third of the witnesses have stored it. Server modes, rebuild and space limits, verification and forced recovery are exempt | controller-recovery |
 | D31 | *New.* A former member is deleted only while its volume has three voters, also if its index is damaged | volumes |
 | D32 | *New.* An evicted backup that returns with the same disk, and has missed less than 1 MiB, rejoins without a rebuild session | failures |
-| D33 | *New.* After an outage, a volume resumes without an absent member and without loss if the servers had stopped cleanly, its gateway kept running and had written, or it was detached without a fence. The last two apply from about 6 s after its last change | failures |
-| D34 | *New.* `recovery resume` only lists what could be lost. With `--confirm` it deletes nothing, loses nothing of a volume with one absent replica and otherwise intact disks, and fails with the names of the volumes that stay unavailable | failures |
+| D33 | *New.* After an outage, a volume resumes without an absent member and without loss if the servers had stopped cleanly, or its gateway kept running and had written. The latter applies from about 6 s after its last change | failures |
+| D34 | *New.* `recovery resume` only lists what could be lost. With `--confirm` it forces no recovery beyond its first plan, deletes nothing, loses nothing of a volume with one absent replica and otherwise intact disks, and fails with the names of the volumes that stay unavailable | failures |
 | D35 | *New.* After a cold start, a volume keeps its primary and members until all but one have reported, and a promotion waits for the witnesses. Controllers that lack an unacknowledged failover or promotion therefore lose no write | controller-recovery |
 
 ## Consistency
@@ -94,7 +94,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | R7 | Replicas go to active servers on distinct hosts, and preferably racks | space |
 | R8 | Replacement follows `replacement_delay`, across leader changes, or 30 minutes in a mass outage; otherwise it is immediate below two reachable members | failures |
 | R9 | **Unstated:** aborted rebuilds leak nothing, and a short stall places no replica | |
-| R10 | *New.* Rebuilds get 80% of the spare capacity and at least a tenth of the total, and restart after 20 s without progress; `rebuild priority` goes first | failures, architecture |
+| R10 | *New.* Rebuilds get 95% of a link's spare capacity, which comes from the NIC or `--link-capacity`, and at least a tenth of the total, and restart after 20 s without progress; `rebuild priority` goes first | failures, architecture |
 | R11 | *New.* Load is rebalanced 60 s after a failure, without concentrating a volume in a rack | space |
 | R12 | *New.* A catch-up reads all of a replica whose disk was restored, rolled back or replaced, that has lost its vote or found damage, or whose volume has a held region, a failed proof or unconverted checksums. The scrub takes other returned replicas first | guarantees |
 | R13 | *New.* A held region outlasts a restart, a drain and the loss of a replica. The rest of the volume works, and `volume resolve` keeps the chosen replica's content, online | failures, runbook |
