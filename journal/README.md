@@ -90,6 +90,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Slow servers and hedged reads](slow-servers.md)
 - [Snapshots above the store](snapshots.md)
 - [Snapshot groups](snapshot-groups.md)
+- [Block devices](block-devices.md)
 - [The ledger of space](space-ledger.md)
 - [Review against specifications](specification-review.md)
 - [Storage engine](storage-engine.md)

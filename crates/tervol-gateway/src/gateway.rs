@@ -151,6 +151,10 @@ impl GatewayCore {
         Some(self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].config.size_bytes)
     }
 
+    pub(crate) fn find_volume_size(&mut self, client_id: ClientId) -> Option<u64> {
+        self.find_client_volume(client_id).map(|volume| volume.config.size_bytes)
+    }
+
     /// Returns the rates at which the client's requests release their memory.
     pub(crate) fn get_client_limits(&mut self, client_id: ClientId) -> tervol_protocol::IoLimits {
         self.find_client_volume(client_id).map(|volume| volume.config.limits).unwrap_or_default()

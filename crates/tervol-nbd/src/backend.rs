@@ -37,7 +37,7 @@ pub trait Backend: Send + Sync + 'static {
 ///
 /// A completed write must be durable and visible on all connections. That satisfies FUA and multi-conn.
 pub trait Export: Send + 'static {
-    /// As of the opening.
+    /// It can grow while the export is open.
     fn get_size_bytes(&self) -> u64;
 
     /// Returns the runtime to which the connection moves after its handshake.

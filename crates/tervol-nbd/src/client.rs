@@ -11,7 +11,7 @@ use std::time::Duration;
 
 pub use self::allocation::AllocationClient;
 use self::handshake::{OptionList, negotiate_export};
-pub use self::socket::Socket;
+pub use self::socket::{Socket, find_export_name};
 use self::socket::{open_socket, parse_uri};
 use crate::constants::*;
 
@@ -133,6 +133,7 @@ impl ReplyReceiver {
 /// One NBD connection. Its methods run one request at a time; `split` allows pipelining.
 pub struct NbdClient {
     size_bytes: u64,
+    flags: u16,
     sender: RequestSender,
     receiver: ReplyReceiver,
 }
@@ -150,15 +151,20 @@ impl NbdClient {
         let mut reader = BufReader::with_capacity(BUFFER_CAPACITY, socket.clone());
         let mut writer = BufWriter::with_capacity(BUFFER_CAPACITY, socket.clone());
         socket.set_timeout(Some(HANDSHAKE_TIMEOUT))?;
-        let size_bytes = negotiate_export(&mut reader, &mut writer, &export, build_options(&export))?;
+        let (size_bytes, flags) = negotiate_export(&mut reader, &mut writer, &export, build_options(&export))?;
         socket.set_timeout(None)?;
         let reply_lengths = ReplyLengths::default();
         let sender = RequestSender { writer, reply_lengths: reply_lengths.clone() };
-        Ok(Self { size_bytes, sender, receiver: ReplyReceiver { reader, reply_lengths } })
+        Ok(Self { size_bytes, flags, sender, receiver: ReplyReceiver { reader, reply_lengths } })
     }
 
     pub fn get_size_bytes(&self) -> u64 {
         self.size_bytes
+    }
+
+    /// Returns the transmission flags for a client that knows each answered write to be durable.
+    pub fn get_flags_without_flush(&self) -> u16 {
+        self.flags & !(FLAG_SEND_FLUSH | FLAG_SEND_FUA)
     }
 
     pub fn get_socket(&self) -> Socket {

@@ -328,6 +328,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             && self.get_request_count() < self.request_limit
             && self.memory_bytes <= MAX_CONNECTION_BYTES
         {
+            self.parser.refresh_size(|| self.export.get_size_bytes());
             if let Some(header) = self.parser.peek_valid_header() {
                 let is_idle = self.get_request_count() == 0;
                 let Poll::Ready(reservation) = self.admission.poll_admission(context, header, is_idle) else {

@@ -193,6 +193,15 @@ impl RequestParser {
         self.input.advance(REQUEST_HEADER_BYTES);
     }
 
+    /// Calls `get_size_bytes` if the next request passes the known end. Its client may have learned that the export has grown.
+    pub fn refresh_size(&mut self, get_size_bytes: impl FnOnce() -> u64) {
+        if let Ok(Some(header)) = self.decode_header()
+            && header.offset.saturating_add(header.length.into()) > self.negotiated.size_bytes
+        {
+            self.negotiated.size_bytes = get_size_bytes();
+        }
+    }
+
     fn decode_header(&self) -> Result<Option<Header>, ProtocolError> {
         let mut input = &self.input[..];
         if input.len() < REQUEST_HEADER_BYTES {

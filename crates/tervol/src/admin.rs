@@ -10,6 +10,7 @@ mod gateway;
 mod grant;
 mod image;
 mod limits;
+mod mapping;
 mod rebuild;
 mod recovery;
 mod restart;

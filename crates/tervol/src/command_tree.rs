@@ -23,7 +23,7 @@ mod tests {
     const ACTION_NAMES: &str = "accept admit discard discard-replicas finish restart resume \
         init prune start protect purge restore undo-rollback unprotect \
         activate add attach clone completions finalize cordon create create-authority delete \
-        clone-group create-group delete-group rollback-group \
+        clone-group create-group delete-group rollback-group map mapper unmap \
         demo detach down drain export gateway grant handoff import issue maintenance multi-writer rebalance recover \
         adopt-files flatten priority remove renew resize resolve revoke rollback rotate set-primary start-node trust up web";
 

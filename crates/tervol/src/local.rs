@@ -3,7 +3,7 @@
 mod addresses;
 mod cluster;
 mod files;
-mod process;
+pub mod process;
 mod readiness;
 mod state;
 

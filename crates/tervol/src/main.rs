@@ -65,6 +65,8 @@ enum Command {
         #[command(subcommand)]
         command: Option<admin::ControllerCommand>,
     },
+    /// Reconnect the block devices of `volume map` whenever their gateway has restarted
+    Mapper,
     /// Run a storage server, or manage the cluster's servers
     Server {
         #[command(subcommand)]
@@ -82,6 +84,7 @@ async fn execute_command(Arguments { config, command }: Arguments) -> Result<()>
     match command {
         Command::Completions { shell } => command_tree::print_completions(shell),
         Command::AdoptFiles(command) => command.run_command(config),
+        Command::Mapper => logging::start_logging().and_then(|_log_guard| tervol_device::run_mapper()),
         Command::Demo => demo::run_demo().await,
         Command::Cluster(command) => command.run_command().await,
         Command::Admin(command) => command.run_command(&load_client()?).await,

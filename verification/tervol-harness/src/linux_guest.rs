@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::process::{ChildGuard, run_command};
+use crate::process::{ChildGuard, locate_binary, run_command};
 
 /// Emulation on a busy machine is slow. Only a guest that hangs reaches it.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(300);
@@ -33,13 +33,32 @@ impl LinuxGuest {
 
     /// Starts QEMU without waiting for the guest, as the destination of a migration needs.
     pub fn spawn(disk: &str, extra_arguments: &[&str]) -> Result<Self> {
+        let mut arguments = list_disk_arguments(disk);
+        arguments.extend(["-m", "256"].iter().chain(extra_arguments).map(ToString::to_string));
         let image_directory = build_image()?;
+        Self::spawn_emulator(&image_directory, &image_directory.join("initramfs"), &arguments)
+    }
+
+    /// Boots without a disk, but with `tervol` and `programs` of this machine. `TERVOL_CONFIG` is `/tmp/cluster/client.toml`.
+    pub fn boot_with_programs(programs: &[&str]) -> Result<Self> {
+        let (image_directory, initramfs) = (build_image()?, tempfile::NamedTempFile::new()?);
+        fs::copy(image_directory.join("initramfs"), &initramfs)?;
+        let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("guest/add-programs");
+        run_command(Command::new(script).arg(initramfs.path()).arg(locate_binary()?).args(programs))?;
+        let arguments = ["-m", "3072", "-smp", "4", "-cpu", "Westmere"].map(String::from);
+        let mut guest = Self::spawn_emulator(&image_directory, initramfs.path(), &arguments)?;
+        guest.read_output().context("the guest did not boot")?;
+        // Kernel messages would appear in the output of commands.
+        guest.run_command("dmesg -n 1")?;
+        Ok(guest)
+    }
+
+    fn spawn_emulator(image_directory: &Path, initramfs_path: &Path, arguments: &[String]) -> Result<Self> {
         let mut command = Command::new("qemu-system-x86_64");
-        command.args(["-accel", "tcg", "-m", "256", "-nodefaults", "-display", "none", "-no-reboot"]);
-        command.args(["-serial", "stdio", "-append", "console=ttyS0 quiet panic=-1 cryptomgr.notests"]);
-        command.arg("-kernel").arg(image_directory.join("vmlinuz"));
-        command.arg("-initrd").arg(image_directory.join("initramfs"));
-        command.args(list_disk_arguments(disk)).args(extra_arguments);
+        command.args(["-accel", "tcg", "-nodefaults", "-display", "none", "-no-reboot", "-serial", "stdio"]);
+        command
+            .args(["-append", "console=ttyS0 quiet panic=-1 cryptomgr.notests TERVOL_CONFIG=/tmp/cluster/client.toml"]);
+        command.arg("-kernel").arg(image_directory.join("vmlinuz")).arg("-initrd").arg(initramfs_path).args(arguments);
         let mut process = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
         let console_input = process.stdin.take().expect("stdin is piped");
         let console_output = BufReader::new(process.stdout.take().expect("stdout is piped"));

@@ -282,7 +282,7 @@ impl VolumeExport {
 
 impl Export for VolumeExport {
     fn get_size_bytes(&self) -> u64 {
-        self.size_bytes
+        self.size_bytes.max(self.shared.lock_state().core.find_volume_size(self.client_id).unwrap_or(0))
     }
 
     fn get_runtime(&self) -> tokio::runtime::Handle {

@@ -10,19 +10,19 @@ const MAX_OPTION_REPLY_LENGTH: u32 = 64 << 10;
 /// Handshake options, each with its data.
 pub(super) type OptionList = Vec<(u32, Vec<u8>)>;
 
-/// Runs the fixed newstyle handshake with `options` and NBD_OPT_GO, and returns the export's size.
+/// Runs the fixed newstyle handshake with `options` and NBD_OPT_GO, and returns the export's size and transmission flags.
 pub(super) fn negotiate_export(
     reader: &mut impl Read,
     writer: &mut impl Write,
     export: &str,
     mut options: OptionList,
-) -> Result<u64, ClientError> {
+) -> Result<(u64, u16), ClientError> {
     check_field("handshake_magic", read_u64(reader)?, SERVER_MAGIC)?;
     check_field("option_magic", read_u64(reader)?, OPTION_MAGIC)?;
     let _handshake_flags: [u8; 2] = read_array(reader)?;
     writer.write_all(&FLAG_FIXED_NEWSTYLE.to_be_bytes())?;
     options.push((OPT_GO, [encode_string(export), 0u16.to_be_bytes().into()].concat()));
-    let mut size_bytes = None;
+    let mut export_info = None;
     for (option, data) in options {
         let fields: [&[u8]; 4] =
             [&OPTION_MAGIC.to_be_bytes(), &option.to_be_bytes(), &(data.len() as u32).to_be_bytes(), &data];
@@ -31,7 +31,8 @@ pub(super) fn negotiate_export(
         loop {
             match read_option_reply(reader, option)? {
                 (REP_INFO, payload) if payload.starts_with(&INFO_EXPORT.to_be_bytes()) => {
-                    size_bytes = Some(read_u64(&mut &payload[2..])?)
+                    let fields = &mut &payload[2..];
+                    export_info = Some((read_u64(fields)?, u16::from_be_bytes(read_array(fields)?)))
                 }
                 (REP_INFO | REP_META_CONTEXT, _) => {}
                 (REP_ACK, _) => break,
@@ -45,7 +46,7 @@ pub(super) fn negotiate_export(
             }
         }
     }
-    size_bytes.ok_or(ClientError::InvalidField { field: "reply_type", value: REP_ACK.into() })
+    export_info.ok_or(ClientError::InvalidField { field: "reply_type", value: REP_ACK.into() })
 }
 
 /// Returns the reply's type and payload.

@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,15 @@ impl Socket {
         match self {
             Self::Tcp(stream) => stream.set_read_timeout(timeout).and(stream.set_write_timeout(timeout)),
             Self::Unix(stream) => stream.set_read_timeout(timeout).and(stream.set_write_timeout(timeout)),
+        }
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match self {
+            Self::Tcp(stream) => stream.as_fd(),
+            Self::Unix(stream) => stream.as_fd(),
         }
     }
 }
@@ -77,6 +87,10 @@ pub(super) fn parse_uri(uri: &str) -> Option<(ServerAddress, String)> {
         _ => return None,
     };
     Some((endpoint, decode_component(export)?))
+}
+
+pub fn find_export_name(uri: &str) -> Option<String> {
+    parse_uri(uri).map(|(_, export)| export)
 }
 
 fn decode_component(component: &str) -> Option<String> {

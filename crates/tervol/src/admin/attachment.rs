@@ -103,6 +103,6 @@ pub fn format_fence_suffix(volume: &VolumeStatus) -> String {
     volume.fenced_gateways.iter().map(format_line).collect()
 }
 
-fn get_export_name(token: Option<TokenStatus>) -> Result<String> {
+pub fn get_export_name(token: Option<TokenStatus>) -> Result<String> {
     Ok(token.context("another command has already ended the new token")?.export_name)
 }

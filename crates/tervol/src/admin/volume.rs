@@ -108,6 +108,8 @@ pub enum VolumeCommand {
     Limits(super::limits::LimitsCommand),
     #[command(flatten)]
     Attachment(super::attachment::AttachmentCommand),
+    #[command(flatten)]
+    Mapping(super::mapping::MappingCommand),
     /// State what continuing from one replica would lose, and do so once that is confirmed
     Recover(super::recovery::RecoverCommand),
     /// Delete the replicas that a forced recovery has dropped. They may hold the last copy of the lost writes
@@ -177,12 +179,14 @@ impl VolumeCommand {
             Self::Export(command) => command.run_command(client).await,
             Self::Resize { name, size } => {
                 let spinner = create_spinner(format!("Resizing {name}"));
-                api.resize_volume(&name, size.0).await?;
+                let volume = api.resize_volume(&name, size.0).await?;
                 drop(spinner);
-                print_line(format_args!("Resized {name} to {}", format_bytes(size.0)))
+                print_line(format_args!("Resized {name} to {}", format_bytes(size.0)))?;
+                super::mapping::refresh_device(&volume).map(drop)
             }
             Self::Limits(command) => command.run_command(client).await,
             Self::Attachment(command) => command.run_command(client).await,
+            Self::Mapping(command) => command.run_command(client).await,
             Self::Recover(command) => command.run_command(client).await,
             Self::DiscardReplicas(command) => command.run_command(client).await,
         }

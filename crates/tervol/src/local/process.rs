@@ -1,5 +1,6 @@
 //! Node processes that outlive the command that started them.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -27,10 +28,14 @@ pub struct Process {
 impl Process {
     /// Runs this executable as `tervol <subcommand> --config <config_path>` in a new session.
     pub fn spawn_node(subcommand: &str, config_path: &Path, log_path: &Path, lifetime: Lifetime) -> Result<Self> {
+        Self::spawn_command(&[subcommand.as_ref(), "--config".as_ref(), config_path.as_ref()], log_path, lifetime)
+    }
+
+    pub fn spawn_command(arguments: &[&OsStr], log_path: &Path, lifetime: Lifetime) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.args([subcommand, "--config"]).arg(config_path).current_dir("/");
+        command.args(arguments).current_dir("/");
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // SAFETY: the closure makes only system calls, which is allowed between fork and exec.
         unsafe {
@@ -39,7 +44,11 @@ impl Process {
                 Ok(set_parent_process_death_signal((lifetime == Lifetime::UntilParentExits).then_some(Signal::KILL))?)
             });
         }
-        let pid = command.spawn().with_context(|| format!("cannot start tervol {subcommand}"))?.id().try_into()?;
+        let pid = command
+            .spawn()
+            .with_context(|| format!("cannot start tervol with arguments={arguments:?}"))?
+            .id()
+            .try_into()?;
         Ok(Self { pid, start_id: read_start_id(pid).with_context(|| format!("cannot read /proc/{pid}/stat"))? })
     }
 

@@ -1,5 +1,6 @@
 //! The programs that users run on a volume, each through the death of the primary and the rebuild that follows.
 
+mod block_devices;
 mod failover;
 mod linux_guest;
 mod migration;

@@ -1,0 +1,122 @@
+//! The creation, lookup, growth and removal of one device.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use tervol_nbd::client::NbdClient;
+
+use crate::Driver;
+
+/// Precedes the URI in a device's backend identifier.
+const BACKEND_PREFIX: &str = "tervol ";
+/// The driver resends a request of a replaced socket when the request's timer expires.
+const RESEND_INTERVAL_MILLISECONDS: u32 = 2000;
+/// udev opens a device for a moment after each change.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Device {
+    index: u32,
+    uri: String,
+}
+
+impl Device {
+    /// `uri` must have a token or IDs, because another process reconnects with it.
+    pub fn map_export(driver: &Driver, uri: &str) -> Result<Self> {
+        let client = NbdClient::connect(uri)?;
+        let (socket, backend) = (client.get_socket(), format_backend(uri));
+        let flags = client.get_flags_without_flush();
+        let index = driver.connect_device(&backend, socket.as_fd(), client.get_size_bytes(), flags)?;
+        let device = Self { index, uri: uri.into() };
+        device.finish_setup().inspect_err(|_| _ = driver.disconnect_device(index))?;
+        Ok(device)
+    }
+
+    fn finish_setup(&self) -> Result<()> {
+        ensure!(self.is_mapped(), "the kernel does not store the device's URI: Linux 5.14 or later is required");
+        let path = format!("/sys/block/nbd{}/queue/io_timeout", self.index);
+        fs::write(&path, RESEND_INTERVAL_MILLISECONDS.to_string()).with_context(|| format!("cannot write {path}"))
+    }
+
+    /// Returns this machine's devices, by index.
+    pub fn list_devices() -> Vec<Self> {
+        let names = fs::read_dir("/sys/block").into_iter().flatten().flatten().map(|entry| entry.file_name());
+        let indexes = names.filter_map(|name| name.to_str()?.strip_prefix("nbd")?.parse().ok());
+        let mut devices: Vec<_> = indexes.filter_map(Self::find_device).collect();
+        devices.sort_unstable();
+        devices
+    }
+
+    fn find_device(index: u32) -> Option<Self> {
+        let backend = fs::read_to_string(format!("/sys/block/nbd{index}/backend")).ok()?;
+        Some(Self { index, uri: backend.trim_end().strip_prefix(BACKEND_PREFIX)?.into() })
+    }
+
+    /// Stays true after [`Self::unmap_export`] until the last process has closed the device.
+    pub fn is_mapped(&self) -> bool {
+        Self::find_device(self.index).as_ref() == Some(self)
+    }
+
+    pub fn get_path(&self) -> PathBuf {
+        format!("/dev/nbd{}", self.index).into()
+    }
+
+    pub fn get_export_name(&self) -> String {
+        tervol_nbd::client::find_export_name(&self.uri).unwrap_or_default()
+    }
+
+    /// Replaces the socket if it has failed, and gives the device the export's current size.
+    pub fn refresh_connection(&self, driver: &Driver) -> Result<()> {
+        let (client, backend) = (NbdClient::connect(&self.uri)?, format_backend(&self.uri));
+        // In this order, because a change of the size can wait for the requests in flight.
+        driver.replace_failed_socket(self.index, &backend, client.get_socket().as_fd())?;
+        let sector_count: u64 = fs::read_to_string(format!("/sys/block/nbd{}/size", self.index))?.trim().parse()?;
+        if client.get_size_bytes() > sector_count * 512 {
+            driver.set_size(self.index, &backend, client.get_size_bytes())?;
+        }
+        Ok(())
+    }
+
+    /// Unless `is_forced`, refuses a device that is mounted or open, and first writes its cached data.
+    pub fn unmap_export(&self, driver: &Driver, is_forced: bool) -> Result<()> {
+        let _claim = if is_forced { None } else { Some(self.claim_and_flush()?) };
+        if self.is_mapped() { driver.disconnect_device(self.index) } else { Ok(()) }
+    }
+
+    fn claim_and_flush(&self) -> Result<File> {
+        let path = self.get_path();
+        let file = match File::options().read(true).custom_flags(rustix::fs::OFlags::EXCL.bits() as i32).open(&path) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => bail!("{path:?} is in use: unmount it first"),
+            result => result.with_context(|| format!("cannot open {path:?}"))?,
+        };
+        let start_time = Instant::now();
+        while let Some(pid) = find_other_opener(file.metadata()?.rdev()) {
+            ensure!(start_time.elapsed() < CLOSE_TIMEOUT, "{path:?} is open in the process with pid={pid}");
+            std::thread::sleep(CLOSE_TIMEOUT / 100);
+        }
+        file.sync_all().with_context(|| format!("cannot write the cached data of {path:?}"))?;
+        Ok(file)
+    }
+}
+
+/// An exclusive open fails only for other exclusive users, such as a file system.
+fn find_other_opener(device_number: u64) -> Option<u32> {
+    let iter_entries = |path: String| fs::read_dir(path).into_iter().flatten().flatten();
+    let is_device = |descriptor: fs::DirEntry| {
+        // The first condition avoids a `stat` on a file system that may hang.
+        fs::read_link(descriptor.path()).is_ok_and(|target| target.starts_with("/dev"))
+            && fs::metadata(descriptor.path())
+                .is_ok_and(|metadata| metadata.file_type().is_block_device() && metadata.rdev() == device_number)
+    };
+    let mut pids = iter_entries("/proc".into()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    pids.find(|pid| *pid != std::process::id() && iter_entries(format!("/proc/{pid}/fd")).any(is_device))
+}
+
+fn format_backend(uri: &str) -> String {
+    format!("{BACKEND_PREFIX}{uri}")
+}

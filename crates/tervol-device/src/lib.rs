@@ -1,0 +1,12 @@
+//! Exports as block devices of the kernel's NBD driver.
+//!
+//! The kernel talks to the gateway directly, and stores each device's URI. No process therefore has any state to lose:
+//! [`run_mapper`] only supplies a new socket when one has failed.
+
+mod device;
+mod mapper;
+mod netlink;
+
+pub use self::device::Device;
+pub use self::mapper::{is_mapper_running, run_mapper};
+pub use self::netlink::Driver;

@@ -1,0 +1,184 @@
+//! `tervol volume map`, `unmap` and `list-mapped`
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use tervol_api::client::ClientError;
+use tervol_api::{ApiError, AttachRequest, VolumeStatus};
+use tervol_device::{Device, Driver, is_mapper_running};
+use tervol_protocol::{ExportMode, ExportName, SNAPSHOT_SEPARATOR, format_snapshot_name};
+
+use super::Client;
+use crate::local::process::{Lifetime, Process};
+use crate::output::{Format, format_table, print_line};
+
+const MAPPER_LOG_PATH: &str = "/run/tervol-mapper.log";
+/// Serializes the commands of one machine, so that none supersedes the token of another.
+const COMMAND_LOCK_PATH: &str = "/run/tervol-map.lock";
+/// For udev to close a device, and for a gateway to report that its last connection has ended.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Subcommand)]
+pub enum MappingCommand {
+    /// Make a volume or a snapshot a block device of this machine, and print its path. If it is one, update its size
+    Map {
+        #[arg(value_name = "VOLUME[@SNAPSHOT]")]
+        name: String,
+        /// [default: the first gateway of the client configuration]
+        #[arg(long, value_name = "NAME")]
+        gateway: Option<String>,
+        /// Take the volume from its writer, whose requests then fail
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Remove a block device, and detach its volume
+    Unmap {
+        #[arg(value_name = "VOLUME[@SNAPSHOT]|DEVICE")]
+        name: String,
+        /// Also if it is mounted or its gateway is down. Unwritten data is lost
+        #[arg(long)]
+        force: bool,
+    },
+    /// List the block devices of this machine
+    ListMapped(Format),
+}
+
+#[derive(Serialize)]
+struct Mapping {
+    device: PathBuf,
+    /// `VOLUME` or `VOLUME@SNAPSHOT`.
+    name: String,
+    export_name: String,
+}
+
+fn describe_device(device: &Device) -> Mapping {
+    let export_name = device.get_export_name();
+    let name = match export_name.parse() {
+        Ok(ExportName { volume, mode: ExportMode::Snapshot(snapshot), .. }) => format_snapshot_name(&volume, &snapshot),
+        Ok(ExportName { volume, .. }) => volume,
+        Err(_) => export_name.clone(),
+    };
+    Mapping { device: device.get_path(), name, export_name }
+}
+
+fn find_device(export_name: &str) -> Option<Device> {
+    Device::list_devices().into_iter().find(|device| device.get_export_name() == export_name)
+}
+
+fn lock_commands() -> Result<std::fs::File> {
+    let file = std::fs::File::create(COMMAND_LOCK_PATH).and_then(|file| file.lock().map(|()| file));
+    file.with_context(|| format!("cannot lock {COMMAND_LOCK_PATH}"))
+}
+
+impl MappingCommand {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
+        match self {
+            Self::Map { name, gateway, force, format } => {
+                let (driver, _lock) = (Driver::open()?, lock_commands()?);
+                let gateway = gateway.as_deref().map_or_else(|| client.get_default_gateway(), Ok)?;
+                client.get_socket_path(Some(gateway))?;
+                if !is_mapper_running()? {
+                    Process::spawn_command(&["mapper".as_ref()], Path::new(MAPPER_LOG_PATH), Lifetime::Detached)?;
+                }
+                let device = match name.split_once(SNAPSHOT_SEPARATOR) {
+                    Some((volume, snapshot)) => map_snapshot(client, &driver, volume, snapshot, gateway).await?,
+                    None => map_volume(client, &driver, &name, gateway, force).await?,
+                };
+                format.print_value(&describe_device(&device), |mapping| mapping.device.display().to_string())
+            }
+            Self::Unmap { name, force } => {
+                let (driver, _lock) = (Driver::open()?, lock_commands()?);
+                let mut devices = Device::list_devices();
+                devices.retain(|device| describe_device(device).name == name || device.get_path() == Path::new(&name));
+                ensure!(!devices.is_empty(), "{name:?} is not mapped on this machine: see `tervol volume list-mapped`");
+                let [device] = &devices[..] else { bail!("several devices have name={name:?}: pass the path of one") };
+                unmap_device(client, &driver, device, force).await
+            }
+            Self::ListMapped(format) => {
+                format.print_value(&Vec::from_iter(Device::list_devices().iter().map(describe_device)), |mappings| {
+                    let format_row = |mapping: &Mapping| format!("{}\t{}", mapping.device.display(), mapping.name);
+                    format_table("DEVICE\tNAME", mappings.iter().map(format_row))
+                })
+            }
+        }
+    }
+}
+
+async fn map_snapshot(client: &Client, driver: &Driver, volume: &str, snapshot: &str, gateway: &str) -> Result<Device> {
+    let snapshot_id = super::snapshot::get_snapshot(client, volume, snapshot).await?.snapshot_id;
+    let export_name = client.pin_snapshot_name(volume, snapshot, Some(snapshot_id)).await?;
+    let uri = client.format_volume_uri(&export_name, Some(gateway))?;
+    // A device that was unmapped by force stays listed while a process has it open, but cannot be refreshed.
+    let is_usable =
+        |device: &Device| device.get_export_name() == export_name && device.refresh_connection(driver).is_ok();
+    Device::list_devices().into_iter().find(is_usable).map_or_else(|| Device::map_export(driver, &uri), Ok)
+}
+
+async fn map_volume(client: &Client, driver: &Driver, name: &str, gateway: &str, is_forced: bool) -> Result<Device> {
+    let volume = client.api.get_volume(name).await?;
+    if let Some(device) = refresh_device(&volume)? {
+        return Ok(device);
+    }
+    if let Some(attachment) = volume.attachment.filter(|_| !is_forced) {
+        bail!(
+            "volume {name:?} is in use on gateway {}: stop its clients, or pass --force",
+            attachment.describe_gateway()
+        );
+    }
+    let request = AttachRequest { gateway: gateway.into(), is_forced, is_token_only: true };
+    let export_name = super::attachment::get_export_name(client.api.attach_volume(name, &request).await?.token)?;
+    let result = Device::map_export(driver, &client.format_volume_uri(&export_name, Some(gateway))?);
+    if result.is_err() {
+        // The first error names the cause.
+        _ = detach_token(client, name, &export_name).await;
+    }
+    result
+}
+
+/// Gives this machine's device of `volume`, if it has one, the current size.
+pub fn refresh_device(volume: &VolumeStatus) -> Result<Option<Device>> {
+    let Some(device) = volume.token.as_ref().and_then(|token| find_device(&token.export_name)) else { return Ok(None) };
+    let result = Driver::open().and_then(|driver| device.refresh_connection(&driver));
+    result.with_context(|| format!("cannot update {:?}", device.get_path()))?;
+    Ok(Some(device))
+}
+
+async fn unmap_device(client: &Client, driver: &Driver, device: &Device, is_forced: bool) -> Result<()> {
+    let Mapping { device: path, name, export_name } = describe_device(device);
+    device.unmap_export(driver, is_forced)?;
+    let start_time = Instant::now();
+    while !is_forced && device.is_mapped() && start_time.elapsed() < RELEASE_TIMEOUT {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    print_line(format_args!("Unmapped {name} from {}", path.display()))?;
+    if name.contains(SNAPSHOT_SEPARATOR) {
+        return Ok(());
+    }
+    let result = detach_token(client, &name, &export_name).await;
+    result.with_context(|| format!("volume {name:?} stays reserved until `tervol volume detach {name}`"))
+}
+
+/// Detaches the volume if `export_name` still has its token.
+async fn detach_token(client: &Client, name: &str, export_name: &str) -> Result<()> {
+    let start_time = Instant::now();
+    loop {
+        let token = match client.api.get_volume(name).await {
+            Err(ClientError::Api(ApiError::UnknownVolume { .. })) => None,
+            result => result?.token,
+        };
+        if token.is_none_or(|token| token.export_name != export_name) {
+            return Ok(());
+        }
+        match client.api.detach_volume(name, false).await {
+            Err(ClientError::Api(ApiError::VolumeInUse { .. })) if start_time.elapsed() < RELEASE_TIMEOUT => {
+                tokio::time::sleep(POLL_INTERVAL).await
+            }
+            result => return Ok(result.map(drop)?),
+        }
+    }
+}
