@@ -164,7 +164,9 @@ fn resume_backup_and_restore_after_crashes() -> Result<()> {
     let mut command = spawn_line(&cluster, "backup create db --name first --max-rate 2MB")?;
     wait_for_snapshot_reads(&cluster)?;
     cluster.restart_node("gateway-1")?;
-    command.wait()?;
+    if !command.wait()?.success() {
+        run_line(&cluster, "backup create db --name first")?;
+    }
     let mut command = spawn_line(&cluster, "backup create db --name second --max-rate 10MB")?;
     let primary = cluster.find_server("db", Role::Primary)?;
     cluster.restart_node(&primary)?;

@@ -126,7 +126,11 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
     version_override.set_version(Some(5))?;
     cluster.start_node("controller-3")?;
     wait_for_log(&cluster, "controller-3", "refusing a log entry")?;
-    assert!(run_line(&cluster, "status")?.contains("controller-3 is refused"));
+    wait_until(TIMEOUT, || {
+        let status = run_line(&cluster, "status")?;
+        anyhow::ensure!(status.contains("controller-3 is refused"), "status={status}");
+        Ok(())
+    })?;
     version_override.set_version(None)?;
     cluster.restart_node("controller-3")?;
 

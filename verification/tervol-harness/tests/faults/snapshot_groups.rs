@@ -41,6 +41,7 @@ fn list_groups(cluster: &FaultCluster) -> Result<Vec<SnapshotGroupStatus>> {
 fn fill_volumes(cluster: &FaultCluster, first_seed: u64) -> Result<()> {
     for (seed, volume) in (first_seed..).zip(VOLUMES) {
         cluster.connect_export(volume)?.write_at(0, &generate_data(seed, MIB))?;
+        wait_for_condition("the volume is detached", || Ok(cluster.show_volume(volume)?["attachment"].is_null()))?;
     }
     Ok(())
 }
