@@ -34,7 +34,8 @@ fn resize_with_replica_down_and_during_rebuild() -> Result<()> {
     scenario.kill_node(&backup)?;
     resize_volume(&scenario, 64 * MIB)?;
     use_new_space(&mut scenario, 64 * MIB)?;
-    let refusal = old_client.write_at(40 * MIB, &[1; 512]);
+    assert!(old_client.read_at(64 * MIB - 5000, 5000)? == generate_data(64 * MIB, 5000));
+    let refusal = old_client.write_at(64 * MIB, &[1; 512]);
     assert!(matches!(refusal, Err(ClientError::RequestFailed { error_code: ENOSPC })), "{refusal:?}");
     scenario.check_refusal(&["volume", "resize", VOLUME, "--size", "32MiB"], "can only grow")?;
     scenario.check_refusal(&["volume", "resize", VOLUME, "--size", "17TiB"], "at most 16 TiB")?;
