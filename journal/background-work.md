@@ -43,7 +43,7 @@ work occupies the thread for at most 0.1 ms at a time, it adds at most about 0.4
 ## Results
 
 One run per row on a 32-core virtual machine, without LTO, with the ungated copy, the proof from checksums, the known link capacity and the transfer threads.
-Phases had 4 or 5 s, volumes 2 GiB or 40 MiB. Only the last two rows are valid: the others had 1 to 4% of steal. Milliseconds are the p99 of all writes.
+Phases had 4 or 5 s, volumes 2 GiB or 40 MiB. The first four rows had 0.9 to 2.3% of steal, and A phases that differ too much for a ratio. Milliseconds are the p99 of all writes.
 
 | Case | A, A, floor, rebuild in ms | Speed |
 |---|---|---|
@@ -62,6 +62,17 @@ Phases had 4 or 5 s, volumes 2 GiB or 40 MiB. Only the last two rows are valid: 
   would remove the whole class, and was built and reverted: the new order of requests exceeded a space bound and a memory bound of the store's tests by 1%. The space
   bound is also exceeded without it, with one of eight other seeds.
 - With one core per server, the slowest writes waited 2.5 ms for the backup's thread to get that core. A lower priority for the other threads is untried.
+
+At eb635852, with the quota, one run each. None is valid: the storms had too few writes, and `single-loaded` had 2.5% of steal. Milliseconds are the worst group's p99.
+
+| Case | A, A, floor, rebuild in ms | p99 ratio | Speed |
+|---|---|---|---|
+| `single-loaded`, 2 GiB | 7.8, 7.0, 5.1, 3.8 | The reference is inflated | 561 MB/s |
+| `storm-fifo`, 40 MiB | 2.9, 2.8, 5.0, 7.5 | 2.67 | 1.32 times the limit |
+| `storm-disk`, 64 MiB | 1.8, 1.8, 2.4, 22.3 | **12.5** | 1.12 times the limit |
+
+**The quota is not enough.** The p99 of all writes was 14 ms instead of 23, and 3 to 61 ms by second. A guess: short bursts stall once, which sets no limit, and later
+stalls refute a right one. The removed estimator was never measured in this case on an idle machine, so it may have done better. A configured disk capacity is untried.
 
 ## CPU time in the simulator
 
