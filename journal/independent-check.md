@@ -351,7 +351,7 @@ The binaries were development builds on a machine with about three runnable thre
 | ad07f6ea | 160,863 | 71 | Passed. A further run, of `scripts/check-history 18 9296`, was stopped after 11 faults and stalled proofs |
 | 0811c2d7, before its rebase | 53,172 | 16 | Passed |
 | 31353c53, with block devices | 239,663 | 18 | That seed again. The histories and replicas passed, and the event check failed |
-| eb635852, before its rebase | 82,203 | 60 | Passed |
+| eb635852, before its rebase | 126,128 | 97 | Passed |
 
 | Finding | Outcome |
 |---|---|
