@@ -14,8 +14,9 @@ use tokio::time::{sleep, timeout};
 
 use self::guest::Guest;
 use crate::admin::{Client, format_rebuild, verify_volume};
-use crate::local::{Lifetime, LocalCluster, Settings};
+use crate::local::{LocalCluster, Settings};
 use crate::output::{Format, format_bytes, print_line};
+use crate::process::Lifetime;
 use crate::signals::watch_termination;
 
 const VOLUME_NAME: &str = "demo";

@@ -3,21 +3,17 @@
 mod addresses;
 mod cluster;
 mod files;
-pub mod process;
 mod readiness;
 mod state;
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
 
 pub use self::cluster::LocalCluster;
-pub use self::process::Lifetime;
 pub use self::state::Settings;
 use crate::output::{create_spinner, print_verbatim};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+use crate::process::{Lifetime, POLL_INTERVAL};
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {

@@ -13,6 +13,7 @@ mod local;
 mod logging;
 mod node;
 mod output;
+mod process;
 mod replica;
 mod signals;
 

@@ -235,8 +235,7 @@ mod tests {
 
         let error = decode_state(&[&[7, 0x98, field_count, 23], fields].concat()).unwrap_err().to_string();
         assert!(error.contains("cluster_version=23 is outside supported_versions=5..="), "{error}");
-        let error =
-            decode_state(&[&[7, 0x98, 255, 5], fields, &vec![0xf6; usize::from(254 - field_count)], &[1]].concat());
+        let error = decode_state(&[&[7, 0x98, field_count + 1, 5], fields, &[1]].concat());
         assert!(error.unwrap_err().to_string().contains("a field or a variant"));
     }
 }

@@ -11,8 +11,8 @@ use tervol_device::{Device, Driver, is_mapper_running};
 use tervol_protocol::{ExportMode, ExportName, SNAPSHOT_SEPARATOR, format_snapshot_name};
 
 use super::Client;
-use crate::local::process::{Lifetime, Process};
 use crate::output::{Format, format_table, print_line};
+use crate::process::{Lifetime, Process};
 
 const MAPPER_LOG_PATH: &str = "/run/tervol-mapper.log";
 /// Serializes the commands of one machine, so that none supersedes the token of another.

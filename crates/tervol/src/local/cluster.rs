@@ -13,11 +13,11 @@ use tervol_transport::Role;
 
 use super::addresses::{get_socket_directory, reserve_subnet};
 use super::files::{CLIENT_CONFIG_FILE, generate_files, get_socket_path};
-use super::process::{Lifetime, Process};
 use super::readiness::{wait_for_cluster, wait_for_node};
 use super::state::{ClusterState, Settings};
 use crate::admin::Client;
 use crate::files::{CLUSTER_STATE_FILE, replace_file};
+use crate::process::{Lifetime, Process};
 
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A killed process exits only after its disk requests have completed.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use tervol_transport::Role;
 
 use super::addresses::{MAX_CONTROLLER_COUNT, MAX_GATEWAY_COUNT, MAX_SERVER_COUNT, METRICS_PORT, get_node_ip};
-use super::process::Process;
 use crate::node::parse_failure_timeout;
+use crate::process::Process;
 
 const DEFAULT_CONTROLLER_COUNT: u8 = 3;
 const DEFAULT_SERVER_COUNT: u8 = 4;

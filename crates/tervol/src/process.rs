@@ -1,4 +1,4 @@
-//! Node processes that outlive the command that started them.
+//! Processes that outlive the command that started them.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal, setsid};
 
-use super::POLL_INTERVAL;
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Lifetime {
