@@ -23,6 +23,9 @@ Model testers and model fixers noted these. None has a test.
 - In two recorded histories with many creations and deletions, rebalancing had not ended after 110 s.
 - With 1,024 descriptors and 238 retained volumes, about every fifth cycle of a clone and its deletion took 3.5 to 6 s.
 - After an upgrade from node protocol 3 in a container with a time offset, a guest's write hung. That run was not repeated after [the fix for boot IDs](container-restart-counted-as-reboot.md).
+- Twice, after a benchmark had been killed at its time limit, a `backup` command of the next run exited with 1, and its message was lost. A full disk is a guess.
+- In one simulation on an unmerged commit, a set of two elected no primary for 150 s, after its primary had restarted with an older disk during a change of the controllers' leader.
+  A volume lock is the likely cause. Seed 71001090 no longer produces that run.
 
 ## Reproduced, without a test
 
@@ -34,6 +37,8 @@ These are the cases that fixes have left open, beyond the [known issues](../../d
 
 ### Stalls
 
+- The traffic balancer can hand a degraded volume back and forth once per cooldown, and each time ends its rebuild session.
+- Above about 65,000 separate restored runs in one snapshot, a clone's replica can still be promoted with blocks that it cannot read.
 - Snapshot reads [wait for the controllers](reader-missed-new-members.md) if those fail just after a new member has joined, and it becomes the primary.
 - A catch-up on a full server [waits for space](catch-up-used-whole-reserve.md) although its result would fit.
 - [One replica file that cannot be opened](unopenable-replica-file.md) stops its server's start.
