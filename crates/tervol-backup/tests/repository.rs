@@ -247,12 +247,17 @@ fn resume_without_transferring_finished_packs_again() -> Result<()> {
         Ok(())
     });
     assert!(result.is_err() && fixture.repository.load_catalog()?.find_complete_backup(&backup.name).is_err());
-    let first_bytes = fixture.repository.take_uploaded_bytes();
+    assert_eq!(fixture.list_data_files().len(), 3);
     let partial_path = format!("{}#1", fixture.list_data_files()[0].display());
     fs::write(&partial_path, "partial")?;
     assert_eq!(fixture.prune_backups(1, &[])?.deleted_bytes, 0);
+    // Any of the four packs can be the missing one, and their compressed sizes differ.
+    let count_stored_bytes =
+        || list_files(fixture.directory.path()).iter().map(|path| path.metadata().unwrap().len()).sum::<u64>();
+    let stored_bytes = count_stored_bytes();
+    fixture.repository.take_uploaded_bytes();
     let backup = fixture.upload_backup(&backup, &|| Ok(()))?;
-    assert!(fixture.repository.take_uploaded_bytes() < first_bytes / 2);
+    assert_eq!(fixture.repository.take_uploaded_bytes(), count_stored_bytes() - stored_bytes);
     fixture.prune_backups(1, &[])?;
     assert!(!fs::exists(partial_path)?);
 
