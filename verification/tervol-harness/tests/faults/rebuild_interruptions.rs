@@ -156,6 +156,9 @@ fn leak_nothing_over_hundreds_of_aborted_rebuilds() -> Result<()> {
     let (nodes, mut session_ids) = (scenario.list_node_names("server")?, HashSet::new());
     let measure_nodes = || map_in_parallel(&nodes, |node| scenario.measure_resources(node));
     let mut usages = Vec::new();
+    let survivors = [&scenario.primary, &scenario.backups[0]];
+    let sum_counter = |counter| survivors.iter().map(|node| scenario.get_counter(node, counter)).sum::<Result<u64>>();
+    let initial_election_count = sum_counter("elections_won")?;
     for round in 1..=ROUND_COUNT {
         let new_ids = wait_until(TIMEOUT, || {
             let rebuilds = scenario.list_volume_statuses()?.into_iter().flat_map(|status| status.rebuilds);
@@ -170,7 +173,12 @@ fn leak_nothing_over_hundreds_of_aborted_rebuilds() -> Result<()> {
         }
         scenario.get_proxy().reset_connections(learner);
     }
-    scenario.wait_for_counter(&scenario.primary, "rebuilds_interrupted", (ROUND_COUNT * VOLUME_COUNT) as u64)?;
+    // A primary can move to the other survivor, which also aborts its session.
+    wait_until(TIMEOUT, || {
+        let abort_count = sum_counter("rebuilds_interrupted")? + sum_counter("elections_won")? - initial_election_count;
+        ensure!(abort_count >= (ROUND_COUNT * VOLUME_COUNT) as u64, "abort_count={abort_count}");
+        Ok(())
+    })?;
     for (node, (before, after)) in nodes.iter().zip(usages[0].iter().zip(&usages[1])) {
         eprintln!("node={node} before={before:?} after={after:?}");
         // Each replica opens its data and index files at its first checkpoint.
