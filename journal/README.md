@@ -154,6 +154,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`server drain` and `server remove` ignored replicas that cannot move](bugs/drain-ignored-replicas-that-cannot-move.md)
 - [`server drain` waited for an offline server without naming it](bugs/drain-named-no-offline-server.md)
 - [Drains that never ended](bugs/drains-that-never-end.md)
+- [An election omitted a write that a guest had read](bugs/election-omitted-write-that-was-read.md)
 - [A start without the disk ended an election's wait, and old data was served](bugs/election-ignored-an-absent-disk.md)
 - [After 3 s, an election trusted a restarted replica that had lost saved writes](bugs/election-trusted-a-restarted-replica.md)
 - [The status did not say how to end an election's wait](bugs/election-wait-not-explained.md)

@@ -34,6 +34,7 @@ fn answer_message(
                 GuestRequestBody::Operation { sequence, operation } => GuestReplyBody::Completed {
                     reply_sequence: sequence,
                     sequence,
+                    saved_lsn: Default::default(),
                     result: Ok(build_output(operation, LineageId(volume_id.0), zeros)),
                 },
             };

@@ -11,9 +11,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Attachment, AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, Message,
-    NetworkOutput, NodeId, OperationOutput, PeerMonitor, Position, StreamId, Timestamp, VolumeConfig, VolumeSummary,
+    Attachment, AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, Lsn,
+    Message, NetworkOutput, NodeId, OperationOutput, PeerMonitor, Position, StreamId, Timestamp, VolumeConfig,
+    VolumeSummary,
 };
 
 use self::admission::ProbeState;
@@ -51,6 +53,7 @@ pub(crate) struct AttachedVolume {
     flow: FlowControl,
     /// At most one for each connection in its handshake.
     size_queries: VecDeque<SizeQuery>,
+    /// No answer to a client depends on a later record. A read can return a write whose own reply was lost.
     last_saved: Position,
     /// `None` during an election.
     primary: Option<NodeId>,
@@ -243,14 +246,17 @@ impl AttachedVolume {
                 self.handle_size(QueryId(query_id), size_bytes, outputs)
             }
             (GuestReplyBody::Waiting, _) => self.detector.record_liveness(now),
-            (GuestReplyBody::Completed { reply_sequence, sequence, result }, StreamState::Open { reply_count, .. })
-                if reply_sequence > *reply_count =>
-            {
+            (
+                GuestReplyBody::Completed { reply_sequence, sequence, saved_lsn, result },
+                StreamState::Open { reply_count, .. },
+            ) if reply_sequence > *reply_count => {
                 let has_gap = reply_sequence > *reply_count + 1;
                 *reply_count = reply_sequence;
                 self.detector.record_completion(now);
-                if let Ok(OperationOutput::Saved(position)) = result {
-                    self.last_saved = self.last_saved.max(position);
+                let is_ignored = mutation::is_enabled(Mutation::IgnorePositionOfRead)
+                    && matches!(result, Ok(OperationOutput::Blocks(_)));
+                if saved_lsn > Lsn(0) && !is_ignored {
+                    self.last_saved = self.last_saved.max(Position { epoch: stream_id.epoch, lsn: saved_lsn });
                 }
                 // The reply after a gap is still a valid answer.
                 self.finish_operation(now, sequence, result, outputs);

@@ -104,6 +104,8 @@ pub enum GuestReplyBody {
     Completed {
         reply_sequence: u64,
         sequence: u64,
+        /// A saved record of the stream's epoch. `result` depends on no later one. Zero for a standby.
+        saved_lsn: crate::Lsn,
         result: Result<OperationOutput, OperationError>,
     },
     Pong {

@@ -31,6 +31,7 @@ pub enum Mutation {
     SkipVoterWait,
     AssumeCleanStop,
     IgnoreGatewayPosition,
+    IgnorePositionOfRead,
     IgnoreWalRevision,
     RejoinWithoutLog,
     SkipOldDiskCheck,

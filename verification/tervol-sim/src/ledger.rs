@@ -38,6 +38,12 @@ pub(crate) struct Ledger {
     predecessors: BTreeMap<Epoch, Position>,
     /// The acknowledged write with the highest LSN.
     pub last_saved: Position,
+    /// The last one whose acknowledgment a gateway or the controller has not discarded.
+    pub last_accepted: Position,
+    /// The last election in which a gateway has reported its position.
+    pub gateway_report_epoch: Epoch,
+    /// The last such election with a restarted voter on a damaged disk. It may omit writes after `last_accepted`.
+    pub damaged_election_epoch: Epoch,
     /// Whether the last recovery plan stated that acknowledged writes may be lost.
     pub is_loss_accepted: bool,
     /// The last saved write, if the next recovery must keep it and all earlier ones whatever its plan states.
@@ -84,6 +90,12 @@ impl Ledger {
 
     pub fn find_last_election(&self) -> Option<(Epoch, Position)> {
         self.predecessors.last_key_value().map(|(epoch, predecessor)| (*epoch, *predecessor))
+    }
+
+    /// Returns the end of the last elected log, if that is of a later epoch than `position` and lacks it.
+    pub fn find_election_without(&self, position: Position) -> Option<Position> {
+        let (epoch, last) = self.find_last_election()?;
+        (epoch > position.epoch && !self.is_in_log(position, last)).then_some(last)
     }
 
     /// Returns the position of `lsn` in the log that ends at `last`.

@@ -20,7 +20,7 @@ pub(super) struct Election {
     /// Since when some member could be elected.
     electable_since: Option<Timestamp>,
     pending_clone_since: Option<Timestamp>,
-    /// The holder's last saved write, as it reported it in the election of an epoch.
+    /// The last record on which an answer of the holder depends, as it reported it in the election of an epoch.
     pub saved_position: Option<(Epoch, AttachmentGeneration, Position)>,
 }
 
@@ -119,8 +119,8 @@ impl Election {
         Some((Command::Elect { winner, reports: self.reports.values().copied().collect() }, vec![reservation]))
     }
 
-    /// Returns whether a quorum of `reports` has every saved record, even if their logs have lost their ends. A registration
-    /// has checked each WAL through its recorded position, and the holder knows its own writes.
+    /// Returns whether a quorum of `reports` has every record that a client has seen, even if their logs have lost their ends. A registration
+    /// has checked each WAL through its recorded position, and the holder knows what it has answered.
     fn has_all_saved_records(&self, view: &VolumeView) -> bool {
         let is_wal_checked = |replica_id: &ReplicaId| {
             let server_id = view.record.find_server(*replica_id).expect("a valid report is from a member");
@@ -135,7 +135,8 @@ impl Election {
                     && (self.reports.values().any(|report| report.position >= position)
                         || mutation::is_enabled(Mutation::IgnoreGatewayPosition))
             });
-        has_guest_writes && self.reports.keys().all(is_wal_checked)
+        // A standby may have read a write whose reply the holder has not received.
+        has_guest_writes && view.config.standby.is_none() && self.reports.keys().all(is_wal_checked)
     }
 
     /// Returns the reports of the members that are known to hold every committed record.

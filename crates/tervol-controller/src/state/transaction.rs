@@ -192,6 +192,7 @@ impl Transaction<'_> {
             let config = &record.config;
             (previous.attachment, previous.snapshot_operation, previous.pending_size_bytes, &previous.members)
                 == (config.attachment, config.snapshot_operation, config.pending_size_bytes, &config.members)
+                && previous.standby == config.standby
         };
         if record.activity_revision.is_none() || !previous_config.as_ref().is_some_and(has_same_activity) {
             record.activity_revision = Some(record.config.revision);

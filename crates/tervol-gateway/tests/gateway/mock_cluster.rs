@@ -145,11 +145,9 @@ impl MockCluster {
             }
             GuestRequestBody::Operation { sequence, operation } if sequence == count + 1 => {
                 self.request_count = Some(sequence);
-                GuestReplyBody::Completed {
-                    reply_sequence: sequence,
-                    sequence,
-                    result: self.execute_operation(operation),
-                }
+                let result = self.execute_operation(operation);
+                let saved_lsn = if self.last_saved.epoch == self.config.epoch { self.last_saved.lsn } else { Lsn(0) };
+                GuestReplyBody::Completed { reply_sequence: sequence, sequence, saved_lsn, result }
             }
             _ => {
                 self.request_count = None;

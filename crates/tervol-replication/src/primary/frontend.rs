@@ -171,6 +171,7 @@ impl Frontend {
             stream.state = StreamState::Open;
             stream.send(context, GuestReplyBody::Opened);
         }
+        stream.saved_lsn = saved_lsn;
         self.writes.send_replies(context, stream, saved_lsn);
         self.reads.start_and_answer_reads(local, context, stream, saved_lsn, confirmed_probe_sequence);
     }

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    GatewayShard, GuestReply, GuestReplyBody, Lane, LatencyKind, Message, NodeId, Operation, OperationError,
+    GatewayShard, GuestReply, GuestReplyBody, Lane, LatencyKind, Lsn, Message, NodeId, Operation, OperationError,
     OperationOutput, ShardIndex, StreamId, Timestamp, VolumeConfig, VolumeId,
 };
 
@@ -46,6 +46,8 @@ pub(super) struct Stream {
     pub state: StreamState,
     pub request_count: u64,
     pub reply_count: u64,
+    /// Every reply carries it.
+    pub saved_lsn: Lsn,
     gateway: GatewayShard,
     volume_id: VolumeId,
     /// The kind and the arrival time of each unanswered read and write, by request sequence.
@@ -60,6 +62,7 @@ impl Stream {
             state: StreamState::Opening,
             request_count: 0,
             reply_count: 0,
+            saved_lsn: Lsn(0),
             gateway,
             volume_id,
         }
@@ -107,6 +110,7 @@ impl Stream {
             context.server.counters.guest_latency.record_latency(kind, latency);
         }
         self.reply_count += 1;
-        self.send(context, GuestReplyBody::Completed { reply_sequence: self.reply_count, sequence, result });
+        let (reply_sequence, saved_lsn) = (self.reply_count, self.saved_lsn);
+        self.send(context, GuestReplyBody::Completed { reply_sequence, sequence, saved_lsn, result });
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::Rng;
 use tervol_controller::{Command, VolumeChange};
 use tervol_protocol::{
-    BLOCK_BYTES, ConfigVersion, ControlRequest, GuestReplyBody, Lsn, Message, OperationOutput, Position,
+    BLOCK_BYTES, ConfigVersion, ControlRequest, GuestReply, GuestReplyBody, Lsn, Message, OperationOutput, Position,
     PrimaryMessage, Record, ReplicaId, ReplicaLocation, VerifyOutcome, VolumeConfig, VolumeId,
 };
 
@@ -107,6 +107,10 @@ impl Simulation {
                     let version = self.checker.sole_member_proposals.entry(proposal.volume_id).or_default();
                     *version = proposal.config_version.max(*version);
                 }
+                ControlRequest::SavedPosition { volume_id, epoch, .. } => {
+                    let ledger = self.get_ledger(*volume_id);
+                    ledger.gateway_report_epoch = ledger.gateway_report_epoch.max(*epoch);
+                }
                 ControlRequest::SnapshotReport(report) => {
                     if let Err(violation) = self.check_snapshot_report(report) {
                         self.report_violation(violation);
@@ -118,6 +122,29 @@ impl Simulation {
                 _ => {}
             },
             _ => {}
+        }
+    }
+
+    /// Sees every reply that a gateway does not discard.
+    pub(super) fn observe_accepted_reply(&mut self, reply: &GuestReply) {
+        let saved = match reply.body {
+            GuestReplyBody::Completed { result: Ok(OperationOutput::Saved(position)), .. } => position,
+            GuestReplyBody::Completed { saved_lsn: lsn @ Lsn(1..), .. } => {
+                Position { epoch: reply.stream_id.epoch, lsn }
+            }
+            _ => return,
+        };
+        self.observe_accepted_record(reply.volume_id, saved);
+    }
+
+    pub(super) fn observe_accepted_record(&mut self, volume_id: VolumeId, saved: Position) {
+        let ledger = self.get_ledger(volume_id);
+        if saved.epoch < ledger.lost_before_epoch {
+            return;
+        }
+        ledger.last_accepted = ledger.last_accepted.max(saved);
+        if let Some(last) = ledger.find_election_without(saved) {
+            self.report_violation(Violation::SavedWriteLost { volume_id, saved, last });
         }
     }
 
@@ -152,10 +179,13 @@ impl Simulation {
         let is_audited = self.random.random_bool(self.config.audit_probability);
         self.count_state(if is_superseded { "writes_saved_by_superseded_primaries" } else { "saved_writes" });
         let ledger = self.get_ledger(volume_id);
-        if let Some((_, last)) = ledger.find_last_election().filter(|(epoch, _)| *epoch > position.epoch)
-            && !ledger.is_in_log(position, last)
-        {
-            return Err(Violation::SavedWriteLost { volume_id, saved: position, last });
+        if let Some(last) = ledger.find_election_without(position) {
+            let may_be_discarded = position.epoch < ledger.damaged_election_epoch;
+            return if may_be_discarded {
+                Ok(())
+            } else {
+                Err(Violation::SavedWriteLost { volume_id, saved: position, last })
+            };
         }
         ledger.last_saved = std::cmp::max_by_key(ledger.last_saved, position, |position| position.lsn);
 
@@ -231,8 +261,19 @@ impl Simulation {
                 self.statistics.add_count("elections_among_four_members", u64::from(config.members.len() == 4));
                 self.statistics.add_count("elections_by_one_report", u64::from(reports.len() == 1));
                 self.checker.proof_histories.retain(|replica_id, _| config.find_learner(*replica_id).is_none());
+                let has_damaged_voter = reports.iter().filter(|report| !report.is_confirmed).any(|report| {
+                    let voter = previous.find_member(report.replica_id).expect("a report is from a member");
+                    let server = &self.servers[self.find_server(&voter.location)];
+                    server.is_corrupted || server.replacement_time.is_some()
+                });
                 let ledger = self.get_ledger(volume_id);
                 ledger.record_election(winner.epoch, winner.position);
+                if has_damaged_voter && ledger.gateway_report_epoch == winner.epoch {
+                    ledger.damaged_election_epoch = winner.epoch;
+                    if !ledger.is_in_log(ledger.last_saved, winner.position) {
+                        ledger.last_saved = ledger.last_accepted;
+                    }
+                }
                 let saved = ledger.last_saved;
                 let last = winner.position;
                 if !ledger.is_in_log(saved, last) {

@@ -15,7 +15,7 @@ use tervol_protocol::{
 };
 
 use super::guests::build_default_process;
-use super::{Input, Simulation, advance_node, get_volume_name};
+use super::{Input, Simulation, advance_node, deliver_input, get_volume_name};
 use crate::content::{find_cell, generate_content, get_cell_bytes};
 use crate::history::OperationKind;
 use crate::{Address, Client, CrashKind, OperationId, Violation, WriteId};
@@ -298,10 +298,18 @@ impl Simulation {
         inputs: &VecDeque<Input>,
     ) -> Timestamp {
         let is_for_other_shard = |input: &Input| matches!(input, Input::Message(Address::Server(_), (index, _)) if *index != Some(shard_index));
-        let inputs = inputs.iter().filter(|input| !is_for_other_shard(input)).cloned();
         let index = shard_index.get_index();
-        let (deadline, mut outputs) =
-            advance_node(&mut self.gateways[gateway].shards[index], now, &self.node_ids, inputs);
+        for input in inputs.iter().filter(|input| !is_for_other_shard(input)) {
+            let core = &mut self.gateways[gateway].shards[index];
+            let stale_reply_count = core.get_counters().stale_replies;
+            deliver_input(core, now, &self.node_ids, input.clone());
+            if let Input::Message(_, (_, Message::GuestReply(reply))) = input
+                && core.get_counters().stale_replies == stale_reply_count
+            {
+                self.observe_accepted_reply(reply);
+            }
+        }
+        let (deadline, mut outputs) = advance_node(&mut self.gateways[gateway].shards[index], now, &self.node_ids, []);
         outputs.extend(self.poll_gateway_report(gateway, now));
         while let Some(event) = self.gateways[gateway].shards[index].poll_event() {
             match event {

@@ -75,7 +75,8 @@ impl Simulation {
     /// Lets a scenario continue after its faults have caused [`Violation::SavedWriteLost`].
     pub fn accept_lost_writes(&mut self, volume: usize) {
         self.clear_violation();
-        self.get_ledger(self.get_volume_config(volume).volume_id).last_saved = Default::default();
+        let ledger = self.get_ledger(self.get_volume_config(volume).volume_id);
+        (ledger.last_saved, ledger.last_accepted) = Default::default();
     }
 
     /// Acts as the operator who has exported them.

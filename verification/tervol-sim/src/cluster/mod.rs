@@ -378,6 +378,17 @@ impl Simulation {
     }
 }
 
+fn deliver_input(node: &mut impl Node, now: Timestamp, node_ids: &BTreeMap<Address, NodeId>, input: Input) {
+    match input {
+        Input::Message(source, (shard_index, message)) => {
+            let source = node_ids[&source];
+            node.handle_message(now, shard_index.map_or(source, |index| source.with_gateway_shard(index)), message)
+        }
+        Input::PartialMessage(source) => node.handle_partial_message(now, node_ids[&source]),
+        Input::Disconnect(peer) => node.handle_disconnect(now, node_ids[&peer]),
+    }
+}
+
 /// Passes `inputs` to `node` and advances it. Returns its deadline and what it sends.
 fn advance_node(
     node: &mut impl Node,
@@ -385,16 +396,7 @@ fn advance_node(
     node_ids: &BTreeMap<Address, NodeId>,
     inputs: impl IntoIterator<Item = Input>,
 ) -> (Timestamp, Vec<NetworkOutput>) {
-    for input in inputs {
-        match input {
-            Input::Message(source, (shard_index, message)) => {
-                let source = node_ids[&source];
-                node.handle_message(now, shard_index.map_or(source, |index| source.with_gateway_shard(index)), message)
-            }
-            Input::PartialMessage(source) => node.handle_partial_message(now, node_ids[&source]),
-            Input::Disconnect(peer) => node.handle_disconnect(now, node_ids[&peer]),
-        }
-    }
+    inputs.into_iter().for_each(|input| deliver_input(node, now, node_ids, input));
     let deadline = node.advance(now);
     (deadline, std::iter::from_fn(|| node.poll_network_output()).collect())
 }

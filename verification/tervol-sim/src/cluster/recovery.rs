@@ -180,7 +180,7 @@ impl Simulation {
         let ledger = self.checker.ledgers.get_mut(&config.volume_id).expect("the volume has a ledger");
         if ledger.is_loss_accepted && ledger.lost_before_epoch < recovery.epoch {
             ledger.lost_before_epoch = recovery.epoch;
-            ledger.last_saved = Position::default();
+            (ledger.last_saved, ledger.last_accepted) = Default::default();
         }
         if ledger.recovery.is_none_or(|(epoch, _)| epoch < recovery.epoch) {
             ledger.recovery = Some((recovery.epoch, AttachmentGeneration(config.revision.0)));

@@ -102,7 +102,9 @@ impl Simulation {
             self.checker.snapshots.creation_reports.entry(report.operation_id).or_insert_with(|| report.clone());
         }
         let is_first = self.checker.snapshots.reported_operations.insert((report.epoch, report.operation_id));
-        position.filter(|_| is_first).map_or(Ok(()), |position| self.check_acknowledgment(report.volume_id, position))
+        let Some(position) = position.filter(|_| is_first) else { return Ok(()) };
+        self.observe_accepted_record(report.volume_id, position);
+        self.check_acknowledgment(report.volume_id, position)
     }
 
     pub(super) fn check_snapshot_change(

@@ -169,6 +169,9 @@ define_mutation_tests! {
     remove_gateway_position: IgnoreGatewayPosition {
         (crate::outages::wait_for_write_that_gateway_has_saved, SavedWriteLost { .. });
     }
+    remove_position_of_read: IgnorePositionOfRead {
+        (crate::outages::wait_for_write_that_guest_has_read, SavedWriteLost { .. });
+    }
     remove_wal_revision: IgnoreWalRevision {
         (crate::outages::wait_for_unrecorded_snapshot, SavedWriteLost { .. });
     }

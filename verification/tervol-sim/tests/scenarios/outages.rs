@@ -1,7 +1,7 @@
 //! All members stop together, and the primary A stays absent.
 
 use tervol_sim::Address::{Controller, Server};
-use tervol_sim::{Client, CrashKind, Simulation, SimulationConfig};
+use tervol_sim::{Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
 
@@ -10,6 +10,9 @@ define_tests!(
     resume_with_position_of_gateway,
     resume_on_request,
     wait_for_write_that_gateway_has_saved,
+    wait_for_write_that_guest_has_read,
+    resend_write_whose_reply_was_lost,
+    resume_with_position_of_reading_gateway,
     wait_for_write_of_detached_volume,
     wait_for_unrecorded_snapshot,
     wait_for_snapshot_on_disk_that_was_absent,
@@ -73,6 +76,16 @@ fn resume_with_position_of_gateway(seed: u64) -> Outcome {
     check_election(simulation)
 }
 
+fn resume_with_position_of_reading_gateway(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_cluster(SimulationConfig::new(seed))?;
+    detach_volume(&mut simulation, client)?;
+    let client = simulation.attach_volume(0, 0, false)?;
+    simulation.run_for(TIMEOUT / 6)?;
+    simulation.read_block(client, 0)?;
+    restart_backups(&mut simulation, members, cut_power)?;
+    check_election(simulation)
+}
+
 fn resume_on_request(seed: u64) -> Outcome {
     let (mut simulation, _, members) = start_recorded_cluster(seed)?;
     simulation.crash_gateway(0, CrashKind::PowerLoss);
@@ -116,6 +129,36 @@ fn create_snapshot(simulation: &mut Simulation, _: Client) -> Outcome {
 
 pub fn wait_for_write_that_gateway_has_saved(seed: u64) -> Outcome {
     roll_back_backup(seed, false, |simulation, client| simulation.write_block(client, 1).map(drop))
+}
+
+pub fn wait_for_write_that_guest_has_read(seed: u64) -> Outcome {
+    roll_back_backup(seed, false, |simulation, client| {
+        let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::GuestSaved);
+        let old_value = simulation.read_block(client, 1)?;
+        simulation.submit_write(client, get_block_bytes(1));
+        simulation.wait_for_kind(MessageKind::GuestSaved)?;
+        assert_ne!(simulation.read_block(client, 1)?, old_value);
+        let primary = simulation.find_primary(0).expect("no election has started");
+        simulation.crash_server(primary, CrashKind::PowerLoss);
+        simulation.disable_rule(rule);
+        Ok(())
+    })
+}
+
+/// No client has seen the write, so the election needs no copy of it.
+fn resend_write_whose_reply_was_lost(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [_, b, c]) = start_recorded_cluster(seed)?;
+    let rules = [simulation.drop_appends_to(c), simulation.intercept_kind(RuleAction::Drop, MessageKind::GuestSaved)];
+    simulation.cut_both_directions(Server(b), Controller);
+    let (old_disk, old_value) = (simulation.snapshot_disk(b), simulation.read_block(client, 1)?);
+    simulation.submit_write(client, get_block_bytes(1));
+    simulation.wait_for_kind(MessageKind::GuestSaved)?;
+    simulation.restore_disk(b, &old_disk);
+    restart_backups(&mut simulation, members, cut_power)?;
+    rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
+    simulation.wait_for_kind(MessageKind::GuestSaved)?;
+    assert_ne!(simulation.read_block(client, 1)?, old_value);
+    simulation.finish().map(drop)
 }
 
 fn wait_for_write_of_detached_volume(seed: u64) -> Outcome {

@@ -101,7 +101,8 @@ mod tests {
             let body = GuestRequestBody::Operation { sequence, operation: Operation::Read { offset: 0, length: 1 } };
             messages.push((time, Message::GuestRequest(GuestRequest { volume_id, stream_id, body })));
             let result = Err(OperationError::Unreadable);
-            let body = GuestReplyBody::Completed { reply_sequence: sequence, sequence, result };
+            let body =
+                GuestReplyBody::Completed { reply_sequence: sequence, sequence, saved_lsn: Default::default(), result };
             let reply = Message::GuestReply(GuestReply { volume_id, stream_id, body });
             messages.push((time + Duration::from_micros(latency_us), reply));
         }
