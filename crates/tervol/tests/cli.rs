@@ -101,6 +101,24 @@ fn manage_volume_in_directory_with_long_path() {
     workspace.run_command("rebuild limits --max-rate 50MB --source-slots unlimited");
     let limits = workspace.read_json("rebuild limits");
     assert_eq!((&limits["max_bytes_per_second"], &limits["source_slots"]), (&50_000_000.into(), &Value::Null));
+    for (arguments, expected_capacity, expected_queues, expected_text) in [
+        ("--link-capacity 2GiB/s --priority-queues on", Value::from(2u64 << 30), true, "2.0 GiB/s"),
+        ("--priority-queues off", Value::from(2u64 << 30), false, "2.0 GiB/s"),
+        ("--link-capacity auto", Value::Null, false, "auto"),
+    ] {
+        let output = workspace.run_command(&format!("rebuild limits {arguments}"));
+        let capacity_text = output.lines().find_map(|line| line.strip_prefix("Link capacity:"));
+        assert_eq!(capacity_text.map(str::trim), Some(expected_text), "{output}");
+        let limits = workspace.read_json("rebuild limits");
+        assert_eq!(limits["link_bytes_per_second"], expected_capacity);
+        assert_eq!(limits["has_priority_queues"], expected_queues);
+        assert_eq!(limits["max_bytes_per_second"], 50_000_000);
+    }
+    for (capacity, expected) in
+        [("0", "link_bytes_per_second"), ("25Gb", "means bits"), ("100", "needs a unit"), ("unlimited", "or auto")]
+    {
+        workspace.assert_failure(&format!("rebuild limits --link-capacity {capacity}"), expected);
+    }
     let read_only_config = workspace.cluster_directory.join("client-read-only.toml");
     let refusal = workspace.create_command("volume delete db --config").arg(read_only_config).output().unwrap();
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("role does not permit"), "{refusal:?}");

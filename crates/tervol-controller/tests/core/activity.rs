@@ -131,3 +131,63 @@ fn warn_of_offline_gateway_that_holds_a_volume() {
     );
     assert!(list_warnings(&fixture).is_empty());
 }
+
+/// The degraded volume's primary always has a busy neighbor that does not hand over, so the other survivor always sends less.
+#[test]
+fn hand_over_a_rebuilding_volume_only_once() {
+    let (mut fixture, [primary, backup, dead]) = Fixture::with_volume(4);
+    let gateway_id = GatewayId::from_name(NAME);
+    let gateway = NodeId::Gateway(gateway_id);
+    fixture.commit(Command::AddGrant { gateway_id, gateway: NAME.into(), pattern: "*".into() });
+    fixture.attach(gateway, 1, true).unwrap().unwrap();
+    for request_id in 2..10 {
+        let name = format!("neighbor-{request_id}");
+        fixture.create_volume(&name).unwrap();
+        let (instance, lock_token, token, released_generation) = Default::default();
+        let (boot_id, is_forced) = (BootId(1), false);
+        fixture.deliver(
+            gateway,
+            ControlRequest::Attach {
+                boot_id,
+                request_id,
+                name,
+                is_forced,
+                instance,
+                lock_token,
+                token,
+                released_generation,
+            },
+        );
+    }
+    fixture.kill_server(dead);
+    fixture.propose_members(&[primary, backup]);
+    fixture.run_for(REPLACEMENT_DELAY * 2);
+    let degraded_id = fixture.get_config().volume_id;
+    let mut handover_count = 0;
+    for _ in 0..2000 {
+        assert!(fixture.find_session().is_some());
+        let mut records = fixture.core.get_state().get_volumes().iter().filter(|(id, _)| **id != degraded_id);
+        let (&neighbor_id, _) = records
+            .find(|(_, record)| record.config.find_primary_location().map(|it| it.server_id) == fixture.find_primary())
+            .unwrap();
+        let volumes = [(degraded_id, 10 << 20), (neighbor_id, 20 << 20)]
+            .map(|(id, write_bytes)| (id, GuestActivity { write_count: 1, write_bytes, ..GuestActivity::default() }));
+        let (name, duration, volumes) = (NAME.into(), GATEWAY_REPORT_INTERVAL, volumes.into());
+        fixture.deliver(
+            gateway,
+            ControlRequest::GatewayReport(GatewayReport { name, duration, volumes, ..Default::default() }),
+        );
+        fixture.run_for(GATEWAY_REPORT_INTERVAL);
+        let preparation = std::mem::take(&mut fixture.sent).into_iter().find_map(|(_, command)| match command {
+            ControlCommand::PrepareHandover { volume_id, epoch, target } if volume_id == degraded_id => {
+                Some(ControlRequest::HandoverReady { volume_id, epoch, target })
+            }
+            _ => None,
+        });
+        if let Some(request) = preparation {
+            handover_count += 1;
+            fixture.send(fixture.find_primary().unwrap(), request);
+        }
+    }
+    assert_eq!((handover_count, fixture.find_primary()), (1, Some(backup)));
+}

@@ -41,7 +41,14 @@ impl TrafficBalancer {
 
     pub fn plan_handovers(&mut self, fleet: &Fleet) -> Vec<Handover> {
         let timeouts = &fleet.timeouts;
-        self.handover_times.retain(|_, time| fleet.now - *time < timeouts.balancing_interval * PINNED_ROUND_COUNT);
+        self.handover_times.retain(|volume_id, time| {
+            // A handover restarts the session, so a rebuild gets at most one, however long it takes and whenever it is interrupted.
+            let mut learners = fleet.state.get_volumes().get(volume_id).into_iter().flat_map(|it| &it.config.learners);
+            if learners.any(|learner| learner.session_id.is_some()) {
+                *time = fleet.now;
+            }
+            fleet.now - *time < timeouts.balancing_interval * PINNED_ROUND_COUNT
+        });
         // An evicted replica is a learner too.
         if fleet.iter_servers().all(|(_, record, _)| record.load.learner_count == 0) {
             self.handover_times.clear();
@@ -69,12 +76,9 @@ impl TrafficBalancer {
         let mut handovers = Vec::new();
         for (Reverse(rate), volume_id, source_id) in volumes.into_iter().take(MAX_EXAMINED_COUNT) {
             let get_rate = |server_id| servers.get(&server_id).map_or(0, |server| server.egress_rate);
-            // A handover restarts the session, so a rebuild gets at most one.
-            let learners = &fleet.state.get_volumes()[&volume_id].config.learners;
-            let has_session = learners.iter().any(|learner| learner.session_id.is_some());
             let source_rate = get_rate(source_id);
             if source_rate >= MIN_EGRESS_RATE
-                && self.handover_times.get(&volume_id).is_none_or(|time| fleet.now - *time >= cooldown && !has_session)
+                && self.handover_times.get(&volume_id).is_none_or(|time| fleet.now - *time >= cooldown)
                 && let Some(target_id) = find_target(fleet, volume_id, get_rate)
                 && (source_rate - rate).max(get_rate(target_id) + rate) <= source_rate / 100 * (100 - MIN_GAIN_PERCENT)
             {
