@@ -58,10 +58,12 @@ impl Link {
              ip link add {name}-in mtu {MTU} numtxqueues 1 numrxqueues 1 type veth \
                  peer name {name}-out mtu {MTU} numtxqueues 1 numrxqueues 1 netns {name}
              ip link set {name}-in gso_max_segs 1 master switch up
+             tc qdisc add dev {name}-in clsact
              echo {core_mask} > /run/sys/class/net/{name}-in/queues/rx-0/rps_cpus
              ip netns exec {name} sh -ec '
                  ip link set lo up
                  ip link set {name}-out gso_max_segs 1 up
+                 tc qdisc add dev {name}-out clsact
                  ip address add {ip}/24 dev {name}-out
                  echo {core_mask} > /sys/class/net/{name}-out/queues/rx-0/rps_cpus'"
         ))?;
@@ -75,10 +77,30 @@ impl Link {
     }
 
     /// Limits each direction.
+    ///
+    /// A shaper's timer stays on the core that last gave it a packet. So packets reach the shapers only after receive packet
+    /// steering, or else a sender's thread would take one interrupt for each packet of a busy link.
     pub fn limit_rate(&self, bytes_per_second: f64, queue: QueueDiscipline) -> Result<()> {
+        self.list_receiving_devices().iter().try_for_each(|(namespace_option, device)| {
+            let (tc_command, shaper) = (format!("tc {namespace_option}"), format!("{}-ifb", self.name));
+            run_script(&format!("ip {namespace_option} link add {shaper} mtu {MTU} up type ifb"))?;
+            add_shaper(&tc_command, &shaper, bytes_per_second, queue)?;
+            redirect_packets(&tc_command, device, "ingress", &shaper)
+        })
+    }
+
+    /// Also leaves a shared uplink.
+    pub fn remove_limits(&self) -> Result<()> {
+        self.list_receiving_devices().iter().try_for_each(|(namespace_option, device)| {
+            let command = format!("tc {namespace_option} filter delete dev {device}");
+            run_script(&format!("{command} ingress; {command} egress")).map(drop)
+        })
+    }
+
+    /// Returns both ends of the veth pair, each after the option of `ip` and `tc` that selects its namespace.
+    fn list_receiving_devices(&self) -> [(String, String); 2] {
         let name = &self.name;
-        add_shaper("tc", &format!("{name}-in"), bytes_per_second, queue)?;
-        add_shaper(&format!("tc -netns {name}"), &format!("{name}-out"), bytes_per_second, queue)
+        [(String::new(), format!("{name}-in")), (format!("-netns {name}"), format!("{name}-out"))]
     }
 
     /// Returns the bytes that the node has sent and received, headers included.
@@ -99,13 +121,13 @@ pub fn add_shared_uplink<'a>(
 ) -> Result<()> {
     run_script(&format!("ip link add uplink mtu {MTU} up type ifb"))?;
     add_shaper("tc", "uplink", bytes_per_second, queue)?;
-    links.try_for_each(|Link { name, .. }| {
-        let script = format!(
-            "tc qdisc add dev {name}-in clsact
-             tc filter add dev {name}-in egress protocol ip u32 match u32 0 0 action mirred egress redirect dev uplink"
-        );
-        run_script(&script).map(drop)
-    })
+    links.try_for_each(|Link { name, .. }| redirect_packets("tc", &format!("{name}-in"), "egress", "uplink"))
+}
+
+fn redirect_packets(tc_command: &str, device: &str, direction: &str, target_device: &str) -> Result<()> {
+    let action = format!("action mirred egress redirect dev {target_device}");
+    run_script(&format!("{tc_command} filter add dev {device} {direction} protocol ip u32 match u32 0 0 {action}"))
+        .map(drop)
 }
 
 fn add_shaper(tc_command: &str, device: &str, bytes_per_second: f64, queue: QueueDiscipline) -> Result<()> {

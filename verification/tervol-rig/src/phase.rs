@@ -32,6 +32,8 @@ pub struct Phase {
     pub steal_fraction: f64,
     /// By node name.
     pub usage: BTreeMap<String, Usage>,
+    /// What all servers received in each second, in MB. It shows a slow start or a long tail.
+    pub received_mb_by_second: Vec<f64>,
     /// Of any one rebuild.
     pub peak_retained_log_bytes: u64,
     /// How often `tervol status` named each bottleneck.
@@ -56,12 +58,20 @@ pub fn record_phase(
     let start_steal_seconds = testbed.cores.all.read_steal_seconds()?;
     let mut peak_retained_log_bytes = 0;
     let mut bottleneck_counts = BTreeMap::new();
+    let count_received_bytes =
+        || testbed.servers.iter().map(|server| Ok(server.link.read_byte_counts()?[1])).sum::<Result<f64>>();
+    let mut last_sample = (start_time, count_received_bytes()?);
+    let mut received_mb_by_second = Vec::new();
     while let Some(remaining_time) = timeout.checked_sub(start_time.elapsed()) {
         thread::sleep(POLL_INTERVAL.min(remaining_time));
         let summary = client.get_summary()?;
         for rebuild in summary.iter_degraded_volumes().flat_map(|volume| &volume.rebuilds) {
             peak_retained_log_bytes = rebuild.peak_retained_log_bytes.max(peak_retained_log_bytes);
             *bottleneck_counts.entry(rebuild.bottleneck.clone()).or_default() += 1;
+        }
+        if start_time.elapsed().as_secs() > received_mb_by_second.len() as u64 {
+            let (time, byte_count) = std::mem::replace(&mut last_sample, (Instant::now(), count_received_bytes()?));
+            received_mb_by_second.push((last_sample.1 - byte_count) / 1e6 / (last_sample.0 - time).as_secs_f64());
         }
         if is_finished(&summary) {
             break;
@@ -82,6 +92,7 @@ pub fn record_phase(
         seconds,
         steal_fraction,
         usage,
+        received_mb_by_second,
         peak_retained_log_bytes,
         bottleneck_counts,
     })

@@ -49,6 +49,9 @@ pub struct Report {
 pub struct RebuildResult {
     pub is_finished: bool,
     pub replica_count: usize,
+    /// By survivor: of how many lost replicas it has a copy, and how many of them it receives.
+    pub source_counts: Vec<usize>,
+    pub target_counts: Vec<usize>,
     pub mb_per_second: f64,
     /// By resource.
     pub limit_seconds: BTreeMap<&'static str, f64>,
@@ -169,6 +172,7 @@ impl fmt::Display for Report {
                 rebuild.limit_seconds[rebuild.busiest_resource],
                 phase.bottleneck_counts.iter().max_by_key(|(_, count)| **count).map_or("none", |(name, _)| name),
             )?;
+            writeln!(formatter, "source_counts={:?} target_counts={:?}", rebuild.source_counts, rebuild.target_counts)?;
             writeln!(
                 formatter,
                 "cpu_seconds_per_gb={:.2} (busiest server {:.2}) peak_retained_log_mib={:.1}",

@@ -124,13 +124,14 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
         samples.check_no_errors()?;
     }
     drop((latency_request, busy_loops, disk_limits));
+    testbed.servers.iter().try_for_each(|server| server.link.remove_limits())?;
 
     log_step("verifying");
     testbed.cores.all.pin_current_thread()?;
     let evaluation = evaluation::Evaluation { run: &run, samples: &samples, load_start_time, is_finished };
     let report = evaluation.build_report(incident)?;
     if !is_finished {
-        // Replicas are compared only once all are in sync. Without guests and disk limits, that is soon.
+        // Replicas are compared only once all are in sync. Without guests and limits, that is soon.
         client.run_tervol(&["rebuild", "limits", "--max-rate=unlimited"])?;
         client.wait_until_healthy()?;
     }

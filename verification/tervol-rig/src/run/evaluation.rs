@@ -110,7 +110,7 @@ impl Evaluation<'_> {
         let Incident { phases, initial, stored_bytes, .. } = incident;
         let placements = self.run.client.list_placements()?;
         let lost_replicas = stored_bytes.iter().filter(|(name, _)| initial.has_replica(name, failed_server));
-        let replicas = Vec::from_iter(lost_replicas.map(|(name, size_bytes)| RebuiltReplica {
+        let replicas = Vec::from_iter(lost_replicas.clone().map(|(name, size_bytes)| RebuiltReplica {
             server: initial.list_targets(&placements, name).pop().unwrap_or_default(),
             size_bytes: *size_bytes as f64,
             write_bytes_per_second: self.compute_write_rate(name),
@@ -124,9 +124,14 @@ impl Evaluation<'_> {
         let byte_count = if self.is_finished { replicas.iter().map(|it| it.size_bytes).sum() } else { f64::NAN };
         let compute_cost =
             |server: &String| (server.clone(), compute_rebuild_cpu_seconds(phases, server) * 1e9 / byte_count);
+        let count_sources =
+            |server: &String| lost_replicas.clone().filter(|(name, _)| initial.has_replica(name, server)).count();
+        let count_targets = |server: &String| replicas.iter().filter(|replica| replica.server == *server).count();
         Ok(RebuildResult {
             is_finished: self.is_finished,
             replica_count: replicas.len(),
+            source_counts: survivors.iter().map(count_sources).collect(),
+            target_counts: survivors.iter().map(count_targets).collect(),
             mb_per_second: byte_count / 1e6 / phases.rebuild.seconds,
             busiest_resource,
             time_ratio: phases.rebuild.seconds / limit,
