@@ -9,6 +9,12 @@ The wrong block was served until the next comparison, up to a day later, and a d
 
 **Rejected.** Waiting for each repair within the comparison would serialize the repairs of a lost data file, and add a timeout for each region without an intact copy.
 
-**Remains.** While a damaged block has no intact copy, its region is not compared on the members that have the damage.
+**Second fix.** The first one relied on a repair, so a block without an intact copy hid its region for good, and a table page without one hid the whole volume from
+the periodic comparison. An answer with damage is now followed by a record that asks for one digest per block, and any two replicas are compared in the blocks that both can read. Two
+damaged copies of a block are compared by their stamps and stored checksums. A barrier with damage continues with all data, like one that differs. The proof of a former member shares the code.
 
-**Tests.** `hold_region_of_member_with_detectable_damage`, `hold_damaged_region_after_late_repair` and `retire_no_member_with_divergence_in_damaged_region`.
+**Also rejected.** Comparing only the stored checksums of a damaged region would hold it for a wrong checksum, which a repair corrects, and cannot compare a region with a lost page.
+Bisecting the region needs up to 511 records, each with a flush.
+
+**Tests.** `hold_region_with_unrepairable_block`, `hold_region_with_unrepairable_block_in_proof`, `hold_region_with_unrepairable_table_page`,
+`hold_region_of_member_with_detectable_damage`, `hold_damaged_region_after_late_repair` and `retire_no_member_with_divergence_in_damaged_region`.

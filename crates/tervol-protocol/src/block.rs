@@ -89,6 +89,24 @@ impl BlockVersions {
 #[cbor(transparent)]
 pub struct Digest(pub [u8; 32]);
 
+/// What a replica can state about all live versions of one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BlockDigest {
+    /// A hash of their stamps and data.
+    Intact(u128),
+    /// The data of a version is unreadable. The hash covers the stamps and the stored CRC32C of all versions.
+    Damaged(u128),
+    /// The stamps are unreadable.
+    Lost,
+}
+
+impl BlockDigest {
+    /// An intact block contradicts no damaged one, because a repair replaces that.
+    pub fn contradicts_digest(self, other: Self) -> bool {
+        std::mem::discriminant(&self) == std::mem::discriminant(&other) && self != other
+    }
+}
+
 impl std::fmt::Display for Digest {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         blake3::Hash::from_bytes(self.0).fmt(formatter)

@@ -50,6 +50,7 @@ pub enum Mutation {
     RestorePageFromOlderPeer,
     SkipDigestComparison,
     SkipComparisonAfterRepair,
+    SkipBlockComparison,
     TrustOldDisk,
     TrustDamagedDisk,
     SkipReadBack,

@@ -136,6 +136,8 @@ pub enum FollowerMessage {
     Digest {
         lsn: Lsn,
         digest: Option<Digest>,
+        /// Replaces `digest` for [`crate::DigestScope::Blocks`].
+        blocks: Vec<crate::BlockDigest>,
     },
     RebuildCompleted,
     /// From the backup that serves the base lane of `session`; `None` if it cannot continue.

@@ -62,6 +62,8 @@ pub enum DigestScope {
     Barrier,
     /// The same digest, computed from every table page.
     TableScan,
+    /// One [`crate::BlockDigest`] per block index of a region, combined over all of `regions`. Damage does not fail it.
+    Blocks { regions: Range<u64> },
 }
 
 /// The data that a replica reads from its disk and verifies, before it answers a digest record.

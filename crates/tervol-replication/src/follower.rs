@@ -242,8 +242,8 @@ impl Follower {
         match (tag, self.upstream, &mut self.learner) {
             (JobTag::FollowerDigest { session, lsn }, Some(upstream), _) if session == upstream.session => {
                 self.running_digest_count = self.running_digest_count.saturating_sub(1);
-                let digest = if let JobOutput::Digest(digest) = output { Some(digest) } else { None };
-                upstream.send(local, context, FollowerMessage::Digest { lsn, digest });
+                let (digest, blocks) = output.into_digests();
+                upstream.send(local, context, FollowerMessage::Digest { lsn, digest, blocks });
             }
             (tag @ JobTag::HedgedRead { .. }, Some(upstream), _) => {
                 self.hedged_reads.handle_job_result(local, context, upstream, tag, output)

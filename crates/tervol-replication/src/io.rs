@@ -4,9 +4,9 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use tervol_protocol::{
-    AllocationRun, BlockVersions, Coverage, Digest, DigestScope, Epoch, GatewayId, Lane, LayerId, Lsn, Message, NodeId,
-    Payload, Position, ReadBack, ReaderTag, Record, ReplicaHeader, ServerId, Session, SnapshotId, SnapshotRef,
-    Timestamp, VolumeId, VolumeState,
+    AllocationRun, BlockDigest, BlockVersions, Coverage, Digest, DigestScope, Epoch, GatewayId, Lane, LayerId, Lsn,
+    Message, NodeId, Payload, Position, ReadBack, ReaderTag, Record, ReplicaHeader, ServerId, Session, SnapshotId,
+    SnapshotRef, Timestamp, VolumeId, VolumeState,
 };
 
 /// The effects of one replica. No method blocks.
@@ -102,12 +102,24 @@ pub enum JobOutput {
         end_block: u64,
     },
     Digest(Digest),
+    BlockDigests(Vec<BlockDigest>),
     Done,
     /// The job needed a block in this range that fails its checksum.
     Damaged(Range<u64>),
     /// Replaces `Damaged` for the reads of a guest once the peers have persistently failed to provide the blocks.
     Unrepairable,
     UnknownSnapshot,
+}
+
+impl JobOutput {
+    /// Returns the fields of the answer to a digest record.
+    pub(crate) fn into_digests(self) -> (Option<Digest>, Vec<BlockDigest>) {
+        match self {
+            Self::Digest(digest) => (Some(digest), Vec::new()),
+            Self::BlockDigests(blocks) => (None, blocks),
+            _ => (None, Vec::new()),
+        }
+    }
 }
 
 /// Selects one of a primary's two gateway streams. Each numbers its own reads.

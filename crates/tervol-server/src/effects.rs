@@ -151,6 +151,9 @@ impl ReplicaIo for ReplicaEffects<'_> {
                     self.spawn_job(tag, store.read_changes(id, base_id.into(), target, blocks), JobOutput::Allocation)
                 }
             },
+            Job::ComputeDigest(tervol_protocol::DigestScope::Blocks { regions }, _) => {
+                self.spawn_job(tag, store.compute_block_digests(id, regions), JobOutput::BlockDigests)
+            }
             Job::ComputeDigest(scope, read_back) => {
                 self.spawn_job(tag, store.compute_proof_digest(id, scope, read_back), JobOutput::Digest)
             }

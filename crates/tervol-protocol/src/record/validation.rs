@@ -18,9 +18,10 @@ impl Record {
                     && blocks.iter().map(|range| range.end - range.start).sum::<u64>() <= MAX_RANGE_BYTES / BLOCK_BYTES
             }
             RecordBody::Resize { size_bytes } => *size_bytes <= END_BLOCK * BLOCK_BYTES,
-            RecordBody::Digest { scope: DigestScope::Content { regions, .. }, .. } => {
-                is_range_within(regions, END_REGION)
-            }
+            RecordBody::Digest {
+                scope: DigestScope::Content { regions, .. } | DigestScope::Blocks { regions },
+                ..
+            } => is_range_within(regions, END_REGION),
             _ => true,
         }
     }

@@ -16,7 +16,7 @@ const MAX_DIFFERENCE_COUNT: usize = 1024;
 
 #[derive(Clone, PartialEq)]
 pub(super) enum ComparisonScope {
-    /// The stamp and the checksum of every version. If they differ, the comparison continues with `AllData` to locate that.
+    /// The stamp and the checksum of every version. If they differ or are unreadable, the comparison continues with `AllData`.
     Metadata {
         is_table_scanned: bool,
     },
@@ -29,7 +29,7 @@ pub(super) struct MemberComparison {
     scope: ComparisonScope,
     differences: Vec<ReplicaDifference>,
     first_difference_lsn: Option<Lsn>,
-    /// A member could not read some region, which therefore was not compared.
+    /// A member could not read some block, which therefore was not compared.
     pub has_found_damage: bool,
     damaged_scopes: Vec<ComparisonScope>,
 }
@@ -82,9 +82,7 @@ impl MemberComparison {
                     (end_region, (!has_barrier).then_some((lsn, digest)))
                 }
                 ComparisonResult::BarrierMatches { lsn, digest } => (END_REGION, Some((lsn, digest))),
-                ComparisonResult::Differs(mismatch)
-                    if matches!(self.scope, ComparisonScope::Metadata { .. }) && mismatch.is_divergence() =>
-                {
+                ComparisonResult::Differs(_) if matches!(self.scope, ComparisonScope::Metadata { .. }) => {
                     *self = Self::new(local, context, ComparisonScope::AllData);
                     break;
                 }
@@ -135,8 +133,7 @@ impl MemberComparison {
         self.first_difference_lsn.get_or_insert(mismatch.lsn);
         if mismatch.answers.iter().any(|(_, digest)| digest.is_none()) {
             self.has_found_damage = true;
-            let table_scan = ComparisonScope::Metadata { is_table_scanned: true };
-            self.damaged_scopes.push(mismatch.regions.clone().map_or(table_scan, ComparisonScope::Regions));
+            self.damaged_scopes.extend(mismatch.regions.clone().map(ComparisonScope::Regions));
         }
         for &(replica_id, _) in mismatch.answers.iter().filter(|(_, digest)| is_divergence || digest.is_none()) {
             let regions = mismatch.get_regions();

@@ -1,4 +1,4 @@
-//! A member that cannot read a region has not been compared there. Its read has started a repair, so the comparison is repeated.
+//! A member that cannot read a block has not been compared there. Its read has started a repair, so the comparison is repeated.
 
 use std::time::Duration;
 

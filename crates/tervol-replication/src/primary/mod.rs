@@ -241,7 +241,9 @@ impl Primary {
                     verify_resent_record(local, context, peer.link.sent_lsn);
                 }
             }
-            (FollowerMessage::Digest { lsn, digest }, _) => self.record_digest(message.replica_id, lsn, digest),
+            (FollowerMessage::Digest { lsn, digest, blocks }, _) => {
+                self.record_digest(message.replica_id, lsn, digest, &blocks)
+            }
             (FollowerMessage::BaseProgress { session, lane_id, progress }, _) => {
                 if let Some(rebuild) = self.find_rebuild(session) {
                     rebuild.handle_base_progress(context, lane_id, progress);
@@ -269,8 +271,14 @@ impl Primary {
             .chain(self.conversion.find_prover())
     }
 
-    fn record_digest(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>) {
-        self.iter_provers().for_each(|prover| prover.record_answer(replica_id, lsn, digest));
+    fn record_digest(
+        &mut self,
+        replica_id: ReplicaId,
+        lsn: Lsn,
+        digest: Option<Digest>,
+        blocks: &[tervol_protocol::BlockDigest],
+    ) {
+        self.iter_provers().for_each(|prover| prover.record_answer(replica_id, lsn, digest, blocks));
     }
 
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
@@ -288,8 +296,8 @@ impl Primary {
                 self.frontend.writes.handle_job_result(context.server, block, read_id, output);
             }
             JobTag::PrimaryDigest { epoch, lsn } if epoch == current_epoch => {
-                let digest = if let JobOutput::Digest(digest) = output { Some(digest) } else { None };
-                self.record_digest(local.replica_id, lsn, digest);
+                let (digest, blocks) = output.into_digests();
+                self.record_digest(local.replica_id, lsn, digest, &blocks);
             }
             JobTag::BaseRead { session, first_block } => {
                 if let Some(rebuild) = self.find_rebuild(session) {

@@ -44,7 +44,10 @@ impl Coalescer {
                         self.last_writes.remove(&block);
                     }
                 }
-                RecordBody::Digest { scope: DigestScope::Content { regions, .. }, .. } => {
+                RecordBody::Digest {
+                    scope: DigestScope::Content { regions, .. } | DigestScope::Blocks { regions },
+                    ..
+                } => {
                     let blocks = get_region_blocks(regions.clone());
                     let first_block = blocks.start.saturating_sub(MAX_TRANSFER_BYTES / BLOCK_BYTES);
                     self.last_writes.extract_if(first_block..blocks.end, |_, _| true).for_each(drop);

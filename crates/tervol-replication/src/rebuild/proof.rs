@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Digest, DigestAudience, DigestScope, END_REGION, Lsn, RecordBody, ReplicaId, Timestamp, Watermark,
+    BlockDigest, Digest, DigestAudience, DigestScope, END_REGION, Lsn, RecordBody, ReplicaId, Timestamp, Watermark,
 };
 
 use super::mismatch::Mismatch;
@@ -30,6 +30,22 @@ struct Comparison {
     allocated_region_count: u64,
     /// One entry per replica that has answered; `None` if it found a damaged block.
     answers: Vec<(ReplicaId, Option<Digest>)>,
+    /// After damage, the blocks are compared individually. `lsn` is then that of this second record.
+    block_answers: Option<Vec<(ReplicaId, Vec<BlockDigest>)>>,
+}
+
+impl Comparison {
+    fn is_answered(&self, replica_count: usize) -> bool {
+        self.block_answers.as_ref().map_or(self.answers.len(), Vec::len) == replica_count
+    }
+
+    fn needs_block_digests(&self, replica_count: usize) -> bool {
+        self.regions.is_some()
+            && self.block_answers.is_none()
+            && self.is_answered(replica_count)
+            && self.answers.iter().any(|(_, digest)| digest.is_none())
+            && !mutation::is_enabled(Mutation::SkipBlockComparison)
+    }
 }
 
 pub(crate) enum ComparisonResult {
@@ -56,7 +72,7 @@ pub(crate) struct Prover {
     has_sequenced_barrier: bool,
     /// The barrier reads every table page instead of using stored hashes. It does after those have differed.
     pub is_table_scanned: bool,
-    /// Whether a divergence is narrowed down to single regions before it is reported.
+    /// Whether a divergence is narrowed down to single regions, and also looked for in damaged ones.
     pub locates_divergence: bool,
     /// No digest spans one of these regions and its predecessor.
     split_regions: BTreeSet<u64>,
@@ -113,6 +129,7 @@ impl Prover {
         end_region: u64,
         max_pending: usize,
     ) {
+        self.sequence_block_digests(local, context);
         let is_computing = |comparison: &&Comparison| comparison.answers.is_empty();
         while self.next_region < end_region
             && self.comparisons.len() < max_pending
@@ -137,6 +154,17 @@ impl Prover {
                 DigestScope::Content { regions, watermark: watermark.lsn },
                 region_count,
             );
+        }
+    }
+
+    fn sequence_block_digests(&mut self, local: &mut LocalState, context: &mut Context) {
+        for comparison in &mut self.comparisons {
+            if self.locates_divergence && comparison.needs_block_digests(self.replicas.len()) {
+                let scope = DigestScope::Blocks { regions: comparison.regions.clone().unwrap_or_default() };
+                let body = RecordBody::Digest { audience: self.audience, scope };
+                comparison.lsn = local.log.sequence_record(context, local.header.sealed_epoch, body);
+                comparison.block_answers = Some(Vec::new());
+            }
         }
     }
 
@@ -189,27 +217,44 @@ impl Prover {
         let regions = if let DigestScope::Content { regions, .. } = &scope { Some(regions.clone()) } else { None };
         let body = RecordBody::Digest { audience: self.audience, scope };
         let lsn = local.log.sequence_record(context, local.header.sealed_epoch, body);
-        self.comparisons.push_back(Comparison { lsn, regions, allocated_region_count, answers: Vec::new() });
+        self.comparisons.push_back(Comparison {
+            lsn,
+            regions,
+            allocated_region_count,
+            answers: Vec::new(),
+            block_answers: None,
+        });
     }
 
     pub fn is_waiting_for(&self, lsn: Lsn) -> bool {
         self.comparisons.iter().any(|comparison| comparison.lsn == lsn)
     }
 
-    pub fn record_answer(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>) {
+    pub fn record_answer(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>, blocks: &[BlockDigest]) {
         if let Some(comparison) = self.comparisons.iter_mut().find(|comparison| comparison.lsn == lsn)
             && self.replicas.contains(&replica_id)
-            && comparison.answers.iter().all(|answer| answer.0 != replica_id)
         {
-            comparison.answers.push((replica_id, digest));
+            match &mut comparison.block_answers {
+                Some(answers) if answers.iter().all(|answer| answer.0 != replica_id) => {
+                    answers.push((replica_id, blocks.to_vec()))
+                }
+                None if comparison.answers.iter().all(|answer| answer.0 != replica_id) => {
+                    comparison.answers.push((replica_id, digest))
+                }
+                _ => return,
+            }
             self.progress_count += 1;
         }
     }
 
     /// Returns the result of the oldest comparison, once all replicas have answered it.
     pub fn poll_result(&mut self) -> Option<ComparisonResult> {
-        let comparison = self.comparisons.pop_front_if(|first| first.answers.len() == self.replicas.len())?;
-        let Comparison { lsn, regions, mut answers, .. } = comparison;
+        let comparison = self.comparisons.pop_front_if(|first| {
+            first.is_answered(self.replicas.len())
+                && !(self.locates_divergence && first.needs_block_digests(self.replicas.len()))
+        })?;
+        let Comparison { lsn, regions, mut answers, block_answers, .. } = comparison;
+        let block_answers = block_answers.unwrap_or_default();
         answers.sort_by_key(|(id, _)| self.replicas.iter().position(|other| other == id));
         let expected = answers[0].1;
         let is_compared = !mutation::is_enabled(Mutation::SkipDigestComparison);
@@ -227,7 +272,9 @@ impl Prover {
                 self.has_sequenced_barrier = false;
                 return None;
             }
-            (_, _, regions) => ComparisonResult::Differs(self.narrow_mismatch(Mismatch { lsn, regions, answers })?),
+            (_, _, regions) => {
+                ComparisonResult::Differs(self.narrow_mismatch(Mismatch { lsn, regions, answers, block_answers })?)
+            }
         })
     }
 

@@ -136,8 +136,8 @@ impl SessionProof {
             return None;
         }
         Some(match mismatch.find_divergent_range() {
-            _ if is_primary_damaged => SessionEndReason::SourceDamaged,
-            _ if is_learner_damaged && self.is_exhaustive => SessionEndReason::LearnerDamaged { regions },
+            None if is_primary_damaged => SessionEndReason::SourceDamaged,
+            None if is_learner_damaged && self.is_exhaustive => SessionEndReason::LearnerDamaged { regions },
             _ if is_new_copy || !self.was_member && !is_learner_damaged => SessionEndReason::DigestMismatch { regions },
             Some(range) if self.is_exhaustive => {
                 local.hold_ranges(context, [range]);

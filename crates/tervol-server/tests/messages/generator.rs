@@ -151,9 +151,10 @@ impl<'a> Generator<'a> {
             _ => RecordBody::Digest {
                 audience: [DigestAudience::Members, DigestAudience::Learner(SessionId(self.revision))]
                     [self.choose_index(2)],
-                scope: match self.choose_flag() {
-                    true => DigestScope::Barrier,
-                    false => DigestScope::Content { regions: self.choose_regions(), watermark: self.choose_lsn() },
+                scope: match self.choose_index(3) {
+                    0 => DigestScope::Barrier,
+                    1 => DigestScope::Blocks { regions: self.choose_regions() },
+                    _ => DigestScope::Content { regions: self.choose_regions(), watermark: self.choose_lsn() },
                 },
             },
         };
@@ -271,9 +272,11 @@ impl<'a> Generator<'a> {
                 is_suspect: self.choose_flag(),
             },
             10 => FollowerMessage::BaseChunkWritten { sequences: self.choose_below(4)..self.choose_below(8) },
-            11 | 12 => {
-                FollowerMessage::Digest { lsn: self.choose_lsn(), digest: self.choose_flag().then(Digest::default) }
-            }
+            11 | 12 => FollowerMessage::Digest {
+                lsn: self.choose_lsn(),
+                digest: self.choose_flag().then(Digest::default),
+                blocks: vec![tervol_protocol::BlockDigest::Intact(1); self.choose_index(3)],
+            },
             13 => FollowerMessage::BaseChunkReceived(tervol_protocol::ChunkReceipt {
                 sequence: self.choose_below(4),
                 send_microseconds: self.choose_lsn().0,

@@ -1,6 +1,7 @@
 //! Digests that depend only on the live versions of a view. They cover data through its 128-bit checksums.
 
 mod barrier;
+mod blocks;
 mod read_back;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use futures::future::try_join_all;
-use tervol_protocol::{Digest, DigestScope, END_REGION, Lsn, ReadBack, ReplicaId, get_region_blocks};
+use tervol_protocol::{BlockDigest, Digest, DigestScope, END_REGION, Lsn, ReadBack, ReplicaId, get_region_blocks};
 
 use super::Store;
 use crate::error::ReadError;
@@ -32,7 +32,9 @@ impl Store {
         read_back: ReadBack,
     ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
         let regions = match &scope {
-            DigestScope::Content { regions, .. } => regions.start.min(END_REGION)..regions.end.min(END_REGION),
+            DigestScope::Content { regions, .. } | DigestScope::Blocks { regions } => {
+                regions.start.min(END_REGION)..regions.end.min(END_REGION)
+            }
             DigestScope::Barrier | DigestScope::TableScan => 0..END_REGION,
         };
         let start = self.get_replica(id).and_then(|replica| {
@@ -66,6 +68,17 @@ impl Store {
             };
             count_steps(&replica, compute_digest).await
         }
+    }
+
+    /// Answers [`DigestScope::Blocks`] for the replica as it is at the call.
+    pub fn compute_block_digests(
+        &self,
+        id: ReplicaId,
+        regions: Range<u64>,
+    ) -> impl Future<Output = Result<Vec<BlockDigest>, ReadError>> + use<> {
+        let blocks = get_region_blocks(regions.start.min(END_REGION)..regions.end.min(END_REGION));
+        let (replica, view) = (self.get_replica(id), self.capture_view(id, blocks, true));
+        async move { count_steps(&*replica?, view?.compute_block_digests()).await }
     }
 
     /// Finds a lost, truncated or overwritten file, which the scrub might reach only after days.

@@ -26,7 +26,7 @@ define_tests!(
 );
 
 /// Three servers that merge every change into a table, and cache none of its pages.
-fn start_with_uncached_tables(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+pub fn start_with_uncached_tables(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
     let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
     config.store.replica_delta_limit = 0;
     config.store.cache_bytes = 0;

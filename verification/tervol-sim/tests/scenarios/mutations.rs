@@ -216,7 +216,10 @@ define_mutation_tests! {
         (detection::hold_region_of_any_member_despite_majority, CorruptRead { .. });
     }
     remove_comparison_after_repair: SkipComparisonAfterRepair {
-        (detection::hold_region_of_member_with_detectable_damage, Timeout { .. });
+        (detection::hold_block_after_transient_damage, Timeout { .. });
+    }
+    remove_block_comparison: SkipBlockComparison {
+        (detection::hold_region_with_unrepairable_block, Timeout { .. });
     }
     remove_disk_check_of_catch_up: TrustOldDisk {
         (catch_ups::read_whole_disk_that_was_restored_after_its_eviction, ReplicaDiffers { occasion: "at its promotion", .. });

@@ -48,7 +48,7 @@ impl BarrierState {
         let has_comparable_hashes =
             !state.map.is_converting() && state.metadata.volume_state.checksum_phase.get_last_crc_lsn() == Lsn(0);
         let garbage_regions = match scope {
-            DigestScope::Content { .. } => return None,
+            DigestScope::Content { .. } | DigestScope::Blocks { .. } => return None,
             DigestScope::Barrier if is_large && has_comparable_hashes => Some(state.map.list_garbage_regions()),
             DigestScope::Barrier | DigestScope::TableScan => None,
         };

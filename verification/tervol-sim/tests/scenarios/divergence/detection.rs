@@ -18,6 +18,11 @@ define_tests!(
     hold_region_despite_detectable_damage_on_other_member,
     hold_region_of_member_with_detectable_damage,
     hold_damaged_region_after_late_repair,
+    hold_region_with_unrepairable_block,
+    hold_no_region_for_unrepairable_block_alone,
+    hold_region_with_unrepairable_block_in_proof,
+    hold_region_with_unrepairable_table_page,
+    hold_block_after_transient_damage,
 );
 
 pub fn hold_region_of_any_member_despite_majority(seed: u64) -> Outcome {
@@ -204,4 +209,61 @@ fn hold_damaged_region_after_late_repair(seed: u64) -> Outcome {
     simulation.disable_rule(rule);
     wait_for_held_regions(&mut simulation, 0, &[0])?;
     assert_region_held(&mut simulation, client)
+}
+
+/// Block 1 has no intact copy.
+fn start_with_unrepairable_block(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let (mut simulation, client, members) = start_without_audits(seed, 3)?;
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    members.into_iter().for_each(|server| simulation.tolerate_corruption(server));
+    assert!(members.iter().all(|server| simulation.corrupt_block(*server, 0, 1)));
+    Ok((simulation, client, members))
+}
+
+pub fn hold_region_with_unrepairable_block(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_with_unrepairable_block(seed)?;
+    start_divergence(&mut simulation, members[seed as usize % 3])?;
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    assert_region_held(&mut simulation, client)
+}
+
+fn hold_no_region_for_unrepairable_block_alone(seed: u64) -> Outcome {
+    let (mut simulation, client, _) = start_with_unrepairable_block(seed)?;
+    verify_volume(&mut simulation)?;
+    assert!(list_held_regions(&simulation, 0).is_empty());
+    simulation.read_block(client, 0).map(drop)
+}
+
+/// Only the former member differs, so no comparison of the members can find it.
+fn hold_region_with_unrepairable_block_in_proof(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, b, _]) = start_with_unrepairable_block(seed)?;
+    simulation.inject_divergence(b, 0, 0)?;
+    evict_server(&mut simulation, b)?;
+    simulation.start_server(b);
+    wait_for_held_regions(&mut simulation, 0, &[0])
+}
+
+/// The members cannot compute a barrier digest. They can read only the block that was written after the damage.
+fn hold_region_with_unrepairable_table_page(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = crate::damaged_survivors::start_with_uncached_tables(seed)?;
+    assert!(members.iter().all(|server| simulation.corrupt_table(*server, 0)));
+    simulation.write_block(client, 0)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.inject_divergence(simulation.find_primary(0).unwrap(), 0, 0)?;
+    let timeout = Duration::from_mins(16);
+    simulation.wait_until(timeout, "region 0 is held", |simulation| list_held_regions(simulation, 0) == [0])
+}
+
+/// The divergent block itself is unreadable during the verification, and becomes readable again without a repair.
+pub fn hold_block_after_transient_damage(seed: u64) -> Outcome {
+    let (mut simulation, _, members) = start_without_audits(seed, 3)?;
+    let wrong_server = members[seed as usize % 3];
+    simulation.add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::Repair(_)));
+    simulation.inject_divergence(wrong_server, 0, 0)?;
+    assert!(simulation.corrupt_block(wrong_server, 0, 0));
+    verify_volume(&mut simulation)?;
+    // The second flip restores the bit.
+    assert!(simulation.corrupt_block(wrong_server, 0, 0));
+    wait_for_held_regions(&mut simulation, 0, &[0])
 }
