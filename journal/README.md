@@ -47,6 +47,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Forced recovery](forced-recovery.md)
 - [What fuzzing and mutations found](fuzzing-and-mutations.md)
 - [Restarting a gateway under its guests](gateway-restart.md)
+- [The memory of stopped clients](stopped-clients.md)
 - [Gateway shards](gateway-shards.md)
 - [Gateway](gateway.md)
 - [The cost of idle replicas](idle-replicas.md)

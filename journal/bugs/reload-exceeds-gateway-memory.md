@@ -15,3 +15,5 @@ A first version omitted the readers' reserve, so each reload admitted one more r
 **Cost.** The state file is in memory and is not part of those figures. The successor holds the replies twice while it decodes them.
 
 **Test.** `reserve_memory_for_restored_replies` and `charge_existing_data_beyond_the_tiers_to_the_reader_reserve`.
+
+**Replaced.** [Eviction](../stopped-clients.md) has since replaced this fix and its unit tests, and removed its limits.

@@ -13,3 +13,5 @@
 **Cost.** None is known; nothing was measured.
 
 **Tests.** `read_snapshot_while_readers_of_another_receive_no_replies` and `write_to_throttled_volume_beside_stopped_snapshot_reader`.
+
+**Replaced.** [Eviction](../stopped-clients.md) has since replaced this fix and its unit tests, and removed its limits.

@@ -15,3 +15,5 @@ most one request there.
 add up to the reserve still delay other readers: by calculation, four with 32 MiB each at the default limit, or one at the minimum.
 
 **Test.** `serve_read_only_client_while_stopped_clients_hold_export_memory`.
+
+**Replaced.** [Eviction](../stopped-clients.md) has since replaced this fix and its unit tests, and removed its limits.

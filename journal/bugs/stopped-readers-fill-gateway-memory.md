@@ -22,3 +22,5 @@ Tervol's exports (`read_with_simple_reply_while_stopped_readers_fill_reader_rese
 
 **Tests.** `write_while_stopped_readers_of_other_volumes_hold_memory`, `read_snapshot_while_stopped_readers_fill_reader_reserve`, `answer_split_reads_with_their_data_or_first_error`,
 `split_no_read_of_mutable_export`, `admit_largest_write_beside_restored_replies_of_readers` and `admit_largest_write_beside_throttled_and_unthrottled_readers`.
+
+**Replaced.** [Eviction](../stopped-clients.md) has since replaced this fix and its unit tests, and removed its limits.

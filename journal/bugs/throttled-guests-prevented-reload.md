@@ -15,4 +15,6 @@ connections had resumed, which made `keep_io_limit_in_most_pauses_of_blocked_rel
 
 **Cost.** The queued requests exceed the limits up to seven times per reload. That load, at a queue depth of 512, still reached 234 IOPS in the first seconds.
 
-**Tests.** `reload_gateway_while_io_limit_delays_a_request`, and the expected failure `keep_io_limit_in_all_pauses_of_blocked_reload`.
+**Replaced.** A reload now [carries unanswered requests](../gateway-restart.md#why-the-drain-was-removed), and the limits always apply.
+
+**Tests.** `reload_gateway_while_io_limit_delays_a_request` and `keep_io_limit_during_blocked_reload`.

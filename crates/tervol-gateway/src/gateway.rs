@@ -160,12 +160,6 @@ impl GatewayCore {
         self.find_client_volume(client_id).map(|volume| volume.config.limits).unwrap_or_default()
     }
 
-    /// While `is_suspended`, the requests of the attached volumes start regardless of their I/O limits.
-    pub(crate) fn set_limits_suspended(&mut self, is_suspended: bool) {
-        self.volumes.values_mut().for_each(|volume| volume.set_limits_suspended(is_suspended));
-        self.deadline = Timestamp::default();
-    }
-
     /// Returns the snapshots of the volume, as last heard, if the client has opened one of them.
     pub fn find_snapshot_listing(&self, client_id: ClientId) -> Option<&SnapshotListing> {
         Some(&self.readers.find_reader(client_id)?.listing)

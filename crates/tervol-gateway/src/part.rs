@@ -91,6 +91,10 @@ impl Part {
         matches!(self.kind, PartKind::Write(_) | PartKind::WriteZeros | PartKind::Trim)
     }
 
+    pub fn find_data(&self) -> Option<&Bytes> {
+        if let PartKind::Write(payload) = &self.kind { Some(&payload.data) } else { None }
+    }
+
     pub fn is_trim(&self) -> bool {
         matches!(self.kind, PartKind::Trim)
     }

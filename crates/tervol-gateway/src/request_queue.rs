@@ -9,6 +9,8 @@
 //! Reads normally overtake unanswered writes. But nobody can wait for the answer to a released client's write, so while
 //! there is one, reads wait for the overlapping writes too.
 
+mod saved_state;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -19,6 +21,7 @@ use tervol_protocol::{
     GuestActivity, LatencyKind, LineageId, MAX_STREAM_REQUESTS, Operation, OperationError, OperationOutput, Timestamp,
 };
 
+pub(crate) use self::saved_state::SavedMutations;
 use crate::outputs::Outputs;
 use crate::part::{Part, PartOutput, split_request};
 use crate::range_order::RangeOrder;
@@ -120,33 +123,7 @@ impl RequestQueue {
                 outputs.counters.coalesced_writes += 1;
                 continue;
             }
-            let part_key = self.parts.vacant_key();
-            let mut predecessor_count = 0;
-            let add_predecessor = |predecessor: usize| {
-                self.parts[predecessor].successors.push(part_key);
-                predecessor_count += 1;
-            };
-            if part.is_mutation() {
-                self.write_order.insert_range(part.range.clone(), part_key, add_predecessor);
-            } else if self.orphaned_request_count > 0 {
-                self.write_order.iter_owners(&part.range).for_each(add_predecessor);
-            }
-            if predecessor_count == 0 {
-                self.ready_parts.push_back(part_key);
-            } else {
-                outputs.counters.overlapping_operations += 1;
-            }
-            self.parts.insert(PendingPart {
-                part,
-                request_key,
-                part_index: part_count - 1,
-                predecessor_count,
-                successors: Vec::new(),
-                mismatch_count: 0,
-                send_time: Timestamp::default(),
-                covered_request_keys: Vec::new(),
-                covered_cost: (0, 0),
-            });
+            self.insert_part(part, request_key, part_count - 1, outputs);
         }
         let output = match request {
             IoRequest::Read { .. } => IoOutput::Data(vec![Bytes::new(); part_count]),
@@ -169,6 +146,37 @@ impl RequestQueue {
             result: Ok(output),
         });
         self.new_request_keys.push(request_key);
+    }
+
+    /// Orders `part` after the overlapping writes, and returns its key.
+    fn insert_part(&mut self, part: Part, request_key: usize, part_index: usize, outputs: &mut Outputs) -> usize {
+        let part_key = self.parts.vacant_key();
+        let mut predecessor_count = 0;
+        let add_predecessor = |predecessor: usize| {
+            self.parts[predecessor].successors.push(part_key);
+            predecessor_count += 1;
+        };
+        if part.is_mutation() {
+            self.write_order.insert_range(part.range.clone(), part_key, add_predecessor);
+        } else if self.orphaned_request_count > 0 {
+            self.write_order.iter_owners(&part.range).for_each(add_predecessor);
+        }
+        if predecessor_count == 0 {
+            self.ready_parts.push_back(part_key);
+        } else {
+            outputs.counters.overlapping_operations += 1;
+        }
+        self.parts.insert(PendingPart {
+            part,
+            request_key,
+            part_index,
+            predecessor_count,
+            successors: Vec::new(),
+            mismatch_count: 0,
+            send_time: Timestamp::default(),
+            covered_request_keys: Vec::new(),
+            covered_cost: (0, 0),
+        })
     }
 
     /// Must precede the first `start_operation` after a `push_request`.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use tokio::net::UnixStream;
 use tokio::runtime::Handle;
 
@@ -50,11 +51,6 @@ pub trait Export: Send + 'static {
 
     /// Whether this handle is read-only even if the export is not.
     fn is_read_only(&self) -> bool {
-        false
-    }
-
-    /// Whether the content never changes, so that a read may be executed in parts.
-    fn is_immutable(&self) -> bool {
         false
     }
 
@@ -125,7 +121,8 @@ pub type CommandResult = Result<CommandOutput, CommandError>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CommandOutput {
     Done,
-    /// The concatenation of the segments is the requested range.
+    /// The concatenation of the segments is the requested range. Each may be read again by itself, and a stopped client
+    /// keeps one in memory. So a segment is what the backend reads atomically, about 1 MiB at most.
     Data(Vec<Bytes>),
     /// One or more consecutive extents that cover the requested range or a prefix of it.
     Allocation(Vec<Extent>),
@@ -138,20 +135,29 @@ pub struct Extent {
     pub has_data: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct CommandError {
+    #[n(0)]
     pub code: ErrorCode,
     /// Sent to clients that negotiated structured replies.
+    #[n(1)]
     pub message: String,
 }
 
 /// The values are the protocol's, whatever the host's `errno` values are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum ErrorCode {
+    #[n(1)]
     NotPermitted = 1,
+    #[n(5)]
     Io = 5,
+    #[n(22)]
     Invalid = 22,
+    #[n(28)]
     NoSpace = 28,
+    #[n(75)]
     Overflow = 75,
+    #[n(95)]
     NotSupported = 95,
 }

@@ -1,6 +1,7 @@
 //! Drives one connection through the handshake and the transmission phase.
 
 mod admission;
+mod eviction;
 mod payload_timer;
 pub(crate) mod suspension;
 
@@ -16,6 +17,7 @@ use slab::Slab;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use self::admission::Admission;
+use self::eviction::{Eviction, REREAD_TAG};
 use self::payload_timer::PayloadTimer;
 use crate::handshake::{Handshake, Step};
 use crate::memory::{MAX_PAYLOAD_BYTES, Reservation};
@@ -48,6 +50,8 @@ pub enum ConnectionError {
         "the client sent no byte of a write's payload within timeout={timeout:?}, while others wait for that write"
     )]
     PayloadTimeout { timeout: Duration },
+    #[error("cannot read the evicted data of a reply again at offset={offset}: {message}")]
+    Reread { offset: u64, message: String },
 }
 
 /// A handshake in which the server has accepted STARTTLS.
@@ -206,17 +210,15 @@ struct Transmission<S, E> {
     reservation: Option<Reservation>,
     payload_timer: PayloadTimer,
     memory_bytes: u64,
-    request_limit: usize,
     is_disconnecting: bool,
-    /// The only request in flight is the prefix of a read, whose remainder is the parser's next request.
-    is_read_split: bool,
+    eviction: Eviction,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
     fn new(stream: S, export: E, negotiated: Negotiated, input: BytesMut) -> Self {
         Self {
             stream,
-            admission: Admission::new(export.get_memory(), negotiated.is_read_only),
+            admission: Admission::new(export.get_memory()),
             reservation: None,
             payload_timer: PayloadTimer::default(),
             export,
@@ -224,9 +226,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             parser: RequestParser::new(negotiated, input),
             in_flight: Slab::new(),
             memory_bytes: 0,
-            request_limit: MAX_CONNECTION_REQUESTS,
             is_disconnecting: false,
-            is_read_split: false,
+            eviction: Eviction::default(),
         }
     }
 
@@ -237,6 +238,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         // Only a successful send ends backpressure. So the requests that a dead client left in the socket are never
         // executed later, when they could overwrite the writes of its next connection.
         self.send_replies(context)?;
+        self.poll_eviction(context)?;
         // A TLS stream buffers what its socket does not take.
         let is_flushed = Pin::new(&mut self.stream).poll_flush(context)?.is_ready();
         let reply_count = self.replies.get_reply_count();
@@ -254,13 +256,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
     }
 
     fn complete_command(&mut self, tag: usize, result: CommandResult) {
-        let StartedRequest { header, context_index, reservation } = self.in_flight.remove(tag);
-        if std::mem::take(&mut self.is_read_split) {
-            match result {
-                Ok(CommandOutput::Data(segments)) => return self.replies.push_partial_reply(header, segments),
-                _ => self.parser.discard_remainder(),
-            }
+        if tag == REREAD_TAG {
+            return self.complete_reread(result);
         }
+        let StartedRequest { header, context_index, reservation } = self.in_flight.remove(tag);
         if let Ok(CommandOutput::Allocation(extents)) = &result {
             let contexts = &self.parser.get_negotiated().contexts;
             self.replies.push_status_chunk(header, contexts, context_index, extents);
@@ -281,18 +280,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         self.memory_bytes += header.get_memory_bytes();
         let request = StartedRequest { header, context_index: 0, reservation: self.reservation.take() };
         self.export.submit_command(self.in_flight.insert(request), command);
-    }
-
-    /// Stopped clients can hold the memory of read-only connections without a timeout.
-    fn split_delayed_request(&mut self, context: &mut Context<'_>, header: Header) {
-        if self.parser.can_split_request(header)
-            && self.export.is_immutable()
-            && self.admission.poll_split(context).is_ready()
-        {
-            let (prefix, command) = self.parser.split_request(header);
-            self.is_read_split = matches!(command, Command::Read { .. });
-            self.start_command(prefix, command);
-        }
     }
 
     fn get_request_count(&self) -> usize {
@@ -325,14 +312,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
     fn receive_requests(&mut self, context: &mut Context<'_>) -> Result<Poll<()>, ConnectionError> {
         let mut batch_bytes = 0;
         while !self.is_disconnecting
-            && self.get_request_count() < self.request_limit
+            && self.get_request_count() < MAX_CONNECTION_REQUESTS
             && self.memory_bytes <= MAX_CONNECTION_BYTES
         {
             self.parser.refresh_size(|| self.export.get_size_bytes());
             if let Some(header) = self.parser.peek_valid_header() {
                 let is_idle = self.get_request_count() == 0;
                 let Poll::Ready(reservation) = self.admission.poll_admission(context, header, is_idle) else {
-                    self.split_delayed_request(context, header);
                     break;
                 };
                 self.reservation = reservation;

@@ -1,7 +1,7 @@
 //! Bounds the memory of the requests of all connections. A request that does not fit stays in its socket.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
@@ -25,11 +25,6 @@ pub struct MemoryPool {
     tiers: [Arc<Budget>; 3],
     /// The part of the last tier that rate-limited exports may hold. The rest fits any request of another export.
     rate_limited_share: Arc<Budget>,
-    /// The same for the read-only exports, whose stopped clients hold memory without a timeout.
-    read_only_share: Arc<Budget>,
-    /// In addition to the tiers. A read-only connection without an unanswered request may use it for one request, so it
-    /// progresses while stopped clients hold the tiers with their unsent replies.
-    reader_reserve: Arc<Budget>,
     exports: Mutex<HashMap<u64, Weak<ExportMemory>>>,
     wait_count: Arc<AtomicU64>,
 }
@@ -46,8 +41,6 @@ impl MemoryPool {
         Self {
             tiers: tier_bytes.map(Budget::new),
             rate_limited_share: Budget::new(share_bytes),
-            read_only_share: Budget::new(share_bytes),
-            reader_reserve: Budget::new((limit_bytes / 3).clamp(max_payload_bytes, Semaphore::MAX_PERMITS)),
             exports: Mutex::default(),
             wait_count: Arc::default(),
         }
@@ -62,13 +55,10 @@ impl MemoryPool {
         let create_tier = |index: usize| Tier {
             export: Budget::new(EXPORT_TIER_BYTES[index]),
             rate_limited_share: (index == 2).then(|| self.rate_limited_share.clone()),
-            read_only_share: (index == 2).then(|| self.read_only_share.clone()),
-            is_read_only: AtomicBool::new(false),
             pool: self.tiers[index].clone(),
         };
         let memory = Arc::new(ExportMemory {
             tiers: std::array::from_fn(create_tier),
-            reader_reserve: self.reader_reserve.clone(),
             max_iops: AtomicU64::new(u64::MAX),
             max_bytes_per_second: AtomicU64::new(u64::MAX),
             waiting_writes: Arc::default(),
@@ -87,7 +77,6 @@ impl MemoryPool {
 
 pub struct ExportMemory {
     tiers: [Tier; 3],
-    reader_reserve: Arc<Budget>,
     max_iops: AtomicU64,
     max_bytes_per_second: AtomicU64,
     /// Each write that waits in `reserve_bytes` holds a read guard until it has its payload and starts.
@@ -97,16 +86,16 @@ pub struct ExportMemory {
 
 /// Dropping it returns the memory.
 pub struct Reservation {
-    permits: [Option<Permit>; 4],
+    permits: [Option<Permit>; 3],
     waiting_write_guard: Option<OwnedRwLockReadGuard<()>>,
 }
 
-struct ReservedData<R> {
+struct ReservedData {
     data: Bytes,
-    _reservation: R,
+    _reservation: Reservation,
 }
 
-impl<R> AsRef<[u8]> for ReservedData<R> {
+impl AsRef<[u8]> for ReservedData {
     fn as_ref(&self) -> &[u8] {
         &self.data
     }
@@ -142,9 +131,9 @@ impl ExportMemory {
         self.max_bytes_per_second.store(max_bytes_per_second.unwrap_or(u64::MAX), Ordering::Relaxed);
     }
 
-    /// Keeps the export's requests out of the memory that the largest request of a writable export needs.
-    pub(crate) fn set_read_only(&self, is_read_only: bool) {
-        self.tiers.iter().for_each(|tier| tier.is_read_only.store(is_read_only, Ordering::Relaxed));
+    /// Returns how often a request of any export has found no memory.
+    pub(crate) fn get_wait_count(&self) -> u64 {
+        self.wait_count.load(Ordering::Relaxed)
     }
 
     /// Returns whether the limits need over a second for `byte_count` and the export's other requests in the last tier.
@@ -170,19 +159,7 @@ impl ExportMemory {
         reservation
     }
 
-    /// Accounts for `data`, which is already in memory, as far as the tiers or the reserve have free memory.
-    pub(crate) fn reserve_existing_data(&self, data: Bytes) -> Bytes {
-        let reserve_chunk = |chunk: &[u8]| {
-            self.try_reserve_bytes(chunk.len() as u32).or_else(|| {
-                let permit = self.reader_reserve.try_acquire_bytes(chunk.len() as u32)?;
-                Some(Reservation { permits: [Some(permit), None, None, None], waiting_write_guard: None })
-            })
-        };
-        let reservations: Vec<_> = data.chunks(EXPORT_TIER_BYTES[0]).map_while(reserve_chunk).collect();
-        Bytes::from_owner(ReservedData { data, _reservation: reservations })
-    }
-
-    pub async fn reserve_bytes(self: Arc<Self>, byte_count: u32, is_write: bool, is_read_only: bool) -> Reservation {
+    pub async fn reserve_bytes(self: Arc<Self>, byte_count: u32, is_write: bool) -> Reservation {
         let waiting_write_guard = if is_write { Some(self.waiting_writes.clone().read_owned().await) } else { None };
         let is_rate_limited = self.is_rate_limited(byte_count);
         let fits_tier = |index: usize| byte_count as usize <= EXPORT_TIER_BYTES[index];
@@ -191,9 +168,6 @@ impl ExportMemory {
             reservation = self.tiers[0].reserve_bytes(byte_count, is_rate_limited), if fits_tier(0) => reservation,
             reservation = self.tiers[1].reserve_bytes(byte_count, is_rate_limited), if fits_tier(1) => reservation,
             reservation = self.tiers[2].reserve_bytes(byte_count, is_rate_limited) => reservation,
-            permit = self.reader_reserve.acquire_bytes(byte_count), if is_read_only => {
-                Reservation { permits: [Some(permit), None, None, None], waiting_write_guard: None }
-            }
         };
         Reservation { waiting_write_guard, ..reservation }
     }
@@ -207,8 +181,6 @@ impl ExportMemory {
 struct Tier {
     export: Arc<Budget>,
     rate_limited_share: Option<Arc<Budget>>,
-    read_only_share: Option<Arc<Budget>>,
-    is_read_only: AtomicBool,
     pool: Arc<Budget>,
 }
 
@@ -216,12 +188,11 @@ impl Tier {
     /// In the order of acquisition.
     fn iter_budgets(&self, is_rate_limited: bool) -> impl Iterator<Item = &Arc<Budget>> {
         let share = self.rate_limited_share.as_ref().filter(|_| is_rate_limited);
-        let read_only_share = self.read_only_share.as_ref().filter(|_| self.is_read_only.load(Ordering::Relaxed));
-        std::iter::once(&self.export).chain(read_only_share).chain(share).chain([&self.pool])
+        std::iter::once(&self.export).chain(share).chain([&self.pool])
     }
 
     fn try_reserve_bytes(&self, byte_count: u32, is_rate_limited: bool) -> Option<Reservation> {
-        let mut permits = [None, None, None, None];
+        let mut permits = [None, None, None];
         for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(is_rate_limited)) {
             *permit = Some(budget.try_acquire_bytes(byte_count)?);
         }
@@ -229,7 +200,7 @@ impl Tier {
     }
 
     async fn reserve_bytes(&self, byte_count: u32, is_rate_limited: bool) -> Reservation {
-        let mut permits = [None, None, None, None];
+        let mut permits = [None, None, None];
         for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(is_rate_limited)) {
             *permit = Some(budget.acquire_bytes(byte_count).await);
         }
@@ -277,13 +248,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn charge_existing_data_beyond_the_tiers_to_the_reader_reserve() {
-        let pool = MemoryPool::new(96 << 20);
-        let _data = pool.get_export_memory(0).reserve_existing_data(vec![0; 96 << 20].into());
-        assert!(pool.reader_reserve.try_acquire_bytes(4 << 20).is_none());
-    }
-
-    #[test]
     fn admit_request_within_its_limits_while_throttled_exports_fill_their_share() {
         let pool = MemoryPool::new(96 << 20);
         let reserve_requests = |key, max_iops, max_bytes_per_second| {
@@ -309,18 +273,6 @@ mod tests {
             Vec::from_iter(byte_counts.into_iter().map_while(|byte_count| memory.try_reserve_bytes(byte_count)))
         });
         assert!(pool.get_export_memory(3).try_reserve_bytes(MAX_PAYLOAD_BYTES).is_some());
-    }
-
-    #[test]
-    fn admit_largest_write_beside_throttled_and_unthrottled_readers() {
-        let pool = MemoryPool::new(96 << 20);
-        let _reservations = [(0, Some(1)), (1, None)].map(|(key, max_iops)| {
-            let memory = pool.get_export_memory(key);
-            memory.set_read_only(true);
-            memory.set_rate_limits(max_iops, None);
-            std::iter::from_fn(|| memory.try_reserve_bytes(4 << 20)).collect::<Vec<_>>()
-        });
-        assert!(pool.get_export_memory(2).try_reserve_bytes(MAX_PAYLOAD_BYTES).is_some());
     }
 
     #[test]

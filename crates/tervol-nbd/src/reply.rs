@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::IoSlice;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use minicbor::{Decode, Encode};
 
 use crate::constants::*;
 use crate::context::MetaContext;
@@ -19,14 +20,56 @@ struct UnsentReply {
     /// The value of `sent_bytes` once the reply is sent.
     end_position: u64,
     memory_bytes: u64,
-    _reservation: Option<Reservation>,
+    reservation: Option<Reservation>,
+}
+
+enum Segment {
+    Encoded(Bytes),
+    /// `offset` is that in the export, and is valid until the segment is partly sent.
+    Data {
+        offset: u64,
+        data: Bytes,
+    },
+    Evicted {
+        offset: u64,
+        length: u32,
+    },
+}
+
+impl Segment {
+    fn find_bytes(&self) -> Option<&Bytes> {
+        let (Self::Encoded(data) | Self::Data { data, .. }) = self else { return None };
+        Some(data)
+    }
+
+    /// Returns the offset and length of the segment at `index`, unless it must stay in memory. The first one may be partly
+    /// sent, and reading its remainder again could show half of an atomic write.
+    fn find_evictable_range(&self, index: usize) -> Option<(u64, u32)> {
+        match *self {
+            Self::Data { offset, ref data } if index > 0 => Some((offset, data.len() as u32)),
+            Self::Evicted { offset, length } => Some((offset, length)),
+            _ => None,
+        }
+    }
+}
+
+/// Read data that [`ReplyQueue::copy_output`] omits.
+#[derive(Encode, Decode)]
+pub(crate) struct EvictedRange {
+    /// The bytes of output between the previous range and this one.
+    #[n(0)]
+    preceding_bytes: usize,
+    #[n(1)]
+    offset: u64,
+    #[n(2)]
+    length: u32,
 }
 
 /// Read data is referenced, not copied.
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
     is_structured: bool,
-    segments: VecDeque<Bytes>,
+    segments: VecDeque<Segment>,
     /// Encoded bytes that follow `segments`.
     tail: BytesMut,
     unsent_replies: VecDeque<UnsentReply>,
@@ -44,8 +87,39 @@ impl ReplyQueue {
         self.unsent_replies.len()
     }
 
+    /// False also while the next segment is evicted.
     pub fn has_unsent_bytes(&self) -> bool {
-        !self.segments.is_empty() || !self.tail.is_empty()
+        self.segments.front().map_or(!self.tail.is_empty(), |segment| segment.find_bytes().is_some())
+    }
+
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    pub fn has_memory_waiters(&self) -> bool {
+        self.unsent_replies.iter().flat_map(|reply| &reply.reservation).any(Reservation::has_waiters)
+    }
+
+    /// Drops all reservations, and all read data but the next segment.
+    pub fn evict_data(&mut self) {
+        for (index, segment) in self.segments.iter_mut().enumerate() {
+            if let Some((offset, length)) = segment.find_evictable_range(index) {
+                *segment = Segment::Evicted { offset, length };
+            }
+        }
+        self.unsent_replies.iter_mut().for_each(|reply| reply.reservation = None);
+    }
+
+    /// Returns the offset and length of the data that [`Self::refill_front`] must supply before the next send.
+    pub fn find_evicted_front(&self) -> Option<(u64, u32)> {
+        self.segments.front()?.find_evictable_range(0)
+    }
+
+    pub fn refill_front(&mut self, segments: Vec<Bytes>) {
+        let Some(Segment::Evicted { length, .. }) = self.segments.pop_front() else { panic!("no segment is evicted") };
+        let byte_count: usize = segments.iter().map(Bytes::len).sum();
+        assert_eq!(byte_count, length as usize, "the backend returned data of another length");
+        segments.into_iter().rev().for_each(|data| self.segments.push_front(Segment::Encoded(data)));
     }
 
     /// `consume_bytes` returns `memory_bytes` and drops `reservation` once the reply is sent.
@@ -61,7 +135,7 @@ impl ReplyQueue {
         }
         match result {
             Ok(CommandOutput::Done) => self.put_simple_header(header, 0),
-            Ok(CommandOutput::Data(segments)) => self.put_data(header, FLAG_DONE, segments),
+            Ok(CommandOutput::Data(segments)) => self.put_data(header, segments),
             // `push_status_chunk` has encoded it.
             Ok(CommandOutput::Allocation(_)) => {}
             Err(error) if self.is_structured => {
@@ -74,31 +148,26 @@ impl ReplyQueue {
             Err(error) => self.put_simple_header(header, error.code as u32),
         }
         let end_position = self.queued_bytes + self.tail.len() as u64;
-        self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes, _reservation: reservation });
+        self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes, reservation });
     }
 
-    /// Queues the data for a prefix of a read, whose reply continues. It needs structured replies.
-    pub fn push_partial_reply(&mut self, header: Header, segments: Vec<Bytes>) {
-        self.put_data(header, 0, segments);
-        let memory_bytes = header.get_memory_bytes();
-        self.unsent_replies.push_back(UnsentReply {
-            end_position: self.queued_bytes,
-            memory_bytes,
-            _reservation: None,
-        });
-    }
-
-    fn put_data(&mut self, header: Header, flags: u16, segments: Vec<Bytes>) {
+    fn put_data(&mut self, header: Header, segments: Vec<Bytes>) {
         let length: usize = segments.iter().map(Bytes::len).sum();
         assert_eq!(length, header.length as usize, "the backend returned data of another length");
         if self.is_structured {
-            self.put_chunk_header(header, flags, TYPE_OFFSET_DATA, 8 + length);
+            self.put_chunk_header(header, FLAG_DONE, TYPE_OFFSET_DATA, 8 + length);
             self.tail.put_u64(header.offset);
         } else {
             self.put_simple_header(header, 0);
         }
         self.push_tail();
-        segments.into_iter().for_each(|segment| self.push_segment(segment));
+        self.queued_bytes += length as u64;
+        let mut next_offset = header.offset;
+        for data in segments.into_iter().filter(|data| !data.is_empty()) {
+            let offset = next_offset;
+            next_offset += data.len() as u64;
+            self.segments.push_back(Segment::Data { offset, data });
+        }
     }
 
     /// Encodes the status in `contexts[index]`. [`Self::push_reply`] must follow the last context's chunk.
@@ -113,41 +182,57 @@ impl ReplyQueue {
         }
     }
 
-    /// Queues the result of [`Self::copy_output`], which counts as one reply.
-    pub fn push_encoded_replies(&mut self, output: Bytes) {
-        if !output.is_empty() {
-            self.push_tail();
-            self.push_segment(output);
-            self.unsent_replies.push_back(UnsentReply {
-                end_position: self.queued_bytes,
-                memory_bytes: 0,
-                _reservation: None,
-            });
+    /// Queues the result of [`Self::copy_output`] in an empty queue, as one reply. Returns its `memory_bytes`.
+    pub fn restore_output(&mut self, mut output: Bytes, ranges: Vec<EvictedRange>) -> u64 {
+        for EvictedRange { preceding_bytes, offset, length } in ranges {
+            self.push_segment(output.split_to(preceding_bytes));
+            self.segments.push_back(Segment::Evicted { offset, length });
+            self.queued_bytes += u64::from(length);
         }
+        self.push_segment(output);
+        let memory_bytes = self.queued_bytes;
+        if memory_bytes > 0 {
+            self.unsent_replies.push_back(UnsentReply { end_position: memory_bytes, memory_bytes, reservation: None });
+        }
+        memory_bytes
     }
 
-    /// Returns all unsent bytes. Read data is referenced, not copied.
-    pub fn copy_output(&self) -> Vec<Bytes> {
-        self.segments.iter().cloned().chain([self.tail.clone().freeze()]).collect()
+    /// Returns the unsent bytes that [`Self::evict_data`] would keep, and the ranges between them.
+    pub fn copy_output(&self) -> (Vec<Bytes>, Vec<EvictedRange>) {
+        let (mut output, mut ranges, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        for (index, segment) in self.segments.iter().enumerate() {
+            if let Some((offset, length)) = segment.find_evictable_range(index) {
+                ranges.push(EvictedRange { preceding_bytes: std::mem::take(&mut byte_count), offset, length });
+            } else if let Some(data) = segment.find_bytes() {
+                byte_count += data.len();
+                output.push(data.clone());
+            }
+        }
+        output.push(self.tail.clone().freeze());
+        (output, ranges)
     }
 
     /// Points `slices` at the next bytes to send, and returns how many it filled.
     pub fn fill_slices<'a>(&'a mut self, slices: &mut [IoSlice<'a>]) -> usize {
         self.push_tail();
-        for (slice, segment) in slices.iter_mut().zip(&self.segments) {
-            *slice = IoSlice::new(segment);
+        let mut slice_count = 0;
+        for (slice, data) in slices.iter_mut().zip(self.segments.iter().map_while(Segment::find_bytes)) {
+            *slice = IoSlice::new(data);
+            slice_count += 1;
         }
-        slices.len().min(self.segments.len())
+        slice_count
     }
 
     /// Removes sent bytes, and returns the memory of the replies that they completed.
     pub fn consume_bytes(&mut self, mut byte_count: usize) -> u64 {
         self.sent_bytes += byte_count as u64;
-        while let Some(segment) = self.segments.pop_front_if(|segment| segment.len() <= byte_count) {
-            byte_count -= segment.len();
-        }
-        if let Some(segment) = self.segments.front_mut() {
-            segment.advance(byte_count);
+        while let Some(Segment::Encoded(data) | Segment::Data { data, .. }) = self.segments.front_mut() {
+            if data.len() > byte_count {
+                data.advance(byte_count);
+                break;
+            }
+            byte_count -= data.len();
+            self.segments.pop_front();
         }
         let mut memory_bytes = 0;
         while let Some(reply) = self.unsent_replies.pop_front_if(|reply| reply.end_position <= self.sent_bytes) {
@@ -178,7 +263,7 @@ impl ReplyQueue {
     fn push_segment(&mut self, segment: Bytes) {
         if !segment.is_empty() {
             self.queued_bytes += segment.len() as u64;
-            self.segments.push_back(segment);
+            self.segments.push_back(Segment::Encoded(segment));
         }
     }
 }

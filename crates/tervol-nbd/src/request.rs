@@ -1,10 +1,11 @@
 //! Parses and validates the requests of the transmission phase, sans-I/O.
 
 use bytes::{Buf, BufMut, BytesMut};
+use minicbor::{Decode, Encode};
 
 use crate::constants::*;
 use crate::context::MAX_SELECTED_CONTEXT_COUNT;
-use crate::memory::{MAX_PAYLOAD_BYTES, UNRESERVED_BYTES};
+use crate::memory::MAX_PAYLOAD_BYTES;
 use crate::wire::{Negotiated, ProtocolError};
 use crate::{Command, CommandError, ErrorCode};
 
@@ -12,12 +13,17 @@ const REQUEST_HEADER_BYTES: usize = 28;
 /// The most that one read from the socket adds to the input buffer.
 const INPUT_BUFFER_BYTES: usize = 128 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Default)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Default, Encode, Decode)]
 pub(crate) struct Header {
+    #[n(0)]
     flags: u16,
+    #[n(1)]
     command_type: u16,
+    #[n(2)]
     pub cookie: u64,
+    #[n(3)]
     pub offset: u64,
+    #[n(4)]
     pub length: u32,
 }
 
@@ -28,6 +34,15 @@ impl Header {
 
     pub fn is_write(&self) -> bool {
         matches!(self.command_type, CMD_WRITE | CMD_WRITE_ZEROES)
+    }
+
+    /// Returns the command that executes this valid request again, from `contexts[context_index]`. `None` for a mutation.
+    pub fn build_repeated_command(&self, negotiated: &Negotiated, context_index: usize) -> Option<Command> {
+        match self.command_type {
+            CMD_READ | CMD_FLUSH => Some(build_command(*self, negotiated)),
+            CMD_BLOCK_STATUS => Some(negotiated.contexts[context_index].build_command(self.offset, self.length)),
+            _ => None,
+        }
     }
 
     /// Returns an upper estimate of the memory that a valid request holds until its reply is sent.
@@ -55,12 +70,18 @@ enum State {
     Header,
     /// Each payload has its own allocation, so a slow write pins only its own bytes.
     Payload(Header, BytesMut),
-    /// The payload of an invalid write is skipped, so the next request is still found.
-    Discard {
-        header: Header,
-        error: CommandError,
-        remaining_bytes: usize,
-    },
+    Discard(InvalidWrite),
+}
+
+/// Its payload is skipped, so the next request is still found.
+#[derive(Clone, Encode, Decode)]
+pub(crate) struct InvalidWrite {
+    #[n(0)]
+    header: Header,
+    #[n(1)]
+    error: CommandError,
+    #[n(2)]
+    remaining_bytes: usize,
 }
 
 pub(crate) struct RequestParser {
@@ -79,13 +100,16 @@ impl RequestParser {
         &self.negotiated
     }
 
-    pub fn is_discarding(&self) -> bool {
-        matches!(self.state, State::Discard { .. })
+    pub fn find_invalid_write(&self) -> Option<InvalidWrite> {
+        if let State::Discard(write) = &self.state { Some(write.clone()) } else { None }
     }
 
-    /// Returns the input with which a new parser continues like this one, which must not be discarding a payload.
+    pub fn restore_invalid_write(&mut self, write: Option<InvalidWrite>) {
+        self.state = write.map_or(State::Header, State::Discard);
+    }
+
+    /// Returns the input with which a new parser continues like this one, after [`Self::restore_invalid_write`].
     pub fn copy_input(&self) -> bytes::Bytes {
-        assert!(!self.is_discarding(), "the discarded part of a payload cannot be copied");
         let mut input = BytesMut::new();
         if let State::Payload(header, data) = &self.state {
             input.put_u32(REQUEST_MAGIC);
@@ -127,7 +151,7 @@ impl RequestParser {
                         (CMD_DISC, _) => return Ok(Some(Request::Disconnect)),
                         (CMD_WRITE, Ok(())) => State::Payload(header, BytesMut::with_capacity(header.length as usize)),
                         (CMD_WRITE, Err(error)) => {
-                            State::Discard { header, error, remaining_bytes: header.length as usize }
+                            State::Discard(InvalidWrite { header, error, remaining_bytes: header.length as usize })
                         }
                         (_, Ok(())) => {
                             return Ok(Some(Request::Valid(header, build_command(header, &self.negotiated))));
@@ -144,13 +168,17 @@ impl RequestParser {
                     self.state = State::Payload(header, data);
                     return Ok(None);
                 }
-                State::Discard { header, error, remaining_bytes } => {
+                State::Discard(InvalidWrite { header, error, remaining_bytes }) => {
                     let discarded_bytes = remaining_bytes.min(self.input.len());
                     self.input.advance(discarded_bytes);
                     if discarded_bytes == remaining_bytes {
                         return Ok(Some(Request::Invalid(header, error)));
                     }
-                    self.state = State::Discard { header, error, remaining_bytes: remaining_bytes - discarded_bytes };
+                    self.state = State::Discard(InvalidWrite {
+                        header,
+                        error,
+                        remaining_bytes: remaining_bytes - discarded_bytes,
+                    });
                     return Ok(None);
                 }
             }
@@ -162,35 +190,6 @@ impl RequestParser {
         let State::Header = self.state else { return None };
         let header = self.decode_header().ok()??;
         (header.command_type != CMD_DISC && self.validate_header(header).is_ok()).then_some(header)
-    }
-
-    /// Returns whether `header` needs a reservation, and a prefix of its range can be answered separately.
-    pub fn can_split_request(&self, header: Header) -> bool {
-        let is_fragmentable = self.negotiated.has_structured_replies && header.flags & FLAG_DF == 0;
-        matches!(header.command_type, CMD_READ | CMD_BLOCK_STATUS)
-            && is_fragmentable
-            && header.get_memory_bytes() > UNRESERVED_BYTES.into()
-    }
-
-    /// Removes and returns a prefix of the peeked `header` that needs no reservation. The remainder of a read stays in the
-    /// input as a shorter request. That of a BLOCK_STATUS needs no answer.
-    pub fn split_request(&mut self, header: Header) -> (Header, Command) {
-        let mut prefix = header;
-        if header.command_type == CMD_READ {
-            prefix.length = UNRESERVED_BYTES - (header.offset % u64::from(UNRESERVED_BYTES)) as u32;
-            let mut range_fields = &mut self.input[REQUEST_HEADER_BYTES - size_of::<u64>() - size_of::<u32>()..];
-            range_fields.put_u64(header.offset + u64::from(prefix.length));
-            range_fields.put_u32(header.length - prefix.length);
-        } else {
-            prefix.length = UNRESERVED_BYTES / MAX_SELECTED_CONTEXT_COUNT as u32 * 512;
-            self.discard_remainder();
-        }
-        (prefix, build_command(prefix, &self.negotiated))
-    }
-
-    /// Drops the request that [`Self::split_request`] has left.
-    pub fn discard_remainder(&mut self) {
-        self.input.advance(REQUEST_HEADER_BYTES);
     }
 
     /// Calls `get_size_bytes` if the next request passes the known end. Its client may have learned that the export has grown.

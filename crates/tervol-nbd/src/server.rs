@@ -8,17 +8,14 @@ use std::time::Duration;
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 
-use crate::connection::suspension::{IdleConnection, Phase};
+use crate::connection::suspension::IdleConnection;
 use crate::{Backend, ConnectionError, Export, Listener, cancel_at_hangup};
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTIONS: usize = 1024;
 /// Lets one system call send a whole large reply. The kernel caps the value at `net.core.wmem_max`.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
-/// For this many pause durations, a suspension accepts connections beside an unfinished handshake.
-const HANDSHAKE_OVERLAP_PAUSE_COUNT: u32 = 200;
 
 /// Dropping it closes all connections.
 pub struct Server<B: Backend> {
@@ -26,7 +23,7 @@ pub struct Server<B: Backend> {
     backend: Arc<B>,
     tasks: JoinSet<Option<IdleConnection<B::Export>>>,
     idle_connections: Vec<IdleConnection<B::Export>>,
-    phase: watch::Sender<Phase>,
+    suspension: watch::Sender<bool>,
     /// Each connection holds a reference during its handshake.
     handshake_counter: Arc<()>,
 }
@@ -39,7 +36,7 @@ impl<B: Backend> Server<B> {
             backend,
             tasks: JoinSet::new(),
             idle_connections,
-            phase: watch::Sender::new(Phase::Running),
+            suspension: watch::Sender::new(false),
             handshake_counter: Arc::default(),
         }
     }
@@ -55,36 +52,19 @@ impl<B: Backend> Server<B> {
 
     /// Resumes all connections and accepts new ones. Cancel-safe.
     pub async fn serve_connections(&mut self) -> Infallible {
-        self.run_phase(Phase::Running, true).await
-    }
-
-    /// Returns at a moment when no connection is in its handshake or has a request in flight. All stay
-    /// suspended until [`Self::serve_connections`]. Cancel-safe.
-    ///
-    /// Each attempt suspends connections for at most `pause_duration`, and then lets them run for four times as long.
-    pub async fn suspend_connections(&mut self, pause_duration: Duration) {
-        self.suspend_with_callback(pause_duration, |_| {}).await
-    }
-
-    /// Like [`Self::suspend_connections`]. Passes true to `set_draining` after an attempt has started, and false before the
-    /// connections resume.
-    pub async fn suspend_with_callback(&mut self, pause_duration: Duration, mut set_draining: impl FnMut(bool)) {
-        let overlap_deadline = Instant::now() + HANDSHAKE_OVERLAP_PAUSE_COUNT * pause_duration;
         loop {
-            self.phase.send_replace(Phase::Draining);
-            set_draining(true);
-            let collect_connections = async {
-                while let Some(result) = self.tasks.join_next().await {
-                    self.idle_connections.extend(result.ok().flatten());
-                }
-            };
-            if tokio::time::timeout(pause_duration, collect_connections).await.is_ok() {
-                return;
-            }
-            set_draining(false);
-            // Slow handshakes that overlap would prevent a suspension indefinitely.
-            let may_accept = Instant::now() < overlap_deadline || Arc::strong_count(&self.handshake_counter) == 1;
-            let _ = tokio::time::timeout(4 * pause_duration, self.run_phase(Phase::Retrying, may_accept)).await;
+            self.serve_until_event(true).await;
+        }
+    }
+
+    /// Serves the connections until none is in its handshake, and then suspends all until [`Self::serve_connections`].
+    /// Slow handshakes could overlap indefinitely, so it accepts connections only for `accept_duration`. Cancel-safe.
+    pub async fn suspend_connections(&mut self, accept_duration: Duration) {
+        let _ = tokio::time::timeout(accept_duration, self.finish_handshakes(true)).await;
+        self.finish_handshakes(false).await;
+        self.suspension.send_replace(true);
+        while let Some(result) = self.tasks.join_next().await {
+            self.idle_connections.extend(result.ok().flatten());
         }
     }
 
@@ -92,21 +72,30 @@ impl<B: Backend> Server<B> {
         &self.idle_connections
     }
 
-    async fn run_phase(&mut self, phase: Phase, may_accept: bool) -> Infallible {
-        self.phase.send_replace(phase);
-        loop {
-            for connection in self.idle_connections.drain(..) {
-                let runtime = connection.get_export().get_runtime();
-                self.tasks.spawn_on(log_error(connection.serve_requests(self.phase.subscribe())), &runtime);
+    pub fn get_idle_connections_mut(&mut self) -> &mut [IdleConnection<B::Export>] {
+        &mut self.idle_connections
+    }
+
+    async fn finish_handshakes(&mut self, may_accept: bool) {
+        while Arc::strong_count(&self.handshake_counter) > 1 {
+            self.serve_until_event(may_accept).await;
+        }
+    }
+
+    /// Resumes all connections. Returns once a connection has been accepted, has finished its handshake or has ended.
+    async fn serve_until_event(&mut self, may_accept: bool) {
+        self.suspension.send_if_modified(std::mem::take);
+        for connection in self.idle_connections.drain(..) {
+            let runtime = connection.get_export().get_runtime();
+            self.tasks.spawn_on(log_error(connection.serve_requests(self.suspension.subscribe())), &runtime);
+        }
+        tokio::select! {
+            stream = self.listener.accept_connection(), if may_accept && self.tasks.len() < MAX_CONNECTIONS => {
+                let handshake = negotiate_export(stream, self.backend.clone(), self.handshake_counter.clone());
+                self.tasks.spawn(log_error(handshake));
             }
-            tokio::select! {
-                stream = self.listener.accept_connection(), if may_accept && self.tasks.len() < MAX_CONNECTIONS => {
-                    let handshake = negotiate_export(stream, self.backend.clone(), self.handshake_counter.clone());
-                    self.tasks.spawn(log_error(handshake));
-                }
-                Some(result) = self.tasks.join_next() => self.idle_connections.extend(result.ok().flatten()),
-                else => return std::future::pending().await,
-            }
+            Some(result) = self.tasks.join_next() => self.idle_connections.extend(result.ok().flatten()),
+            else => std::future::pending().await,
         }
     }
 }

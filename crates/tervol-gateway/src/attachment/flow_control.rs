@@ -23,7 +23,6 @@ const FULL_BATCH_COUNT: usize = 16;
 
 pub(super) struct FlowControl {
     limiter: RateLimiter,
-    are_limits_suspended: bool,
     window: ThroughputWindow,
     /// When the limits allow the operation that waits for them.
     limit_deadline: Option<Timestamp>,
@@ -39,7 +38,6 @@ impl FlowControl {
         let window = ThroughputWindow::new(MIN_WINDOW_BYTES, WINDOW_DELAY);
         Self {
             limiter: RateLimiter::default(),
-            are_limits_suspended: false,
             window,
             limit_deadline: None,
             backlog_start: None,
@@ -58,17 +56,9 @@ impl FlowControl {
 }
 
 impl AttachedVolume {
-    pub fn set_limits_suspended(&mut self, is_suspended: bool) {
-        self.flow.are_limits_suspended = is_suspended;
-    }
-
     pub fn send_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
         self.queue.set_arrival_times(now);
-        self.flow.limiter.set_limits(if self.flow.are_limits_suspended {
-            Default::default()
-        } else {
-            self.config.limits
-        });
+        self.flow.limiter.set_limits(self.config.limits);
         self.flow.limit_deadline = None;
         let is_batch_open = self.queue.get_in_flight_bytes() > 0
             && self.flow.backlog_start.is_none()

@@ -4,7 +4,9 @@ use minicbor::{Decode, Encode};
 use tervol_protocol::{AttachmentGeneration, Position, Timestamp, VolumeConfig};
 
 use super::{AttachedVolume, WriteAccess};
+use crate::ClientId;
 use crate::outputs::Outputs;
+use crate::request_queue::SavedMutations;
 use crate::timeouts::Timeouts;
 
 /// What another process needs to continue an attachment.
@@ -43,6 +45,17 @@ impl AttachedVolume {
         volume.lock_token = saved.lock_token;
         volume.write_access = saved.write_access;
         volume
+    }
+
+    pub fn save_mutations(&self, client_ids: &[ClientId]) -> SavedMutations {
+        self.queue.save_mutations(client_ids)
+    }
+
+    pub fn restore_mutations(&mut self, saved: SavedMutations, client_ids: &[ClientId], outputs: &mut Outputs) {
+        self.queue.restore_mutations(saved, client_ids, self.config.lineage_id, outputs);
+        if !self.queue.is_empty() {
+            self.start_takeover(outputs);
+        }
     }
 }
 

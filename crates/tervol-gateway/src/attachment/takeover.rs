@@ -21,7 +21,13 @@ impl AttachedVolume {
     }
 
     pub(super) fn take_over_for_write(&mut self, request: &IoRequest, outputs: &mut Outputs) {
-        if self.role == Role::Standby && request.is_mutation() {
+        if request.is_mutation() {
+            self.start_takeover(outputs);
+        }
+    }
+
+    pub(super) fn start_takeover(&mut self, outputs: &mut Outputs) {
+        if self.role == Role::Standby {
             self.role = Role::TakingOver;
             self.request_takeover(outputs);
         }

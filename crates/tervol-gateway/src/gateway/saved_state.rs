@@ -11,6 +11,7 @@ use super::GatewayCore;
 use super::shards::select_shard;
 use crate::attachment::{AttachedVolume, SavedAttachment, WriteClaim};
 use crate::control_requests::{AttachTarget, Detach, PendingAttach};
+use crate::request_queue::SavedMutations;
 use crate::{ClientId, IoError};
 
 #[derive(Encode, Decode)]
@@ -27,6 +28,8 @@ pub struct SavedState {
     /// The cluster of `detaches`.
     #[n(4)]
     cluster_id: Option<ClusterId>,
+    #[n(5)]
+    pub(crate) mutations: Vec<(VolumeId, SavedMutations)>,
 }
 
 #[derive(Encode, Decode)]
@@ -41,8 +44,8 @@ enum SavedClient {
 }
 
 impl GatewayCore {
-    /// No request of `client_ids` gets an answer from the successor. Other clients are left out, as if they had been
-    /// released. Once the state is restored elsewhere, `shards` must send nothing more.
+    /// The successor completes the unfinished mutations of `client_ids` under their tags, but no other request. Other clients
+    /// count as released. Once the state is restored elsewhere, `shards` must send nothing more.
     pub fn save_state(shards: &[&Self], client_ids: &[ClientId]) -> SavedState {
         let save_client = |client_id: &ClientId| {
             let client = shards.iter().find_map(|shard| shard.save_client(*client_id));
@@ -52,6 +55,10 @@ impl GatewayCore {
         let detaching_shard = shards.iter().find(|shard| !shard.control_requests.list_detaches().is_empty());
         SavedState {
             cluster_id: detaching_shard.and_then(|shard| shard.control_requests.get_cluster_id()),
+            mutations: volumes
+                .clone()
+                .map(|volume| (volume.config.volume_id, volume.save_mutations(client_ids)))
+                .collect(),
             attachments: volumes.map(AttachedVolume::save_state).collect(),
             detaches: shards.iter().flat_map(|shard| shard.control_requests.list_detaches()).collect(),
             attaches: shards.iter().flat_map(|shard| shard.control_requests.list_attaches()).collect(),
@@ -97,7 +104,15 @@ impl GatewayCore {
             };
             (shard_index, shards[shard_index].restore_client(now, client))
         };
-        state.clients.into_iter().map(restore_client).collect()
+        let clients: Vec<_> = state.clients.into_iter().map(restore_client).collect();
+        let client_ids: Vec<_> = clients.iter().map(|(_, client_id)| *client_id).collect();
+        for (volume_id, mutations) in state.mutations {
+            let (volume, outputs) = (shards.iter_mut())
+                .find_map(|shard| Some((shard.volumes.get_mut(&volume_id)?, &mut shard.outputs)))
+                .expect("a volume with mutations is attached");
+            volume.restore_mutations(mutations, &client_ids, outputs);
+        }
+        clients
     }
 
     fn restore_attachment(&mut self, now: Timestamp, attachment: SavedAttachment) {

@@ -302,10 +302,6 @@ impl Export for VolumeExport {
         self.is_read_only
     }
 
-    fn is_immutable(&self) -> bool {
-        self.shared.lock_state().core.find_snapshot_listing(self.client_id).is_some()
-    }
-
     fn mark_client_unreachable(&self) {
         self.guard.mark_connection_lost();
     }
@@ -381,7 +377,7 @@ fn convert_output(output: IoOutput) -> CommandOutput {
     }
 }
 
-fn convert_io_error(error: IoError) -> CommandError {
+pub(super) fn convert_io_error(error: IoError) -> CommandError {
     let code = match error {
         IoError::InvalidRange { .. } => ErrorCode::Invalid,
         IoError::NoSpace => ErrorCode::NoSpace,

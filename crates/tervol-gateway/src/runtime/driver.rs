@@ -129,7 +129,7 @@ impl State {
     }
 
     /// An event whose connection has closed is dropped.
-    fn route_events(&mut self, now: Timestamp) {
+    pub fn route_events(&mut self, now: Timestamp) {
         while let Some(event) = self.core.poll_event() {
             match event {
                 GuestEvent::Listed { query_id, result } => {

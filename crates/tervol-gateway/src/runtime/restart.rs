@@ -38,12 +38,12 @@ const STATE_VARIABLE: &str = "TERVOL_RESTART_STATE";
 /// If set, the program only checks its configuration and the state on its standard input.
 const CHECK_VARIABLE: &str = "TERVOL_RESTART_CHECK";
 /// The first byte of the state, in every version. Increment it for a field of [`InheritedState`] that an older program must not skip.
-const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 6;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
-/// The longest time that guests wait for the requests of other guests to complete.
-const PAUSE_DURATION: Duration = Duration::from_millis(150);
+/// Until then, connections are accepted beside the unfinished handshakes.
+const ACCEPT_DURATION: Duration = Duration::from_secs(30);
 /// Exceeds the time that a client may idle in its handshake.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestartError {
@@ -57,8 +57,8 @@ pub enum RestartError {
     ConfigChanged { previous: (String, PathBuf), configured: (String, PathBuf) },
     #[error("program={program:?} refuses to take over: {message}")]
     Refused { program: PathBuf, message: String },
-    #[error("a connection had requests in flight throughout timeout={DRAIN_TIMEOUT:?}; is its volume unavailable?")]
-    DrainTimeout,
+    #[error("a connection was in its handshake throughout timeout={SUSPENSION_TIMEOUT:?}")]
+    SuspensionTimeout,
     #[error("it would close tls_connection_count={connection_count}: disconnect them, or set reload_closes_tls = true")]
     TlsConnections { connection_count: usize },
     #[error("cannot listen on address={address}: {error}")]
@@ -179,12 +179,16 @@ impl Restarter {
     async fn restart_process(&self, servers: &mut Servers, shards: &Shards) -> Result<Infallible, RestartError> {
         let mut checked_tls_count = self.tls_connections.get_count();
         let tls_count = loop {
-            let state_file = self.save_state(servers, &shards.lock_states(), checked_tls_count, &mut Vec::new())?;
+            let mut state = self.save_state(servers, &shards.lock_states(), checked_tls_count, &mut Vec::new());
+            // The check needs no copy of their data.
+            state.core.mutations.clear();
+            let state_file = create_state_file(&state)?;
             tokio::select! {
                 never = servers.serve_connections() => match never {},
                 result = self.check_program(state_file) => result?,
             }
-            drain_connections(servers, shards).await?;
+            let suspension = servers.nbd.suspend_connections(ACCEPT_DURATION);
+            timeout(SUSPENSION_TIMEOUT, suspension).await.map_err(|_| RestartError::SuspensionTimeout)?;
             match self.tls_connections.get_count() {
                 // The check has permitted closing connections over TLS only if it saw one, so it runs once more.
                 tls_count @ 1.. if checked_tls_count == 0 => checked_tls_count = tls_count,
@@ -193,9 +197,13 @@ impl Restarter {
         };
 
         // The shards stay locked, so that they send nothing after their state is saved.
-        let locked_shards = shards.lock_states();
+        let mut locked_shards = shards.lock_states();
+        for (state, shard) in locked_shards.iter_mut().zip(shards.get_all()) {
+            state.route_events(shard.get_time());
+            servers.complete_mutations(state);
+        }
         let mut descriptors = Vec::new();
-        let state_file = self.save_state(servers, &locked_shards, tls_count, &mut descriptors)?;
+        let state_file = create_state_file(&self.save_state(servers, &locked_shards, tls_count, &mut descriptors))?;
         descriptors.push(state_file.as_fd());
         // Until the successor has a handler, another request would terminate it.
         set_signal_mask(libc::SIG_BLOCK);
@@ -240,40 +248,25 @@ impl Restarter {
         shards: &[MutexGuard<State>],
         tls_connection_count: usize,
         descriptors: &mut Vec<BorrowedFd<'a>>,
-    ) -> Result<File, RestartError> {
+    ) -> InheritedState {
         let cores: Vec<_> = shards.iter().map(|shard| &shard.core).collect();
         let client_ids = servers.list_client_ids();
-        let state = InheritedState {
+        InheritedState {
             identity: self.identity.clone(),
             core: GatewayCore::save_state(&cores, &client_ids),
             revocations: self.credentials.list_revocations(),
             tls_connection_count,
             servers: servers.save_state(descriptors),
             listen_addresses: self.listen_addresses.clone(),
-        };
-        let mut file = File::from(memfd_create("restart-state", MemfdFlags::CLOEXEC).map_err(io::Error::from)?);
-        write_state(BufWriter::new(&file), &state)?;
-        file.rewind()?;
-        Ok(file)
+        }
     }
 }
 
-/// I/O limits can delay a request beyond [`PAUSE_DURATION`], so they do not apply during the pauses 1, 2, 4, 8 and so on. The
-/// others keep a reload that fails for another cause from disabling the limits.
-async fn drain_connections(servers: &mut Servers, shards: &Shards) -> Result<(), RestartError> {
-    let set_limits_suspended = |is_suspended| {
-        for shard in shards.get_all() {
-            shard.update_state(|state| state.core.set_limits_suspended(is_suspended));
-        }
-    };
-    let mut pause_count = 0_u32;
-    let suspension = servers.nbd.suspend_with_callback(PAUSE_DURATION, |is_draining| {
-        pause_count += u32::from(is_draining);
-        set_limits_suspended(is_draining && pause_count.is_power_of_two());
-    });
-    let result = timeout(DRAIN_TIMEOUT, suspension).await;
-    set_limits_suspended(false);
-    result.map_err(|_| RestartError::DrainTimeout)
+fn create_state_file(state: &InheritedState) -> io::Result<File> {
+    let mut file = File::from(memfd_create("restart-state", MemfdFlags::CLOEXEC)?);
+    write_state(BufWriter::new(&file), state)?;
+    file.rewind()?;
+    Ok(file)
 }
 
 /// Returns the path that was passed to `exec`. Its symbolic links stay unresolved, because an upgrade may change them.
@@ -370,19 +363,23 @@ mod tests {
     #[test]
     fn keep_bytes_of_inherited_state() {
         let parts: [&[u8]; _] = [
-            b"\x05\x86\x82\x61g\x62/s",
+            b"\x06\x86\x82\x61g\x62/s",
             // The core: no attachment, and one detach.
-            b"\x85\x80\x81\x84\x01\x62db\x02\x03",
+            b"\x86\x80\x81\x84\x01\x62db\x02\x03",
             // Clients with a process and its parent, with a token, with a lock, and with an error.
             b"\x84\x82\x00\x82\x01\x82\x01\x81\x82\x85\x01\x02\x03\x04\x05\x85\x01\x02\x06\x07\x08",
             b"\x82\x00\x82\x01\x82\x00\x82\x83\x01\x02\x03\x82\x04\x05",
             b"\x82\x00\x82\x01\x82\x02\x80\x82\x02\x81\x82\x04\x80",
             // One attach, and the cluster ID.
             b"\x81\x84\x62db\x07\x83\x01\x02\x03\x04\x09",
+            // One volume with a write of one byte.
+            b"\x81\x82\x01\x82\x81\x83\x00\x00\x07\x81\x85\x02\x01\x82\x00\x81\x41w\x00\x80",
             // The revocations, and the number of TLS connections.
             b"\x82\x80\x01\x00",
             // The listener, and one connection with two contexts, input and output.
-            b"\x82\x03\x81\x83\x04\x10\x83\x84\x10\xf4\xf5\x82\x82\x00\x80\x82\x01\x81\x06\x41i\x41o",
+            b"\x82\x03\x81\x83\x04\x10\x84\x84\x10\xf4\xf5\x82\x82\x00\x80\x82\x01\x81\x06\x41i\x41o",
+            // Its write in flight, and one evicted range.
+            b"\x84\x81\x83\x07\x85\x00\x01\x09\x02\x01\x00\x81\x83\x01\x02\x03\xf6\xf4",
             // The listen addresses.
             b"\x80",
         ];

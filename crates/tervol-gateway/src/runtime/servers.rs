@@ -9,10 +9,11 @@ use minicbor::{Decode, Encode};
 use tervol_nbd::{ConnectionState, IdleConnection, ListenError, Listener, Server};
 
 use super::RuntimeConfig;
-use super::backend::{VolumeBackend, VolumeExport};
+use super::backend::{VolumeBackend, VolumeExport, convert_io_error};
+use super::driver::State;
 use super::reader_file::ReaderEntry;
 use super::restart::adopt_descriptor;
-use crate::ClientId;
+use crate::{ClientId, IoOutput};
 
 #[derive(Encode, Decode)]
 pub(super) struct SavedServers {
@@ -54,6 +55,22 @@ impl Servers {
     /// Resumes all connections and accepts new ones. Cancel-safe.
     pub async fn serve_connections(&mut self) -> Infallible {
         self.nbd.serve_connections().await
+    }
+
+    /// Gives the suspended connections the results of the mutations that `shard` has finished, and so does not pass on.
+    pub fn complete_mutations(&mut self, shard: &mut State) {
+        for connection in self.nbd.get_idle_connections_mut() {
+            let Some(mailbox) = shard.mailboxes.get_mut(&connection.get_export().client_id) else { continue };
+            for (tag, result) in std::mem::take(&mut mailbox.completions) {
+                match result {
+                    Ok(IoOutput::Done) | Err(_) => {
+                        connection.complete_command(tag as usize, result.map(drop).map_err(convert_io_error))
+                    }
+                    // The successor repeats it, but the restart can still fail.
+                    Ok(_) => mailbox.completions.push_back((tag, result)),
+                }
+            }
+        }
     }
 
     /// Returns the clients of the suspended connections.

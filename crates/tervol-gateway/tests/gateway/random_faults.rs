@@ -10,6 +10,7 @@ use tervol_protocol::*;
 
 use crate::mock_cluster::get_server;
 use crate::scenario::*;
+use crate::writers::reload_gateway;
 
 const IMAGE_BYTES: u64 = 16 * BLOCK_BYTES;
 const REQUEST_COUNT: u64 = 200;
@@ -91,9 +92,9 @@ impl LossyLink {
     }
 }
 
-fn run_seed(seed: u64) -> (Counters, u64) {
+fn run_seed(seed: u64, has_reloads: bool) -> (Counters, u64) {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let (mut scenario, client_id) = Scenario::create_attached();
+    let (mut scenario, mut client_id) = Scenario::create_attached();
     let mut guest = Guest { image: vec![0; IMAGE_BYTES as usize], pending: BTreeMap::new(), checked_read_count: 0 };
     let (mut request_link, mut reply_link) = (LossyLink::default(), LossyLink::default());
     let queue_depth = rng.random_range(1..32);
@@ -112,6 +113,15 @@ fn run_seed(seed: u64) -> (Counters, u64) {
             0 => scenario.cluster.elect_primary(None),
             1..4 => scenario.cluster.elect_primary(Some(rng.random_range(0..3))),
             4..10 => scenario.gateway.handle_disconnect(scenario.now, get_server(rng.random_range(0..3))),
+            10..40 if has_reloads => {
+                client_id = reload_gateway(&mut scenario, &[client_id])[0];
+                for (tag, PendingRequest { range, .. }) in
+                    guest.pending.iter().filter(|(_, request)| !request.is_mutation)
+                {
+                    let request = IoRequest::Read { offset: range.start, length: range.end - range.start };
+                    scenario.gateway.submit_request(client_id, *tag, request);
+                }
+            }
             _ => {}
         }
         let requests = request_link.exchange_messages(rng, step, scenario.take_requests());
@@ -132,7 +142,7 @@ fn run_seed(seed: u64) -> (Counters, u64) {
 fn requests_complete_once_and_writes_apply_in_submission_order() {
     let mut totals = [0; 6];
     for seed in 0..300 {
-        let (counters, checked_read_count) = run_seed(seed);
+        let (counters, checked_read_count) = run_seed(seed, false);
         let Counters { overlapping_operations, resent_operations, reply_gaps, stale_replies, .. } = counters;
         let counts = [
             counters.coalesced_writes,
@@ -148,6 +158,11 @@ fn requests_complete_once_and_writes_apply_in_submission_order() {
 }
 
 #[test]
+fn keep_submission_order_across_reloads() {
+    assert!((0..100).map(|seed| run_seed(seed, true).1).sum::<u64>() > 100);
+}
+
+#[test]
 fn same_seed_gives_the_same_run() {
-    assert_eq!(run_seed(1), run_seed(1));
+    assert_eq!(run_seed(1, false), run_seed(1, false));
 }

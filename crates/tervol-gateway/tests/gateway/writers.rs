@@ -38,7 +38,7 @@ fn issue_token(scenario: &mut Scenario) -> String {
     ExportName::from_token("db", token).to_string()
 }
 
-fn reload_gateway(scenario: &mut Scenario, client_ids: &[ClientId]) -> Vec<ClientId> {
+pub fn reload_gateway(scenario: &mut Scenario, client_ids: &[ClientId]) -> Vec<ClientId> {
     let bytes = encode_tagged(&GatewayCore::save_state(&[&scenario.gateway], client_ids));
     scenario.gateway = Scenario::new().gateway;
     let clients =
@@ -176,4 +176,15 @@ fn admit_no_client_that_disconnects_during_its_admission() {
     assert!(scenario.gateway.poll_event().is_none(), "the released client was answered");
     let (_, may_write) = open_export(&mut scenario, "db", build_peer(9999, None)).unwrap();
     assert!(may_write);
+}
+
+#[test]
+fn order_read_after_write_of_client_that_reload_has_released() {
+    let (mut scenario, writer_id) = Scenario::create_attached();
+    let reader_id = scenario.attach_volume("db", false).unwrap();
+    (1..=3).for_each(|byte| scenario.gateway.submit_request(writer_id, byte.into(), build_write(0, 1, byte)));
+    let reader_id = reload_gateway(&mut scenario, &[reader_id])[0];
+    scenario.gateway.submit_request(reader_id, 0, IoRequest::Read { offset: 0, length: 1 });
+    (1..=3).for_each(|_| assert_eq!(scenario.wait_for_completion(), Ok(IoOutput::Done)));
+    assert_eq!(scenario.wait_for_completion(), Ok(IoOutput::Data(vec![vec![3].into()])));
 }

@@ -6,23 +6,14 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
-
-use tokio::time::{Instant, Sleep, sleep};
 
 use crate::ExportMemory;
 use crate::memory::{Reservation, needs_reservation};
 use crate::request::Header;
 
-/// A snapshot's request that has waited this long is split. So is one that finds no memory within this time after a split.
-const SPLIT_TIMEOUT: Duration = Duration::from_secs(1);
-
 pub(super) struct Admission {
     memory: Arc<ExportMemory>,
-    is_read_only: bool,
     state: State,
-    split_timer: Option<Pin<Box<Sleep>>>,
-    last_split_time: Option<Instant>,
 }
 
 enum State {
@@ -32,9 +23,12 @@ enum State {
 }
 
 impl Admission {
-    pub fn new(memory: Arc<ExportMemory>, is_read_only: bool) -> Self {
-        memory.set_read_only(is_read_only);
-        Self { memory, is_read_only, state: State::Open, split_timer: None, last_split_time: None }
+    pub fn new(memory: Arc<ExportMemory>) -> Self {
+        Self { memory, state: State::Open }
+    }
+
+    pub fn get_memory(&self) -> &ExportMemory {
+        &self.memory
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -45,17 +39,6 @@ impl Admission {
         if let State::AwaitingSend = self.state {
             self.state = State::Open;
         }
-    }
-
-    /// For a request that [`Self::poll_admission`] has delayed. Ready if it must continue in parts that need no reservation.
-    pub fn poll_split(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let State::AwaitingMemory(_) = self.state else { return Poll::Pending };
-        if self.last_split_time.is_none_or(|time| time.elapsed() > SPLIT_TIMEOUT) {
-            ready!(self.split_timer.get_or_insert_with(|| Box::pin(sleep(SPLIT_TIMEOUT))).as_mut().poll(context));
-        }
-        self.last_split_time = Some(Instant::now());
-        self.state = State::AwaitingSend;
-        Poll::Ready(())
     }
 
     /// `is_idle` means that the connection has no unanswered request.
@@ -73,10 +56,9 @@ impl Admission {
             if let Some(reservation) = self.memory.try_reserve_bytes(byte_count) {
                 return Poll::Ready(Some(reservation));
             }
-            self.split_timer = None;
             self.state = match is_idle {
                 true => {
-                    let future = self.memory.clone().reserve_bytes(byte_count, header.is_write(), self.is_read_only);
+                    let future = self.memory.clone().reserve_bytes(byte_count, header.is_write());
                     State::AwaitingMemory(Box::pin(future))
                 }
                 false => State::AwaitingSend,

@@ -1,4 +1,4 @@
-//! Stops a connection between requests, so that this or another process can continue it.
+//! Stops a connection at any point, so that this or another process can continue it.
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
@@ -11,24 +11,16 @@ use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 
-use super::{ConnectionError, MAX_CONNECTION_REQUESTS, OpenExport, Transmission, negotiate_export};
+use super::{ConnectionError, OpenExport, StartedRequest, Transmission, negotiate_export};
 use crate::handshake::Handshake;
+use crate::reply::EvictedRange;
+use crate::request::{Header, InvalidWrite};
 use crate::socket::ClientSocket;
 use crate::wire::Negotiated;
-use crate::{Backend, Export};
+use crate::{Backend, CommandError, CommandOutput, Export};
 
 /// No event reports that a client has closed a socket whose output it had already ended.
 const HANGUP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Phase {
-    Running,
-    /// Connections start no request, and stop once they have none in flight.
-    Draining,
-    /// Between attempts to drain. A connection that has missed one runs a single request at a time. That costs it
-    /// little, since its queue was slow, and lets it drain quickly the next time.
-    Retrying,
-}
 
 /// What a process needs besides the socket and the export to continue a connection.
 #[derive(Encode, Decode)]
@@ -41,6 +33,21 @@ pub struct ConnectionState {
     /// Replies, or the remainder of one, that the socket has not taken.
     #[n(2)]
     output: SavedBytes,
+    #[n(3)]
+    requests: UnansweredRequests,
+}
+
+#[derive(Encode, Decode)]
+struct UnansweredRequests {
+    /// The tag, the header and the `context_index` of each.
+    #[n(0)]
+    in_flight: Vec<(usize, Header, usize)>,
+    #[n(1)]
+    evicted_ranges: Vec<EvictedRange>,
+    #[n(2)]
+    invalid_write: Option<InvalidWrite>,
+    #[n(3)]
+    is_disconnecting: bool,
 }
 
 /// Segments that are encoded as one byte string, without a copy.
@@ -74,28 +81,45 @@ impl ConnectionState {
     }
 }
 
-/// A connection in the transmission phase without a request in flight.
+/// A connection in the transmission phase that no task serves. Its commands stay in flight.
 pub struct IdleConnection<E> {
     transmission: Transmission<ClientSocket, E>,
-    is_slow: bool,
 }
 
 impl<E: Export> IdleConnection<E> {
+    /// Submits the commands in flight again, except for mutations. Repeating one could undo a later one, so `export` must
+    /// continue them and complete them under their tags.
     pub fn restore(socket: OwnedFd, export: E, state: ConnectionState) -> io::Result<Self> {
         let memory = export.get_memory();
-        memory.set_read_only(state.is_read_only());
-        let output = memory.reserve_existing_data(state.output.into());
         let export = OpenExport { export, negotiated: state.negotiated, input: Bytes::from(state.input).into() };
         let mut connection = Self::new(socket, export)?;
-        connection.transmission.replies.push_encoded_replies(output);
+        let (transmission, requests) = (&mut connection.transmission, state.requests);
+        transmission.memory_bytes = transmission.replies.restore_output(state.output.into(), requests.evicted_ranges);
+        transmission.parser.restore_invalid_write(requests.invalid_write);
+        transmission.is_disconnecting = requests.is_disconnecting;
+        let restore_request = |(tag, header, context_index): (usize, Header, usize)| {
+            if let Some(command) = header.build_repeated_command(transmission.parser.get_negotiated(), context_index) {
+                transmission.export.submit_command(tag, command);
+            }
+            transmission.memory_bytes += header.get_memory_bytes();
+            // The request has been admitted, so it continues even if this process has less memory.
+            let reservation = memory.try_reserve_bytes(header.get_memory_bytes() as u32);
+            (tag, StartedRequest { header, context_index, reservation })
+        };
+        transmission.in_flight = requests.in_flight.into_iter().map(restore_request).collect();
         Ok(connection)
+    }
+
+    /// Queues the reply to a command without output that has completed since the suspension. Does not call the export.
+    pub fn complete_command(&mut self, tag: usize, result: Result<(), CommandError>) {
+        self.transmission.complete_command(tag, result.map(|()| CommandOutput::Done));
     }
 
     fn new(socket: OwnedFd, OpenExport { export, negotiated, input }: OpenExport<E>) -> io::Result<Self> {
         let runtime = export.get_runtime();
         let _runtime_guard = runtime.enter();
         let stream = ClientSocket::new(UnixStream::from_std(socket.into())?)?;
-        Ok(Self { transmission: Transmission::new(stream, export, negotiated, input), is_slow: false })
+        Ok(Self { transmission: Transmission::new(stream, export, negotiated, input) })
     }
 
     pub fn get_socket(&self) -> BorrowedFd<'_> {
@@ -107,11 +131,21 @@ impl<E: Export> IdleConnection<E> {
     }
 
     pub fn save_state(&self) -> ConnectionState {
-        let Transmission { parser, replies, .. } = &self.transmission;
+        let Transmission { parser, replies, in_flight, is_disconnecting, .. } = &self.transmission;
+        let (output, evicted_ranges) = replies.copy_output();
         ConnectionState {
             negotiated: parser.get_negotiated().clone(),
             input: SavedBytes(vec![parser.copy_input()]),
-            output: SavedBytes(replies.copy_output()),
+            output: SavedBytes(output),
+            requests: UnansweredRequests {
+                in_flight: in_flight
+                    .iter()
+                    .map(|(tag, request)| (tag, request.header, request.context_index))
+                    .collect(),
+                evicted_ranges,
+                invalid_write: parser.find_invalid_write(),
+                is_disconnecting: *is_disconnecting,
+            },
         }
     }
 
@@ -124,12 +158,16 @@ impl<E: Export> IdleConnection<E> {
         Ok(Some(Self::new(stream.into_std()?.into(), export)?))
     }
 
-    /// Serves requests until the connection has drained. Returns `None` if the client disconnected.
+    /// Serves requests until `suspension` is true. Returns `None` if the client disconnected.
     pub(crate) async fn serve_requests(
         mut self,
-        phases: watch::Receiver<Phase>,
+        mut suspension: watch::Receiver<bool>,
     ) -> Result<Option<Self>, ConnectionError> {
-        let result = self.serve_until_drained(phases).await;
+        let result = tokio::select! {
+            biased;
+            result = suspension.wait_for(|is_suspended| *is_suspended) => Ok(result.is_ok()),
+            result = self.serve_until_closed() => result.map(|()| false),
+        };
         // An error of this process, such as ENOMEM, closes the connection of a client that will reconnect.
         if matches!(&result, Err(ConnectionError::Io(error)) if !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset))
         {
@@ -138,49 +176,28 @@ impl<E: Export> IdleConnection<E> {
         Ok(result?.then_some(self))
     }
 
-    /// Returns false if the client disconnected.
-    async fn serve_until_drained(&mut self, mut phases: watch::Receiver<Phase>) -> Result<bool, ConnectionError> {
+    async fn serve_until_closed(&mut self) -> Result<(), ConnectionError> {
         let mut hangup_checks = tokio::time::interval(HANGUP_CHECK_INTERVAL);
         hangup_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        loop {
-            let phase = *phases.borrow_and_update();
-            self.is_slow &= phase != Phase::Running;
-            let transmission = &mut self.transmission;
-            // Requests that waited for a new phase or process could overwrite the writes of the client's next connection.
-            if transmission.stream.is_peer_closed()? {
-                return Ok(false);
-            }
-            transmission.request_limit = match phase {
-                Phase::Draining => 0,
-                Phase::Retrying if self.is_slow => 1,
-                _ => MAX_CONNECTION_REQUESTS,
-            };
-            let poll_transmission = poll_fn(|context| {
-                if transmission.poll_until_closed(context)?.is_ready() {
-                    return Poll::Ready(Ok::<_, ConnectionError>(false));
-                }
-                let has_requests = transmission.get_request_count() > 0 || transmission.admission.is_waiting();
-                // A connection is not read under backpressure, but a client that has exited must give up its right to write.
-                if has_requests && transmission.stream.poll_hangup(context)?.is_ready() {
-                    while hangup_checks.poll_tick(context).is_ready() {}
-                    if transmission.stream.is_peer_closed()? {
-                        return Poll::Ready(Ok(false));
-                    }
-                }
-                let is_drained = phase == Phase::Draining
-                    && transmission.in_flight.is_empty()
-                    && !transmission.is_disconnecting
-                    && !transmission.parser.is_discarding();
-                if is_drained { Poll::Ready(Ok(true)) } else { Poll::Pending }
-            });
-            tokio::select! {
-                biased;
-                result = phases.changed() => match result {
-                    Ok(()) => self.is_slow |= phase == Phase::Draining,
-                    Err(_) => return Ok(false),
-                },
-                is_drained = poll_transmission => return is_drained,
-            }
+        let transmission = &mut self.transmission;
+        // Requests that waited during a suspension could overwrite the writes of the client's next connection.
+        if transmission.stream.is_peer_closed()? {
+            return Ok(());
         }
+        poll_fn(|context| {
+            if transmission.poll_until_closed(context)?.is_ready() {
+                return Poll::Ready(Ok(()));
+            }
+            let has_requests = transmission.get_request_count() > 0 || transmission.admission.is_waiting();
+            // A connection is not read under backpressure, but a client that has exited must give up its right to write.
+            if has_requests && transmission.stream.poll_hangup(context)?.is_ready() {
+                while hangup_checks.poll_tick(context).is_ready() {}
+                if transmission.stream.is_peer_closed()? {
+                    return Poll::Ready(Ok(()));
+                }
+            }
+            Poll::Pending
+        })
+        .await
     }
 }

@@ -7,6 +7,6 @@ mod memory_backend;
 mod memory_limit;
 mod raw_client;
 mod real_clients;
-mod split_reads;
+mod stopped_clients;
 mod suspension;
 mod transmission;

@@ -21,7 +21,8 @@ pub struct Disk {
     /// While set, completions are withheld.
     pub is_stalled: bool,
     pub is_read_only: bool,
-    pub is_immutable: bool,
+    /// A connection that starts a read of this length gets no further completion, so the read keeps its memory.
+    pub stalled_read_bytes: Option<u32>,
     /// A read that starts here fails.
     pub failing_offset: Option<u64>,
     stalled_wakers: Vec<Waker>,
@@ -58,7 +59,8 @@ impl Disk {
         match command {
             Command::GetChanges { .. } => unreachable!("this backend lists no bitmap"),
             Command::Read { offset, length } => {
-                return CommandOutput::Data(vec![self.read_bytes(offset, length.into()).into()]);
+                let data = bytes::Bytes::from(self.read_bytes(offset, length.into()));
+                return CommandOutput::Data(data.chunks(1 << 20).map(|segment| data.slice_ref(segment)).collect());
             }
             Command::GetAllocation { offset, length } => {
                 return CommandOutput::Allocation(self.list_extents(offset, offset + u64::from(length)));
@@ -128,7 +130,7 @@ impl Backend for MemoryBackend {
             return Err(ExportError::Refused { reason: "attached elsewhere".to_owned() });
         }
         self.0.lock().unwrap().open_count += 1;
-        Ok(MemoryExport { disk: self.0.clone(), completions: VecDeque::new(), waker: None })
+        Ok(MemoryExport { disk: self.0.clone(), completions: VecDeque::new(), waker: None, is_stalled: false })
     }
 }
 
@@ -136,6 +138,14 @@ pub struct MemoryExport {
     disk: Arc<Mutex<Disk>>,
     completions: VecDeque<(usize, CommandResult)>,
     waker: Option<Waker>,
+    is_stalled: bool,
+}
+
+impl MemoryExport {
+    pub fn inherit_mutations(&mut self, predecessor: &Self) {
+        self.completions
+            .extend(predecessor.completions.iter().filter(|(_, result)| *result == Ok(CommandOutput::Done)).cloned());
+    }
 }
 
 impl Export for MemoryExport {
@@ -147,10 +157,6 @@ impl Export for MemoryExport {
         self.disk.lock().unwrap().is_read_only
     }
 
-    fn is_immutable(&self) -> bool {
-        self.disk.lock().unwrap().is_immutable
-    }
-
     fn get_memory(&self) -> Arc<ExportMemory> {
         let Disk { memory_pool, memory_key, .. } = &mut *self.disk.lock().unwrap();
         memory_pool.get_or_insert_with(|| MemoryPool::new(256 << 20)).get_export_memory(*memory_key)
@@ -158,6 +164,7 @@ impl Export for MemoryExport {
 
     fn submit_command(&mut self, tag: usize, command: Command) {
         let mut disk = self.disk.lock().unwrap();
+        self.is_stalled |= matches!(command, Command::Read { length, .. } if disk.stalled_read_bytes == Some(length));
         let result = match command {
             Command::Read { offset, .. } if disk.failing_offset == Some(offset) => {
                 Err(tervol_nbd::CommandError { code: tervol_nbd::ErrorCode::Io, message: String::new() })
@@ -171,7 +178,7 @@ impl Export for MemoryExport {
     fn poll_completion(&mut self, context: &mut Context<'_>) -> Poll<(usize, CommandResult)> {
         let mut disk = self.disk.lock().unwrap();
         self.waker = Some(context.waker().clone());
-        if disk.is_stalled {
+        if disk.is_stalled || self.is_stalled {
             disk.stalled_wakers.push(context.waker().clone());
             return Poll::Pending;
         }

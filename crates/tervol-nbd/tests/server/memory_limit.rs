@@ -15,11 +15,15 @@ const WRITE_BYTES: u32 = 132 << 10;
 /// Gives a new client the time to overtake a dead one.
 const OVERTAKE_DELAY: Duration = Duration::from_millis(200);
 
-/// Returns clients that have each sent one read and do not take its reply.
-fn start_unread_reads(server: &TestServer, client_count: usize) -> Vec<RawClient> {
+/// Returns clients that have each sent one read. Those that have started never complete.
+fn start_stalled_reads(server: &TestServer, client_count: usize) -> Vec<RawClient> {
+    server.lock_disk().stalled_read_bytes = Some(READ_BYTES);
     let mut clients: Vec<_> = (0..client_count).map(|_| RawClient::open_export(server, false)).collect();
-    clients.iter_mut().for_each(|client| client.send_bytes(&encode_request(CMD_READ, 0, 0, READ_BYTES)));
-    server.wait_until(|disk| disk.command_count + disk.get_memory_wait_count() as usize == client_count);
+    for (index, client) in clients.iter_mut().enumerate() {
+        client.send_bytes(&encode_request(CMD_READ, 0, 0, READ_BYTES));
+        server.wait_until(|disk| disk.command_count + disk.get_memory_wait_count() as usize == index + 1);
+    }
+    server.lock_disk().stalled_read_bytes = None;
     clients
 }
 
@@ -41,9 +45,10 @@ fn write_from_new_connection(server: &TestServer, close_other_connections: impl 
 #[test]
 fn bound_the_memory_of_all_connections_and_still_serve_a_small_request() {
     let server = TestServer::start(SIZE_BYTES);
-    let clients = start_unread_reads(&server, 50);
+    let mut clients = start_stalled_reads(&server, 50);
     assert_eq!(server.lock_disk().command_count, ADMITTED_READ_COUNT);
     assert_eq!(RawClient::open_export(&server, false).execute_command(CMD_READ, 0, 0, 4096).unwrap(), vec![0; 4096]);
+    clients.drain(..ADMITTED_READ_COUNT);
     std::thread::scope(|scope| {
         for mut client in clients {
             scope.spawn(move || client.receive_reply(CMD_READ, 0, READ_BYTES).unwrap());
@@ -54,7 +59,7 @@ fn bound_the_memory_of_all_connections_and_still_serve_a_small_request() {
 #[test]
 fn waiting_writes_of_a_dead_client_never_overwrite_later_writes() {
     let server = TestServer::start(SIZE_BYTES);
-    let readers = start_unread_reads(&server, ADMITTED_READ_COUNT);
+    let readers = start_stalled_reads(&server, ADMITTED_READ_COUNT);
     let write = [encode_request(CMD_WRITE, 0, 0, WRITE_BYTES), vec![1; WRITE_BYTES as usize]].concat();
     let mut dead_client = RawClient::open_export(&server, false);
     dead_client.send_bytes(&[write, encode_request(CMD_WRITE, 0, 0, 1), vec![1]].concat());
@@ -68,7 +73,7 @@ fn waiting_writes_of_a_dead_client_never_overwrite_later_writes() {
 #[test]
 fn waiting_write_with_a_late_payload_never_overwrites_later_writes() {
     let server = TestServer::start(SIZE_BYTES);
-    let readers = start_unread_reads(&server, ADMITTED_READ_COUNT);
+    let readers = start_stalled_reads(&server, ADMITTED_READ_COUNT);
     let mut dead_client = RawClient::open_export(&server, false);
     dead_client.send_bytes(&encode_request(CMD_WRITE, 0, 0, WRITE_BYTES));
     write_from_new_connection(&server, || {
@@ -139,7 +144,7 @@ async fn close_a_stalled_writer_for_which_a_new_connection_waits() {
 #[test]
 fn waiting_writes_of_a_closed_connection_never_overwrite_later_writes() {
     let server = TestServer::start(SIZE_BYTES);
-    let readers = start_unread_reads(&server, ADMITTED_READ_COUNT);
+    let readers = start_stalled_reads(&server, ADMITTED_READ_COUNT);
     let write = [encode_request(CMD_WRITE, 0, 0, WRITE_BYTES), vec![1; WRITE_BYTES as usize]].concat();
     RawClient::open_export(&server, false).send_bytes(&[write, encode_request(CMD_WRITE, 0, 0, 1), vec![1]].concat());
     server.wait_until(|disk| disk.open_count == ADMITTED_READ_COUNT);
@@ -162,5 +167,4 @@ fn serve_read_only_client_while_stopped_clients_hold_export_memory() {
     for length in [READ_BYTES, 32 << 20, READ_BYTES] {
         assert_eq!(client.execute_command(CMD_READ, 0, 0, length).unwrap().len(), length as usize);
     }
-    assert!(server.lock_disk().command_count <= ADMITTED_READ_COUNT + stopped_clients.len() + 3);
 }

@@ -53,7 +53,8 @@ async fn continue_connection_from_saved_state() {
         for connection in server.get_idle_connections() {
             let state = minicbor::to_vec(connection.save_state()).unwrap();
             let socket: OwnedFd = connection.get_socket().try_clone_to_owned().unwrap();
-            let export = backend.open_export("db").await.unwrap();
+            let mut export = backend.open_export("db").await.unwrap();
+            export.inherit_mutations(connection.get_export());
             connections.push(IdleConnection::restore(socket, export, minicbor::decode(&state).unwrap()).unwrap());
             restored_count += 1;
         }
@@ -84,7 +85,7 @@ async fn discard_requests_of_connection_that_closed_during_suspension() {
 }
 
 #[tokio::test]
-async fn suspend_only_after_requests_in_flight_have_completed() {
+async fn answer_request_that_completes_during_suspension() {
     let directory = tempfile::tempdir().unwrap();
     let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(4096)));
     let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend.clone(), Vec::new());
@@ -98,11 +99,13 @@ async fn suspend_only_after_requests_in_flight_have_completed() {
     while backend.lock_disk().command_count == 0 {
         let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
     }
-    assert!(timeout(20 * PAUSE_DURATION, server.suspend_connections(PAUSE_DURATION)).await.is_err());
-    backend.lock_disk().resume_completions();
     server.suspend_connections(PAUSE_DURATION).await;
     assert_eq!(server.get_idle_connections().len(), 1);
-    client.await.unwrap();
+    backend.lock_disk().resume_completions();
+    tokio::select! {
+        never = server.serve_connections() => match never {},
+        result = client => drop(result.unwrap()),
+    }
 }
 
 #[tokio::test]
@@ -115,7 +118,7 @@ async fn suspend_despite_overlapping_handshakes() {
         never = server.serve_connections() => match never {},
         result = first_client.readable() => result.unwrap(),
     }
-    let mut suspension = std::pin::pin!(server.suspend_connections(PAUSE_DURATION));
+    let mut suspension = std::pin::pin!(server.suspend_connections(200 * PAUSE_DURATION));
     for pause_count in [200, 20] {
         assert!(timeout(pause_count * PAUSE_DURATION, &mut suspension).await.is_err());
     }
@@ -138,7 +141,7 @@ async fn accept_connection_while_silent_client_delays_suspension() {
     }
     let second_client = UnixStream::connect(&path).await.unwrap();
     tokio::select! {
-        () = server.suspend_connections(Duration::from_millis(150)) => panic!("the second client got no greeting"),
+        () = server.suspend_connections(Duration::from_secs(30)) => panic!("the second client got no greeting"),
         result = second_client.readable() => result.unwrap(),
     }
 }
@@ -174,11 +177,12 @@ fn close_export_of_client_that_exits_while_waiting_for_memory() {
 }
 
 #[tokio::test]
-async fn reserve_memory_for_restored_replies() {
+async fn reserve_memory_for_restored_requests() {
     const READ_BYTES: u32 = 32 << 20;
     let directory = tempfile::tempdir().unwrap();
     let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(READ_BYTES.into())));
     let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend.clone(), Vec::new());
+    backend.lock_disk().is_stalled = true;
     let client = spawn_blocking(move || {
         let (mut sender, receiver) = NbdClient::connect(&format_export_uri(&path, "db")).unwrap().split();
         sender.send_request(1, Command::Read { offset: 0, length: READ_BYTES }).unwrap();
@@ -198,33 +202,10 @@ async fn reserve_memory_for_restored_replies() {
     assert_eq!(count_admitted_reads(), 1);
     drop(restored_connection);
     assert_eq!(count_admitted_reads(), 2);
-}
 
-#[tokio::test]
-async fn admit_largest_write_beside_restored_replies_of_readers() {
-    const READ_BYTES: u32 = 32 << 20;
-    let directory = tempfile::tempdir().unwrap();
-    let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(READ_BYTES.into())));
-    backend.lock_disk().is_read_only = true;
-    let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend.clone(), Vec::new());
-    let client = spawn_blocking(move || {
-        let (mut sender, receiver) = NbdClient::connect(&format_export_uri(&path, "db")).unwrap().split();
-        sender.send_request(1, Command::Read { offset: 0, length: READ_BYTES }).unwrap();
-        (sender, receiver)
-    });
-    while backend.lock_disk().command_count == 0 {
-        let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
-    }
-    let _client = client.await.unwrap();
+    // An unsent reply passes on one segment at most, so it needs no reservation.
+    backend.lock_disk().resume_completions();
+    let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
     server.suspend_connections(PAUSE_DURATION).await;
-    let connection = &server.get_idle_connections()[0];
-    let successor = MemoryBackend::new(READ_BYTES.into());
-    let mut restored_connections = Vec::new();
-    for _ in 0..8 {
-        let socket = connection.get_socket().try_clone_to_owned().unwrap();
-        let export = successor.open_export("db").await.unwrap();
-        restored_connections.push(IdleConnection::restore(socket, export, connection.save_state()).unwrap());
-        successor.lock_disk().memory_key += 1;
-    }
-    assert!(successor.open_export("db").await.unwrap().get_memory().try_reserve_bytes(READ_BYTES).is_some());
+    assert!(minicbor::to_vec(server.get_idle_connections()[0].save_state()).unwrap().len() < 2 << 20);
 }

@@ -189,10 +189,7 @@ fn read_snapshot_from_only_restarted_replica() -> Result<()> {
 }
 
 /// Creates `db` and its snapshot `first`. Returns the URI of `export_name`, and its stopped clients.
-fn fill_reader_reserve(
-    cluster: &tervol_harness::LocalCluster,
-    export_name: &str,
-) -> Result<(String, impl Sized + use<>)> {
+fn fill_memory(cluster: &tervol_harness::LocalCluster, export_name: &str) -> Result<(String, impl Sized + use<>)> {
     minimize_gateway_memory(cluster)?;
     let uri = cluster.create_volume("db", 32 * MIB)?.uri.replace("/db?", &format!("/{export_name}?"));
     run_line(cluster, "snapshot create db first")?;
@@ -203,39 +200,35 @@ fn fill_reader_reserve(
         readers.push((sender, receiver));
     }
     wait_until(TIMEOUT, || {
-        (cluster.get_counter("gateway-1", "memory_waits")? > 0).then_some(()).context("no read has needed the reserve")
+        (cluster.get_counter("gateway-1", "memory_waits")? > 0).then_some(()).context("no read waits for memory")
     })?;
     Ok((uri, readers))
 }
 
 #[test]
-fn read_with_simple_reply_while_stopped_readers_fill_reader_reserve() -> Result<()> {
+fn read_with_simple_reply_while_stopped_readers_fill_memory() -> Result<()> {
     let cluster = start_cluster()?;
-    let (uri, _readers) = fill_reader_reserve(&cluster, "db@first")?;
+    let (uri, _readers) = fill_memory(&cluster, "db@first")?;
     let mut client = NbdClient::connect(&uri)?;
     client.get_socket().set_timeout(Some(Duration::from_secs(5)))?;
-    tervol_harness::known_issue::expect_known_failure("the read has no reply", || {
-        client.read_at(0, 4 << 20).map(drop).context("the read has no reply")
-    })?;
+    client.read_at(0, 4 << 20).context("the read has no reply")?;
     cluster.close();
     Ok(())
 }
 
 #[test]
-fn read_while_stopped_readers_fill_reader_reserve() -> Result<()> {
+fn read_while_stopped_readers_fill_memory() -> Result<()> {
     let cluster = start_cluster()?;
-    let (uri, _readers) = fill_reader_reserve(&cluster, "db+read-only")?;
-    tervol_harness::known_issue::expect_known_failure("qemu-io is still running", || {
-        run_qemu_io(&["-r", "-c", "read 0 4M", &uri], Duration::from_secs(10))
-    })?;
+    let (uri, _readers) = fill_memory(&cluster, "db+read-only")?;
+    run_qemu_io(&["-r", "-c", "read 0 4M", &uri], Duration::from_secs(10))?;
     cluster.close();
     Ok(())
 }
 
 #[test]
-fn read_snapshot_while_stopped_readers_fill_reader_reserve() -> Result<()> {
+fn read_snapshot_while_stopped_readers_fill_memory() -> Result<()> {
     let cluster = start_cluster()?;
-    let (uri, _readers) = fill_reader_reserve(&cluster, "db@first")?;
+    let (uri, _readers) = fill_memory(&cluster, "db@first")?;
     run_qemu_io(&["-r", "-c", "read 0 4M", &uri], Duration::from_secs(10))?;
     cluster.close();
     Ok(())
@@ -255,9 +248,7 @@ fn write_while_stopped_writers_of_other_volumes_hold_memory() -> Result<()> {
     wait_until(TIMEOUT, || {
         (cluster.get_counter("gateway-1", "memory_waits")? > 0).then_some(()).context("no read waits for memory")
     })?;
-    tervol_harness::known_issue::expect_known_failure("qemu-io is still running", || {
-        run_qemu_io(&["-c", "write 0 16M", &uri], Duration::from_secs(10))
-    })?;
+    run_qemu_io(&["-c", "write 0 16M", &uri], Duration::from_secs(10))?;
     cluster.close();
     Ok(())
 }

@@ -4,7 +4,6 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::process::{locate_binary, run_command};
 use tervol_harness::upgrade::{UpgradeArguments, VersionOverride, run_upgrade};
 use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
@@ -151,18 +150,13 @@ fn reload_gateway_while_no_server_answers_a_write() -> Result<()> {
     let mut client = cluster.create_volume("db", MIB)?.connect()?;
     let servers = cluster.list_node_names("server")?;
     servers.iter().try_for_each(|server| cluster.pause_node(server))?;
-    let writer = std::thread::spawn(move || client.write_at(0, &[1; 4096]));
-    // A write that arrives after the signal only causes an unexpected pass.
+    let writer = std::thread::spawn(move || client.write_at(0, &[1; 4096]).and_then(|()| client.read_at(0, 4096)));
+    // The gateway receives the write in this time.
     std::thread::sleep(Duration::from_secs(1));
     cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
-    std::thread::sleep(Duration::from_secs(3));
-    let log = fs::read_to_string(cluster.get_cluster_directory().join("logs/gateway-1.log"))?;
-    servers.iter().try_for_each(|server| cluster.resume_node(server))?;
-    writer.join().expect("the writer does not panic")?;
     wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    servers.iter().try_for_each(|server| cluster.resume_node(server))?;
+    assert_eq!(writer.join().expect("the writer does not panic")?, [1; 4096]);
     cluster.close();
-    expect_intermittent_failure("the reload waits for the write", || {
-        anyhow::ensure!(log.contains("graceful restart completed"), "the reload waits for the write");
-        Ok(())
-    })
+    Ok(())
 }
