@@ -94,6 +94,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Block devices](block-devices.md)
 - [The ledger of space](space-ledger.md)
 - [Review against specifications](specification-review.md)
+- [Tenants](tenants.md)
 - [Storage engine](storage-engine.md)
 - [Removing the transfer threads and the own TLS record layer](transport-simplification.md)
 - [Transport](transport.md)

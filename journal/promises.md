@@ -319,6 +319,8 @@ All are new, and on the page backups.
 | G15 | *New.* NBD over TLS uses only ChaCha20-Poly1305, which needs no key update | security |
 | G16 | *New.* Every node and the command line store the revocations that they receive, and enforce them from their start | security |
 | G17 | *New.* A revoked gateway is detached and fenced, unless it has used newer credentials or `--older-than` names some | security |
+| T1 | *New.* A tenant can neither see nor change a volume, group or retained item outside `NAME.*`, and no answer depends on whether one exists | tenants |
+| T2 | *New.* No request raises a tenant's provisioned bytes, volumes or snapshots above its quota | tenants |
 
 ## Status and events
 

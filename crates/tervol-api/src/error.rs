@@ -128,6 +128,12 @@ pub enum ApiError {
     ControllerChangeRefused { name: String, reason: String },
     #[error("volume_id={volume_id} is not listed by `tervol recovery status`")]
     UnknownUnclaimedVolume { volume_id: tervol_protocol::VolumeId },
+    #[error("tenant {name:?} does not exist: an admin creates it with `tervol tenant set`")]
+    UnknownTenant { name: String },
+    #[error("tenant {tenant:?} can use only volume names that start with \"{tenant}.\"")]
+    OutsideTenant { tenant: String },
+    #[error("tenant {tenant:?} would have {resource}={requested}, including retained items, but its quota is {limit}")]
+    QuotaExceeded { tenant: String, resource: String, requested: u64, limit: u64 },
     #[error("the request is malformed: {reason}")]
     MalformedRequest { reason: String },
     #[error("timeout while waiting for {condition}")]
@@ -146,7 +152,7 @@ impl ApiError {
     pub fn get_status_code(&self) -> StatusCode {
         match self {
             Self::NotLeader | Self::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
-            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::Forbidden | Self::OutsideTenant { .. } => StatusCode::FORBIDDEN,
             Self::UnknownVolume { .. }
             | Self::UnknownSnapshot { .. }
             | Self::UnknownSnapshotGroup { .. }
@@ -155,6 +161,7 @@ impl ApiError {
             | Self::UnknownUnclaimedVolume { .. }
             | Self::UnknownController { .. }
             | Self::UnknownGrant { .. }
+            | Self::UnknownTenant { .. }
             | Self::UnknownHolder { .. }
             | Self::UnknownRecoveryPlan { .. }
             | Self::UnknownVerification { .. } => StatusCode::NOT_FOUND,
@@ -170,6 +177,7 @@ impl ApiError {
             | Self::TooManySnapshots { .. }
             | Self::TooManyRollbacks { .. }
             | Self::ServerInUse { .. }
+            | Self::QuotaExceeded { .. }
             | Self::VolumeAttached { .. }
             | Self::VolumeHasSnapshots { .. }
             | Self::NotGranted { .. }

@@ -145,6 +145,8 @@ pub enum EventKind {
     ControllerAdded,
     #[n(82)]
     ControllerRemoved,
+    #[n(100)]
+    TenantChanged,
     #[n(39)]
     BlocksRepaired,
     #[n(40)]

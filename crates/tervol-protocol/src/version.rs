@@ -17,6 +17,7 @@ impl ClusterVersion {
     /// The first version that the controllers store. A migrated state has it.
     pub const FIRST: Self = Self(5);
     pub const SNAPSHOT_GROUPS: Self = Self(6);
+    pub const TENANTS: Self = Self(6);
     const LATEST: Self = Self::SNAPSHOT_GROUPS;
 }
 

@@ -20,6 +20,7 @@ mod server;
 mod snapshot;
 mod space;
 mod status;
+mod tenant;
 mod top;
 mod upgrade;
 mod uri;
@@ -71,6 +72,9 @@ pub enum AdminCommand {
     /// Show the nodes' versions, and end a rolling upgrade
     #[command(subcommand)]
     Upgrade(upgrade::UpgradeCommand),
+    /// Let teams manage their own volumes, within quotas
+    #[command(subcommand)]
+    Tenant(tenant::TenantCommand),
     /// Control over-commit
     #[command(subcommand)]
     Space(space::SpaceCommand),
@@ -89,6 +93,7 @@ impl AdminCommand {
             Self::Retention(command) => command.run_command(client).await,
             Self::Recovery(command) => command.run_command(client).await,
             Self::Upgrade(command) => command.run_command(client).await,
+            Self::Tenant(command) => command.run_command(client).await,
             Self::Space(command) => command.run_command(client).await,
             Self::Rebalance => server::rebalance_cluster(client).await,
             Self::Rebuild(command) => command.run_command(client).await,

@@ -92,7 +92,7 @@ pub enum CredentialsCommand {
     ListRevoked(Format),
 }
 
-const ROLE_HELP: &str = "controller, server, gateway, admin, read-only or nbd-client";
+const ROLE_HELP: &str = "controller, server, gateway, admin, read-only, tenant or nbd-client";
 
 #[derive(clap::Args)]
 pub struct IssuerArguments {

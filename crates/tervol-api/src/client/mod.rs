@@ -9,6 +9,7 @@ mod retention;
 mod servers;
 mod snapshot_groups;
 mod snapshots;
+mod tenants;
 mod updates;
 mod volumes;
 

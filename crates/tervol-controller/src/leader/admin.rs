@@ -160,6 +160,7 @@ impl Operation {
                         context.servers.get_observation(server_id).get_reserved_count(resource) > 0
                     }) => {}
             Step::Propose(command, reservations) => {
+                context.state.validate_quotas(&command)?;
                 let first_index = context.outbox.count_commands();
                 self.pending = Some(volumes.propose_pending(context, command, reservations));
                 context.outbox.attribute_commands(first_index, self.actor.as_deref(), self.token, |_| true);

@@ -214,6 +214,7 @@ fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<Vec<RetainedItem<'a>
 impl StatusReader<'_> {
     pub fn list_retained_items(&self, query: &RetainedQuery) -> Vec<RetainedStatus> {
         let items = self.state.iter_retained_items(query.after.saturating_add(1));
+        let items = items.filter(|item| self.tenant.is_none_or(|tenant| item.record.is_owned_by(tenant)));
         let matches = items.filter(|item| query.volume.as_deref().is_none_or(|name| name == get_volume_name(item)));
         matches.take(MAX_RETAINED_PAGE_SIZE).map(|item| self.describe_retained_item(&item)).collect()
     }

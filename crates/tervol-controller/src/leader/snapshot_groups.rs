@@ -218,7 +218,8 @@ impl StatusReader<'_> {
             }
             None => state.find_next_group_id(*previous_id),
         };
-        let group_ids = std::iter::successors(find_next_id(&query.after), find_next_id);
+        let group_ids = std::iter::successors(find_next_id(&query.after), find_next_id)
+            .filter(|group_id| self.tenant.is_none_or(|tenant| state.is_group_owned_by(*group_id, tenant)));
         let groups =
             group_ids.filter_map(|group_id| describe_group(self.leader.observe_cluster(self.now, state), group_id));
         Ok(groups.take(MAX_GROUP_PAGE_SIZE).collect())

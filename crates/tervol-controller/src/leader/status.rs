@@ -24,12 +24,14 @@ pub struct StatusReader<'a> {
     pub(super) now: Timestamp,
     pub(super) state: &'a ClusterState,
     pub(super) leader: &'a Leader,
+    /// The lists of volumes, snapshot groups and retained items omit what this tenant does not own.
+    pub(crate) tenant: Option<&'a str>,
     repair_summary: OnceCell<RepairSummary>,
 }
 
 impl<'a> StatusReader<'a> {
     pub(crate) fn new(now: Timestamp, state: &'a ClusterState, leader: &'a Leader) -> Self {
-        Self { now, state, leader, repair_summary: OnceCell::new() }
+        Self { now, state, leader, tenant: None, repair_summary: OnceCell::new() }
     }
 
     fn get_repair_summary(&self) -> &RepairSummary {

@@ -11,6 +11,7 @@ impl StatusReader<'_> {
     /// Returns one page, and the number of matches on all pages.
     pub fn search_volumes(&self, query: &VolumeQuery) -> Result<(VolumePage, usize), ApiError> {
         let mut records: Vec<&VolumeRecord> = match &query.server {
+            None if let Some(tenant) = self.tenant => self.state.iter_tenant_volumes(tenant).collect(),
             None if query.search.is_none() && query.health.is_none() => {
                 return Ok((self.list_volumes(&query.after, query.limit), self.state.count_live_volumes()));
             }
@@ -21,6 +22,7 @@ impl StatusReader<'_> {
                 volume_ids.iter().filter_map(|volume_id| self.state.find_live_volume(*volume_id)).collect()
             }
         };
+        records.retain(|record| self.tenant.is_none_or(|tenant| record.is_owned_by(tenant)));
         if let Some(substring) = query.search.as_ref().map(|text| text.trim().to_ascii_lowercase()) {
             records.retain(|record| record.config.name.to_ascii_lowercase().contains(&substring));
         }

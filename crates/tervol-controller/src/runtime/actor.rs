@@ -1,6 +1,6 @@
 //! The client on whose behalf a task runs. It is task-local, so that no route of the API can omit it.
 
-use tervol_transport::{CertificateInfo, Credentials};
+use tervol_transport::{CertificateInfo, Credentials, Role};
 
 tokio::task_local! {
     static ACTOR: Option<CertificateInfo>;
@@ -21,6 +21,12 @@ pub(super) fn find_actor() -> Option<String> {
 
 pub(super) fn find_actor_certificate() -> Option<CertificateInfo> {
     ACTOR.try_with(Clone::clone).ok()?
+}
+
+/// Returns `NAME` if the actor has the role `tenant` and is called `NAME` or `NAME.*`.
+pub(super) fn find_actor_tenant() -> Option<String> {
+    let identity = find_actor_certificate()?.identity;
+    identity.name.split('.').next().filter(|_| identity.role == Role::Tenant).map(str::to_owned)
 }
 
 pub(super) fn is_actor_refused(credentials: &Credentials) -> bool {

@@ -76,7 +76,7 @@ impl Command {
 }
 
 /// Returns each field as `name=value`.
-fn describe_limits(limits: impl Serialize) -> String {
+pub(super) fn describe_limits(limits: impl Serialize) -> String {
     let fields = serde_json::to_value(limits).expect("limits are serializable");
     let describe_field = |(name, value): (&String, &serde_json::Value)| match value {
         serde_json::Value::Null => format!("{name}=unlimited"),

@@ -273,6 +273,14 @@ pub enum Command {
         #[n(0)]
         holder: String,
     },
+    /// Without `quota`, removes the tenant. Its volumes remain.
+    #[n(100)]
+    SetTenant {
+        #[n(0)]
+        name: String,
+        #[n(1)]
+        quota: Option<tervol_api::TenantQuota>,
+    },
     #[n(33)]
     SetSpaceLimits {
         #[n(0)]

@@ -27,6 +27,7 @@ mod slowness;
 mod snapshot;
 mod snapshot_group;
 mod space;
+mod tenants;
 mod timeline;
 mod token;
 mod transaction;
@@ -139,6 +140,8 @@ pub struct ClusterState {
     #[n(40)]
     #[cbor(default, skip_if = "BTreeMap::is_empty")]
     volume_locks: BTreeMap<VolumeId, volume_locks::VolumeLock>,
+    #[cbor(n(42), skip_if = "BTreeMap::is_empty")]
+    tenants: BTreeMap<String, tervol_api::TenantQuota>,
 }
 
 impl ClusterState {

@@ -29,7 +29,9 @@ pub(super) struct Transaction<'a> {
 
 impl Transaction<'_> {
     pub(super) fn execute(&mut self, command: &Command) -> Option<()> {
+        self.state.validate_quotas(command).ok()?;
         match command {
+            Command::SetTenant { name, quota } => self.set_tenant(name, *quota),
             Command::Attributed { .. } => self.execute_with_actor(command),
             Command::ExecuteOnce { token, command } => self.execute_once(*token, command),
             Command::RecordToken { token } => self.record_token(*token),

@@ -22,6 +22,8 @@ pub enum Role {
     ReadOnly,
     /// Connects to a gateway's NBD port.
     NbdClient,
+    /// Manages the volumes of one tenant through the API.
+    Tenant,
 }
 
 impl Role {
@@ -69,7 +71,7 @@ impl Identity {
             Role::Controller => Some(NodeId::Controller),
             Role::Server => Some(NodeId::Server(ServerId::from_name(&self.name))),
             Role::Gateway => Some(NodeId::Gateway(GatewayId::from_name(&self.name))),
-            Role::Admin | Role::ReadOnly | Role::NbdClient => None,
+            Role::Admin | Role::ReadOnly | Role::NbdClient | Role::Tenant => None,
         }
     }
 

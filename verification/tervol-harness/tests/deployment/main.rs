@@ -25,6 +25,7 @@ mod snapshot_issues;
 mod stored_data;
 mod stored_revocations;
 mod support;
+mod tenants;
 mod tokens;
 mod transfers;
 mod unreachable_controllers;

@@ -16,6 +16,8 @@ pub(super) async fn authorize_request(
     next: Next,
 ) -> ApiResult {
     let role = peer.identity.role;
-    let is_authorized = role == Role::Admin || (role == Role::ReadOnly && request.method() == Method::GET);
+    // `tenant_access` restricts the requests of a tenant.
+    let is_authorized =
+        matches!(role, Role::Admin | Role::Tenant) || (role == Role::ReadOnly && request.method() == Method::GET);
     if is_authorized { Ok(run_as_actor(peer, next.run(request)).await) } else { Err(ApiError::Forbidden) }
 }

@@ -22,6 +22,8 @@ mod servers;
 mod snapshot_groups;
 mod snapshots;
 mod space;
+mod tenant_access;
+mod tenants;
 mod updates;
 mod upgrade;
 mod volumes;
@@ -82,6 +84,7 @@ fn collect_routes() -> Routes {
         .merge(servers::build_routes())
         .merge(snapshots::build_routes())
         .merge(snapshot_groups::build_routes())
+        .merge(tenants::build_routes())
         .merge(updates::build_routes())
         .merge(upgrade::build_routes())
         .merge(volumes::build_routes())
@@ -90,6 +93,7 @@ fn collect_routes() -> Routes {
 pub(super) fn build_router(context: Arc<Context>) -> Router<Arc<Context>> {
     Router::from(collect_routes())
         .fallback((axum::http::StatusCode::NOT_FOUND, "no such route in API version v1, which is the only one"))
+        .layer(middleware::from_fn_with_state(context.clone(), tenant_access::restrict_tenant))
         .layer(middleware::map_response(convert_rejection))
         .layer(middleware::from_fn_with_state(context.clone(), acknowledgment::delay_response))
         .layer(middleware::from_fn_with_state(context.clone(), revocations::add_version_header))
@@ -135,9 +139,12 @@ async fn read_status<T: Serialize>(
     read: impl FnOnce(StatusReader) -> Result<T, ApiError>,
 ) -> ApiResult {
     confirm_leadership(context).await?;
+    let tenant = super::actor::find_actor_tenant();
     let body = {
         let (locked, now) = context.shared.lock();
-        read(locked.core.read_status(now)?)?
+        let mut reader = locked.core.read_status(now)?;
+        reader.tenant = tenant.as_deref();
+        read(reader)?
     };
     Ok(Json(body).into_response())
 }

@@ -10,12 +10,18 @@ use crate::{AdminRequest, ClusterState};
 use tervol_api::ApiError;
 
 /// Keeps one update from restoring the old value of a field that a concurrent one sets.
-static UPDATE_LOCK: Mutex<()> = Mutex::const_new(());
+pub(super) static UPDATE_LOCK: Mutex<()> = Mutex::const_new(());
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PartialUpdate(Map<String, Value>);
 
 impl PartialUpdate {
+    pub fn apply_to<T: Serialize + DeserializeOwned>(self, current: T) -> Result<T, ApiError> {
+        let mut value = serde_json::json!(current);
+        value.as_object_mut().expect("`T` is a struct").extend(self.0);
+        T::deserialize(value).map_err(|error| ApiError::MalformedRequest { reason: error.to_string() })
+    }
+
     /// Executes `build_request` of the current value with this update's fields replaced.
     pub async fn execute_update<T: Serialize + DeserializeOwned>(
         self,
@@ -24,10 +30,7 @@ impl PartialUpdate {
         build_request: impl FnOnce(T) -> AdminRequest,
     ) -> ApiResult {
         let _guard = UPDATE_LOCK.lock().await;
-        let mut value = serde_json::json!(read_state(context, &read_current).await??);
-        value.as_object_mut().expect("`T` is a struct").extend(self.0);
-        let updated =
-            T::deserialize(value).map_err(|error| ApiError::MalformedRequest { reason: error.to_string() })?;
+        let updated = self.apply_to(read_state(context, &read_current).await??)?;
         execute_checked_request(context, build_request(updated), |state| read_current(state).map(drop)).await
     }
 }

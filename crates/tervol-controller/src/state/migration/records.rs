@@ -36,7 +36,7 @@ convert_structs! {
     } removed {
         has_fences, first_revision,
     } added {
-        snapshot_groups: Default::default(),
+        tenants: Default::default(), snapshot_groups: Default::default(),
         cluster_version: tervol_protocol::ClusterVersion::FIRST,
         witnesses: Default::default(),
         volume_locks: Default::default(),

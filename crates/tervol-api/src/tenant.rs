@@ -1,0 +1,50 @@
+//! Tenants and their quotas. The tenant `NAME` owns the volumes `NAME.*`.
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::ApiError;
+
+const MAX_TENANT_NAME_LENGTH: usize = 32;
+
+/// `None` is unlimited. Deleted volumes and the hidden snapshots of rollbacks count until they are purged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, Encode, Decode)]
+#[serde(deny_unknown_fields)]
+pub struct TenantQuota {
+    #[n(0)]
+    pub max_provisioned_bytes: Option<u64>,
+    #[n(1)]
+    pub max_volume_count: Option<u64>,
+    #[n(2)]
+    pub max_snapshot_count: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::AddAssign)]
+pub struct TenantUsage {
+    /// The sum of the volumes' sizes.
+    pub provisioned_bytes: u64,
+    pub volume_count: u64,
+    pub snapshot_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TenantStatus {
+    pub name: String,
+    pub quota: TenantQuota,
+    pub usage: TenantUsage,
+}
+
+/// Returns the name of the tenant that owns the volume, if such a tenant exists.
+pub fn find_tenant_name(volume_name: &str) -> Option<&str> {
+    volume_name.split_once('.').map(|(tenant, _)| tenant)
+}
+
+pub fn validate_tenant_name(name: &str) -> Result<(), ApiError> {
+    let is_valid = crate::validate_name(name).is_ok() && name.len() <= MAX_TENANT_NAME_LENGTH && !name.contains('.');
+    is_valid.then_some(()).ok_or_else(|| ApiError::MalformedRequest {
+        reason: format!(
+            "tenant={name:?} is not 1 to {MAX_TENANT_NAME_LENGTH} of [A-Za-z0-9_-], starting with a letter or digit"
+        ),
+    })
+}

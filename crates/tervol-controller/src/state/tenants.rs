@@ -1,0 +1,162 @@
+//! Tenants, and the quotas that every command must keep.
+
+use std::collections::BTreeMap;
+
+use tervol_api::{ApiError, EventKind, TenantQuota, TenantStatus, TenantUsage, find_tenant_name};
+
+use super::{
+    ClusterState, Command, ImportStep, SnapshotCommand, SnapshotCommandKind, Transaction, VolumeRecord, VolumeUpdate,
+};
+
+const ONE_SNAPSHOT: TenantUsage = TenantUsage { provisioned_bytes: 0, volume_count: 0, snapshot_count: 1 };
+
+fn adds_snapshot(command: &SnapshotCommand) -> bool {
+    matches!(command.kind, SnapshotCommandKind::Create | SnapshotCommandKind::ReversibleRollback)
+}
+
+impl VolumeRecord {
+    /// Includes a pending resize and a pending snapshot.
+    fn compute_usage(&self) -> TenantUsage {
+        let has_pending_snapshot = self.registry.pending.as_ref().is_some_and(adds_snapshot);
+        TenantUsage {
+            provisioned_bytes: self.config.get_target_size_bytes(),
+            volume_count: 1,
+            snapshot_count: self.registry.snapshots.len() as u64 + u64::from(has_pending_snapshot),
+        }
+    }
+
+    /// A deleted volume keeps its owner.
+    pub(crate) fn is_owned_by(&self, tenant: &str) -> bool {
+        find_tenant_name(self.config.name.get_base_name()) == Some(tenant)
+    }
+}
+
+impl ClusterState {
+    pub(crate) fn find_tenant_quota(&self, tenant: &str) -> Option<TenantQuota> {
+        self.tenants.get(tenant).copied()
+    }
+
+    /// Returns the live volumes, in name order.
+    pub(crate) fn iter_tenant_volumes(&self, tenant: &str) -> impl Iterator<Item = &VolumeRecord> {
+        let entries = self.volume_ids_by_name.range(format!("{tenant}.")..);
+        entries.map(|(_, volume_id)| &self.volumes[volume_id]).take_while(move |record| record.is_owned_by(tenant))
+    }
+
+    /// Returns whether the group has a member, and `tenant` owns all of them.
+    pub(crate) fn is_group_owned_by(&self, group_id: u64, tenant: &str) -> bool {
+        let members = self.list_group_members(group_id);
+        !members.is_empty() && members.iter().all(|(record, _)| record.is_owned_by(tenant))
+    }
+
+    /// Returns the tenant `name`, or without it all tenants.
+    pub(crate) fn describe_tenants(&self, name: Option<&str>) -> Vec<TenantStatus> {
+        let mut tenants = BTreeMap::new();
+        for (name, &quota) in self.tenants.iter().filter(|(other, _)| name.is_none_or(|name| name == *other)) {
+            let mut usage = TenantUsage::default();
+            self.iter_tenant_volumes(name).for_each(|record| usage += record.compute_usage());
+            tenants.insert(Some(name.as_str()), TenantStatus { name: name.clone(), quota, usage });
+        }
+        for item in self.iter_retained_items(0).filter(|item| item.snapshot.is_none()) {
+            if let Some(tenant) = tenants.get_mut(&find_tenant_name(item.record.config.name.get_base_name())) {
+                tenant.usage += item.record.compute_usage();
+            }
+        }
+        tenants.into_values().collect()
+    }
+
+    /// Returns what `command` would add, by volume name.
+    fn list_additions<'a>(&'a self, command: &'a Command) -> Vec<Option<(&'a str, TenantUsage)>> {
+        let add_volume = |name: &'a String, provisioned_bytes| {
+            Some((name.as_str(), TenantUsage { provisioned_bytes, volume_count: 1, snapshot_count: 0 }))
+        };
+        let add_clone = |clone: &'a super::CloneCommand| {
+            let snapshots = &self.volumes.get(&clone.origin.volume_id)?.registry.snapshots;
+            add_volume(
+                &clone.name,
+                snapshots.iter().find(|snapshot| snapshot.id == clone.origin.snapshot_id)?.size_bytes,
+            )
+        };
+        let add_snapshot = |volume_id, command| {
+            Some((
+                self.volumes.get(volume_id).filter(|_| adds_snapshot(command))?.config.name.get_base_name(),
+                ONE_SNAPSHOT,
+            ))
+        };
+        let apply_update = |record: &'a VolumeRecord, update: &VolumeUpdate| {
+            let usage = match update {
+                VolumeUpdate::Resize { size_bytes } => Some(*size_bytes),
+                VolumeUpdate::Import(import) => match &import.step {
+                    ImportStep::Start(request) => Some(request.size_bytes),
+                    ImportStep::Finish(request) if request.snapshot.is_some() => None,
+                    _ => return None,
+                },
+                _ => return None,
+            }
+            .map_or(ONE_SNAPSHOT, |size_bytes| TenantUsage {
+                provisioned_bytes: size_bytes.saturating_sub(record.config.get_target_size_bytes()),
+                ..TenantUsage::default()
+            });
+            Some((record.config.name.get_base_name(), usage))
+        };
+        match command {
+            Command::CreateVolume { name, size_bytes, .. } => vec![add_volume(name, *size_bytes)],
+            Command::CloneVolume(clone) => vec![add_clone(clone)],
+            Command::CloneGroup(clones) => clones.iter().map(add_clone).collect(),
+            Command::RestoreVolume { retention_id, name } => {
+                let record = self.find_retained_item(*retention_id).map(|item| item.record);
+                let is_counted =
+                    |record: &VolumeRecord| find_tenant_name(name).is_some_and(|tenant| record.is_owned_by(tenant));
+                vec![record.filter(|record| !is_counted(record)).map(|record| (name.as_str(), record.compute_usage()))]
+            }
+            Command::StartSnapshotOperation { volume_id, command, .. } => vec![add_snapshot(volume_id, command)],
+            Command::StartGroupOperation(members) => {
+                members.iter().map(|member| add_snapshot(&member.volume_id, &member.command)).collect()
+            }
+            Command::UpdateVolume { volume_id, update, .. } => {
+                vec![self.volumes.get(volume_id).and_then(|record| apply_update(record, update))]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Refuses a command that raises a tenant's use of a resource above its quota, whoever has requested it.
+    pub(crate) fn validate_quotas(&self, command: &Command) -> Result<(), ApiError> {
+        let mut additions = BTreeMap::<_, TenantUsage>::new();
+        for (name, usage) in self.list_additions(command).into_iter().flatten() {
+            if let Some(tenant) = find_tenant_name(name).filter(|tenant| self.tenants.contains_key(*tenant)) {
+                *additions.entry(tenant).or_default() += usage;
+            }
+        }
+        for (tenant, added) in additions {
+            let TenantStatus { quota, usage, .. } = self.describe_tenants(Some(tenant)).remove(0);
+            for (resource, used, added, limit) in [
+                ("provisioned_bytes", usage.provisioned_bytes, added.provisioned_bytes, quota.max_provisioned_bytes),
+                ("volume_count", usage.volume_count, added.volume_count, quota.max_volume_count),
+                ("snapshot_count", usage.snapshot_count, added.snapshot_count, quota.max_snapshot_count),
+            ] {
+                let requested = used.saturating_add(added);
+                if let Some(limit) = limit.filter(|limit| added > 0 && requested > *limit) {
+                    return Err(ApiError::QuotaExceeded {
+                        tenant: tenant.into(),
+                        resource: resource.into(),
+                        requested,
+                        limit,
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn set_tenant(&mut self, name: &str, quota: Option<TenantQuota>) -> Option<()> {
+        let previous_quota = match quota {
+            Some(quota) => self.state.tenants.insert(name.into(), quota),
+            None => self.state.tenants.remove(name),
+        };
+        let change = quota.map_or("was removed".into(), super::attribution::describe_limits);
+        (previous_quota != quota)
+            .then(|| _ = self.log_event(EventKind::TenantChanged, None, None, format!("tenant={name} {change}")))
+    }
+}
