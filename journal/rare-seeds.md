@@ -42,8 +42,11 @@ unsafe: a forced recovery makes a replica complete before it deletes the snapsho
 Both seeds fail at 23510e7, and pass there with this rule and a list that survives restarts. With the list only in memory, both still failed.
 
 Removing the snapshot from the list was too coarse. In seed 60004706 (e38897c), a clone passed its proof through earlier marks. Its source then restored
-other blocks, which made 128 of the clone's blocks unreadable before its promotion. Now a mark excludes only its own blocks, in a bitmap per listed snapshot.
-A generation number in each mark would do the same, but changes the layout of table pages and index frames.
+other blocks, which made 128 of the clone's blocks unreadable before its promotion. The first fix excluded only the new marks' blocks, in a bitmap per listed snapshot. The manifest
+held that bitmap, so it had a limit of 256 KiB, above which the bug remained. Without a limit it could reach 32 MiB per TiB and snapshot.
+
+Now each mark stores a generation, and the manifest lists the excluded generations. A generation ends when the set of snapshots that new marks cover changes, so a
+rebuild adds at most one number per snapshot. Generation 0 is encoded like the earlier marks. The test is `keep_a_clone_readable_after_its_source_restores_over_130_000_separate_runs`.
 
 Seed 60001638 had the same symptom and another cause. Faults dropped every write to both manifest copies during the session, so the audit recovered an earlier
 checkpoint, whose table page was already punched. The checker counted that punch as damage, but expected the proof to find it, which had read the new page. With a stale checkpoint, damage now counts from the start of the session.

@@ -38,7 +38,6 @@ These are the cases that fixes have left open, beyond the [known issues](../../d
 ### Stalls
 
 - The traffic balancer can hand a degraded volume back and forth once per cooldown, and each time ends its rebuild session.
-- Above about 65,000 separate restored runs in one snapshot, a clone's replica can still be promoted with blocks that it cannot read.
 - Snapshot reads [wait for the controllers](reader-missed-new-members.md) if those fail just after a new member has joined, and it becomes the primary.
 - A catch-up on a full server [waits for space](catch-up-used-whole-reserve.md) although its result would fit.
 - [One replica file that cannot be opened](unopenable-replica-file.md) stops its server's start.

@@ -185,7 +185,7 @@ impl Checkpointer {
             index_extent: extent,
             covered_snapshot_lsns: covered_snapshots.iter_lsns().collect(),
             cloned_snapshot_lsns,
-            excluded_blocks: covered_snapshots.encode_exclusions(),
+            mark_generations: covered_snapshots.encode_generations(),
         };
         let entry = ManifestEntry { last_entry, content: ManifestContent::Checkpoint(Box::new(checkpoint)) };
         self.manifest.reserve_entry(replica, &entry).await;

@@ -16,7 +16,7 @@ use crate::error::{FormatError, StoreError};
 use crate::file_name::FileName;
 use crate::frame::{BodyDecoder, FormatVersion, FrameKey, get_padded_size};
 use crate::metadata::ReplicaMetadata;
-use crate::replica::{IndexExtent, StoredExclusions};
+use crate::replica::{IndexExtent, StoredGenerations};
 use crate::wal::{EntryId, WalStatus};
 
 const KEY: FrameKey = FrameKey { magic: *b"TVMF", salt: [0; 4] };
@@ -118,14 +118,14 @@ pub(crate) struct StoredCheckpoint {
     pub metadata: ReplicaMetadata,
     #[n(1)]
     pub index_extent: IndexExtent,
-    /// The snapshots whose clones may trust all restoration marks, except those in `excluded_blocks`.
+    /// The snapshots whose clones may trust all restoration marks, except those that `mark_generations` excludes.
     #[n(2)]
     pub covered_snapshot_lsns: BTreeSet<Lsn>,
     /// The snapshots whose versions the table pages keep for clones.
     #[n(3)]
     pub cloned_snapshot_lsns: BTreeSet<Lsn>,
     #[n(4)]
-    pub excluded_blocks: Option<StoredExclusions>,
+    pub mark_generations: Option<StoredGenerations>,
 }
 
 impl StoredCheckpoint {

@@ -1,6 +1,7 @@
 //! Merges block versions from peers, for rebuilds and repairs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -225,10 +226,9 @@ impl ReplicaState {
             let lost_indexes: BTreeSet<_> =
                 versions.iter().map(|version| version.index).filter(|index| stored.is_lost[*index]).collect();
             if !lost_indexes.is_empty() {
-                let first_block = get_blocks(region).start as u32;
-                let blocks = lost_indexes.iter().map(|index| first_block + *index as u32).collect();
-                let covers_clones = self.register_restoration(&blocks);
-                self.insert_tombstones(region, Lsn(0), covers_clones, lost_indexes);
+                let (generation, is_logged) = self.register_restoration();
+                let create_mark = |indexes| Tombstone { generation, ..Tombstone::new(indexes, Lsn(0), is_logged) };
+                self.insert_tombstones(region, lost_indexes, create_mark);
             }
         }
         // The copies supersede their originals in an unreadable page, which a crash before the checkpoint needs again.
@@ -296,7 +296,9 @@ impl ReplicaState {
                 None => {}
             }
         }
-        tombstones.into_iter().for_each(|(stamp, indexes)| self.insert_tombstones(region, stamp, false, indexes));
+        for (stamp, indexes) in tombstones {
+            self.insert_tombstones(region, indexes, |indexes| Tombstone::new(indexes, stamp, false));
+        }
 
         let can_overwrite = self.can_overwrite_blocks(&get_blocks(region));
         let new_versions: Vec<_> = data_versions.iter().filter(|(_, address, _)| address.is_none()).collect();
@@ -327,14 +329,19 @@ impl ReplicaState {
         data_versions.into_iter().map(insert_version).collect()
     }
 
-    fn insert_tombstones(&mut self, region: Region, stamp: Lsn, is_logged: bool, indexes: BTreeSet<usize>) {
+    fn insert_tombstones(
+        &mut self,
+        region: Region,
+        indexes: BTreeSet<usize>,
+        create_tombstone: impl Fn(Range<usize>) -> Tombstone,
+    ) {
         for run in coalesce_pages(indexes.into_iter().map(|index| index as u64), 0, usize::MAX) {
-            self.insert_tombstone(region, Tombstone::new(run.start as usize..run.end as usize, stamp, is_logged));
+            self.insert_tombstone(region, create_tombstone(run.start as usize..run.end as usize));
         }
     }
 }
 
-fn get_run_blocks(run: &VersionRun) -> std::ops::Range<u64> {
+fn get_run_blocks(run: &VersionRun) -> Range<u64> {
     run.first_block..run.first_block.saturating_add(run.block_count.into())
 }
 

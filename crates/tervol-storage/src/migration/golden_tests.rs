@@ -30,7 +30,8 @@ const FRAME_CHECKSUM: FrameChecksum = FrameChecksum(*b"checksum");
 const BLOCK_CHECKSUM: BlockChecksum = BlockChecksum(*b"a block checksum");
 const STORED_CHECKSUMS: [StoredChecksum; 2] = [StoredChecksum::Full(BLOCK_CHECKSUM), StoredChecksum::CrcOnly(*b"CRC!")];
 const LOCATION: FrameLocation = FrameLocation { offset: 500, length: 60, checksum: FRAME_CHECKSUM };
-const TOMBSTONE: Tombstone = Tombstone { stamp: Lsn(200), first_index: 4, last_index: 9, is_logged: true };
+const TOMBSTONE: Tombstone =
+    Tombstone { stamp: Lsn(200), first_index: 4, last_index: 9, is_logged: true, generation: 0 };
 
 /// `convert_bytes` decodes its argument, and encodes the result again.
 fn check_golden_bytes(name: &str, bytes: &[u8], convert_bytes: impl Fn(&[u8]) -> Vec<u8>) {
@@ -174,7 +175,7 @@ fn keep_manifest_bytes() {
             format_version: FormatVersion::V5,
         },
         covered_snapshot_lsns: [Lsn(100)].into(),
-        excluded_blocks: None,
+        mark_generations: None,
         cloned_snapshot_lsns: [Lsn(209)].into(),
     };
     let last_entry = EntryId { boot_generation: 2, ticket: WalTicket(61) };

@@ -141,7 +141,7 @@ impl From<MapChange> for map::MapChange {
                 is_logged,
             }),
             MapChange::InsertTombstone { stamp, first_index, last_index, is_logged } => {
-                Self::InsertTombstone(Tombstone { stamp, first_index, last_index, is_logged })
+                Self::InsertTombstone(Tombstone { stamp, first_index, last_index, is_logged, generation: 0 })
             }
             MapChange::SetHome { stamp, chunk } => Self::SetHome { stamp, chunk },
             MapChange::SetPageWithoutChecksum { stamp, first_page, page_count } => {

@@ -118,7 +118,7 @@ fn convert_entry<Header: Into<ReplicaHeader>>(
                 },
                 covered_snapshot_lsns: suffix.covered_snapshot_lsns.remove(&replica_id).unwrap_or_default(),
                 cloned_snapshot_lsns: suffix.cloned_snapshot_lsns.remove(&replica_id).unwrap_or_default(),
-                excluded_blocks: None,
+                mark_generations: None,
             }))
         }
         ManifestContent::Deleted { expiry_position } => current::ManifestContent::Deleted { expiry_position },

@@ -99,7 +99,7 @@ impl Replay<'_> {
             let mut state = ReplicaState::new(checkpoint.metadata.clone());
             state.index_extent = checkpoint.index_extent;
             let covered_lsns = checkpoint.covered_snapshot_lsns.iter().copied();
-            state.covered_snapshots = CoveredSnapshots::decode(covered_lsns, checkpoint.excluded_blocks.as_ref());
+            state.covered_snapshots = CoveredSnapshots::decode(covered_lsns, checkpoint.mark_generations.clone());
             if let Err(cause) = self.engine.index_reader.read_index_log(replica_id, &mut state).await {
                 let file = checkpoint.index_extent.get_file(replica_id);
                 if let FormatError::Version { format_version } = cause {

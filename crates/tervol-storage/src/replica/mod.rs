@@ -27,7 +27,7 @@ use tervol_protocol::{
 pub(crate) use self::apply::NewVersion;
 use self::checkpoint_state::CheckpointState;
 use self::clone_links::CloneLinks;
-pub(crate) use self::covered_snapshots::{CoveredSnapshots, StoredExclusions};
+pub(crate) use self::covered_snapshots::{CoveredSnapshots, StoredGenerations};
 use self::dirty_blocks::DirtyBlocks;
 use self::group_locks::GroupLocks;
 pub(crate) use self::group_locks::GroupPin;

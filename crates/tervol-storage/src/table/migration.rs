@@ -22,8 +22,13 @@ pub(super) fn decode_page(body: &[u8]) -> Option<VersionSet> {
         let is_logged = logged_flags.next().is_some_and(|flag| *flag != 0);
         DataVersion { stamp, address, checksum: StoredChecksum::CrcOnly(crc), index, is_logged }
     };
-    let convert_tombstone =
-        |(stamp, first_index, last_index, is_logged)| Tombstone { stamp, first_index, last_index, is_logged };
+    let convert_tombstone = |(stamp, first_index, last_index, is_logged)| Tombstone {
+        stamp,
+        first_index,
+        last_index,
+        is_logged,
+        generation: 0,
+    };
     Some(VersionSet {
         data_versions: versions.into_iter().map(convert_version).collect(),
         tombstones: tombstones.into_iter().map(convert_tombstone).collect(),

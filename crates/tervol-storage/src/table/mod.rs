@@ -16,7 +16,7 @@ pub(crate) use self::region::{
     TablePage, visit_versions,
 };
 pub(crate) use self::shadowed_blocks::{ShadowedBlocks, get_block_index};
-pub(crate) use self::version_set::{DataVersion, Tombstone, VersionSet, get_page_key};
+pub(crate) use self::version_set::{DataVersion, MarkGeneration, Tombstone, VersionSet, get_page_key};
 
 #[cfg(test)]
 mod tests;

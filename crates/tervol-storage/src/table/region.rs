@@ -1,15 +1,15 @@
 //! Decides which versions of one region are visible, live or retained. Performs no I/O.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use roaring::RoaringBitmap;
 use tervol_protocol::{LayerId, Lsn, SnapshotCatalog, StampSet};
 
 use super::checksum::StoredChecksum;
 use super::shadowed_blocks::ShadowedBlocks;
-use super::version_set::{DataVersion, Tombstone, VersionSet};
-use crate::geometry::{Address, REGION_BLOCK_COUNT, Region, get_blocks};
+use super::version_set::{DataVersion, MarkGeneration, Tombstone, VersionSet};
+use crate::geometry::{Address, REGION_BLOCK_COUNT, Region};
 
 pub(crate) const ALL_INDEXES: Range<usize> = 0..REGION_BLOCK_COUNT;
 
@@ -83,8 +83,8 @@ pub(crate) struct RegionContent {
 #[derive(Clone)]
 pub(crate) struct ClonedSnapshot {
     pub stamps: Arc<StampSet>,
-    /// All restoration marks of the source's other blocks are valid for this snapshot. `None` stands for all blocks.
-    pub excluded_blocks: Option<Arc<RoaringBitmap>>,
+    /// The source's restoration marks of all other generations are valid for this snapshot. `None` excludes all.
+    pub excluded_generations: Option<Arc<BTreeSet<MarkGeneration>>>,
 }
 
 /// Whose versions a lost table page may have held.
@@ -173,13 +173,28 @@ impl StoredRegion {
         page.data_versions.retain(|version| !is_restored[usize::from(version.index)]);
         let split_tombstone = |tombstone: &Tombstone| {
             let indexes = tombstone.intersect_indexes(&ALL_INDEXES);
-            let stamp = tombstone.stamp;
+            let Tombstone { stamp, generation, .. } = *tombstone;
             indexes
                 .filter(|index| !is_restored[*index])
-                .map(move |index| Tombstone::new(index..index + 1, stamp, false))
+                .map(move |index| Tombstone { generation, ..Tombstone::new(index..index + 1, stamp, false) })
         };
         page.tombstones = page.tombstones.iter().flat_map(split_tombstone).collect();
         self.page = TablePage::Loaded(Arc::new(page));
+    }
+
+    /// Returns the marks, joined where they overlap or are adjacent and are valid for the same clones.
+    fn coalesce_restoration_marks(&self) -> Vec<Tombstone> {
+        let mut marks: Vec<_> = self.iter_restoration_marks().copied().collect();
+        marks.sort_by_key(|mark| (mark.generation, mark.is_logged, mark.first_index));
+        marks.dedup_by(|next, mark| {
+            let is_joined = (next.generation, next.is_logged) == (mark.generation, mark.is_logged)
+                && next.first_index <= mark.last_index.saturating_add(1);
+            if is_joined {
+                mark.last_index = mark.last_index.max(next.last_index);
+            }
+            is_joined
+        });
+        marks
     }
 
     fn find_restored_blocks(&self) -> [bool; REGION_BLOCK_COUNT] {
@@ -188,14 +203,9 @@ impl StoredRegion {
 
     /// Returns the blocks of which these files hold every version that a clone of `snapshot` reads.
     fn find_blocks_restored_for_clones(&self, snapshot: &ClonedSnapshot) -> [bool; REGION_BLOCK_COUNT] {
-        let mut is_restored = find_marked_blocks(self.iter_restoration_marks().filter(|mark| mark.is_logged));
-        if let Some(excluded_blocks) = &snapshot.excluded_blocks {
-            let first_block = get_blocks(self.region).start as u32;
-            for index in self.iter_restoration_marks().flat_map(|mark| mark.intersect_indexes(&ALL_INDEXES)) {
-                is_restored[index] |= !excluded_blocks.contains(first_block + index as u32);
-            }
-        }
-        is_restored
+        let is_covered =
+            |generation| snapshot.excluded_generations.as_ref().is_some_and(|excluded| !excluded.contains(generation));
+        find_marked_blocks(self.iter_restoration_marks().filter(|mark| mark.is_logged || is_covered(&mark.generation)))
     }
 
     /// Returns the newest stored version in `stamps` of each block, whether or not the page is lost.
@@ -295,10 +305,7 @@ impl StoredRegion {
             }
         }
         if retention.is_clone || page.lost_lsn > Lsn(0) {
-            for mark in self.iter_restoration_marks() {
-                let create_entry = |index| BlockEntry { is_logged: mark.is_logged, ..BlockEntry::new_unwritten(index) };
-                versions.extend(mark.intersect_indexes(&ALL_INDEXES).map(create_entry));
-            }
+            page.tombstones = self.coalesce_restoration_marks();
         }
 
         // A clone can read a version that is newer than the lost page, and must still be able to after this merge.
@@ -320,7 +327,13 @@ impl StoredRegion {
         };
         for run in tombstones.chunk_by(is_same_run) {
             let BlockEntry { stamp, index: first_index, is_logged, .. } = run[0];
-            page.tombstones.push(Tombstone { stamp, first_index, last_index: run[run.len() - 1].index, is_logged });
+            page.tombstones.push(Tombstone {
+                stamp,
+                first_index,
+                last_index: run[run.len() - 1].index,
+                is_logged,
+                generation: 0,
+            });
         }
         Some(page)
     }

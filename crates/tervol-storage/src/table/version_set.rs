@@ -20,14 +20,37 @@ pub(crate) struct DataVersion {
     pub is_logged: bool,
 }
 
+/// Restoration marks of one generation are valid for the clones of the same snapshots.
+pub(crate) type MarkGeneration = u32;
+
 /// With stamp 0 it is no version, but marks blocks whose lost versions a peer has replaced. `is_logged` then says
 /// that they included all that the replica's clones read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "EncodedTombstone", into = "EncodedTombstone")]
 pub(crate) struct Tombstone {
     pub stamp: Lsn,
     pub first_index: u8,
     pub last_index: u8,
     pub is_logged: bool,
+    /// Zero unless it is a mark.
+    pub generation: MarkGeneration,
+}
+
+/// The last number has `is_logged` in bit 0, and `generation` above it.
+type EncodedTombstone = (Lsn, u8, u8, u64);
+
+impl From<Tombstone> for EncodedTombstone {
+    fn from(Tombstone { stamp, first_index, last_index, is_logged, generation }: Tombstone) -> Self {
+        (stamp, first_index, last_index, u64::from(generation) << 1 | u64::from(is_logged))
+    }
+}
+
+impl TryFrom<EncodedTombstone> for Tombstone {
+    type Error = std::num::TryFromIntError;
+
+    fn try_from((stamp, first_index, last_index, bits): EncodedTombstone) -> Result<Self, Self::Error> {
+        Ok(Self { stamp, first_index, last_index, is_logged: bits & 1 != 0, generation: (bits >> 1).try_into()? })
+    }
 }
 
 impl Tombstone {
@@ -37,7 +60,7 @@ impl Tombstone {
             !indexes.is_empty() && indexes.end <= REGION_BLOCK_COUNT,
             "indexes={indexes:?} are not part of a region"
         );
-        Self { stamp, first_index: indexes.start as u8, last_index: (indexes.end - 1) as u8, is_logged }
+        Self { stamp, first_index: indexes.start as u8, last_index: (indexes.end - 1) as u8, is_logged, generation: 0 }
     }
 
     pub fn intersect_indexes(&self, indexes: &Range<usize>) -> Range<usize> {

@@ -103,6 +103,10 @@ fn read_a_clone_after_a_second_restoration(prepare_repair: impl FnOnce(&mut Driv
 
     let content = prepare_repair(&mut driver, content);
     driver.resolve_future(driver.store.merge_versions(REPLICA, content.read_versions(256..512, ALL_STAMPS))).unwrap();
+    assert_that_clone_reads_only_first_region(driver, &expected_data);
+}
+
+fn assert_that_clone_reads_only_first_region(mut driver: Driver, expected_data: &[u8]) {
     // The second iteration follows a restart and a table merge.
     for _ in 0..2 {
         let result = driver.resolve_future(driver.store.read_blocks(CLONE, 0..40));
@@ -131,4 +135,32 @@ fn keep_a_clone_of_a_deleted_snapshot_readable_after_a_repair_of_other_blocks() 
         driver.store.apply_through(REPLICA, Lsn(5));
         content.apply_records(&[deletion])
     });
+}
+
+#[test]
+fn keep_a_clone_readable_after_its_source_restores_over_130_000_separate_runs() {
+    const REGION_COUNT: u64 = 1040;
+    // The gaps keep a bitmap of the restored blocks from being compact.
+    let first_blocks = (0..REGION_COUNT).map(|index| index.min(1) * 256 + index.saturating_sub(1) * 8 * 256);
+    let mut records: Vec<_> =
+        first_blocks.clone().zip(1..).map(|(block, lsn)| create_write(lsn, block..block + 40)).collect();
+    records.push(create_record(REGION_COUNT + 1, RecordBody::CreateSnapshot { id: SNAPSHOT }));
+    let content = Content::from_records(&records);
+    let mut driver = start_with_records(&records);
+    driver.run_for(8 * SECOND);
+    let expected_data = read_blocks(&mut driver, 0..40).unwrap().data;
+    damage_table(&mut driver);
+    let mut driver = restart_driver(driver);
+    driver.store.reset_replica(REPLICA, content.applied, content.state.clone(), Coverage::default());
+    driver.resolve_future(driver.store.merge_versions(REPLICA, content.read_versions(0..256, ALL_STAMPS))).unwrap();
+    driver.store.reset_replica(REPLICA, content.applied, content.state.clone(), Coverage::new_complete());
+    write_checkpoint(&mut driver);
+    driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT.into(), Coverage::new_complete()).unwrap();
+
+    driver.store.reset_replica(REPLICA, content.applied, content.state.clone(), Coverage::default());
+    let create_run = |first_block| VersionRun { first_block, block_count: 1, stamp: Lsn(1), has_data: false };
+    let runs = first_blocks.skip(1).flat_map(|block| (block..block + 256).step_by(2)).map(create_run).collect();
+    let versions = BlockVersions { runs, ..BlockVersions::default() };
+    driver.resolve_future(driver.store.merge_versions(REPLICA, versions)).unwrap();
+    assert_that_clone_reads_only_first_region(driver, &expected_data);
 }

@@ -40,8 +40,13 @@ impl From<OldDeltas> for VersionSet {
             index,
             is_logged,
         };
-        let convert_tombstone =
-            |(stamp, first_index, last_index, is_logged)| Tombstone { stamp, first_index, last_index, is_logged };
+        let convert_tombstone = |(stamp, first_index, last_index, is_logged)| Tombstone {
+            stamp,
+            first_index,
+            last_index,
+            is_logged,
+            generation: 0,
+        };
         Self {
             data_versions: old.data_versions.into_iter().map(convert_version).collect(),
             tombstones: old.tombstones.into_iter().map(convert_tombstone).collect(),
