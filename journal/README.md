@@ -184,6 +184,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Overlapping handshakes prevented a reload](bugs/handshakes-prevented-reload.md)
 - [A closed connection with a full queue counted as open](bugs/hangup-unnoticed-under-backpressure.md)
 - [A volume was healthy before its restarted backup was confirmed](bugs/healthy-before-confirmation.md)
+- [Reads of a held region blocked the other regions](bugs/held-reads-filled-the-window.md)
 - [A server of an earlier cluster wrote into new volumes](bugs/ids-shared-between-clusters.md)
 - [An import's steps and cleanup affected later volumes, imports and guests](bugs/import-cleanup-destroys-later-data.md)
 - [`NBD_OPT_INFO` reported a volume name with IDs as unknown](bugs/info-option-refuses-name-with-ids.md)

@@ -27,10 +27,6 @@ Model testers and model fixers noted these. None has a test.
 - In one simulation on an unmerged commit, a set of two elected no primary for 150 s, after its primary had restarted with an older disk during a change of the controllers' leader.
   A volume lock is the likely cause. Seed 71001090 no longer produces that run.
 
-## Reproduced, without a test
-
-- Two pending 1 MiB reads of a held region block I/O to the volume's other regions until they fail with EIO. One write and read then took 29 s in a debug build, and 20 of them took 0.07 s with one such read.
-
 ## By reading
 
 These are the cases that fixes have left open, beyond the [known issues](../../docs/known-issues.md) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).

@@ -1,4 +1,4 @@
-# A retry cannot confirm a volume's deletion (open)
+# A retry could not confirm a volume's deletion
 
 **Found by** a model tester, as a cost of [waiting for the replicas](volume-deletion-acknowledged-before-enforcement.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The controllers cannot distinguish stopped servers from partitioned ones that still serve the snapshots. The deletion is stored, so the retry's lookup of the name fails.
 
-**Attempts.** None. Acknowledging the first command would restore the earlier bug. The retry would have to find the deleted volume and wait again.
+**Fix.** The client finds the ID among the retained volumes. A deletion that states such an ID reports an unknown volume only once the replicas enforce that.
 
-**Cost.** The CLI cannot confirm that the deletion is enforced.
+**Limit.** A purged volume leaves no record. Waiting for all servers instead would turn every mistyped name into a timeout while any two servers are down.
 
-**Test.** `confirm_volume_deletion_on_retry_after_servers_return`, an expected failure.
+**Test.** `confirm_volume_deletion_on_retry_after_servers_return`.

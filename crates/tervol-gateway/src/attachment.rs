@@ -306,6 +306,9 @@ impl AttachedVolume {
 
     pub fn send_due_requests(&mut self, now: Timestamp, servers: &PeerMonitor, outputs: &mut Outputs) {
         self.detector.discount_pause(now, &mut self.next_tick);
+        if now >= self.next_tick {
+            self.exclude_blocked_reads(now);
+        }
         self.send_operations(now, outputs);
         self.report_primary(now, servers, outputs);
         if now < self.next_tick {

@@ -81,6 +81,13 @@ impl RequestQueue {
         self.in_flight_bytes
     }
 
+    /// Returns the bytes of the reads in flight that were sent at least `min_age` ago.
+    pub fn sum_old_read_bytes(&self, now: Timestamp, min_age: std::time::Duration) -> u64 {
+        let parts = self.in_flight_parts.values().map(|&key| &self.parts[key]);
+        let old_reads = parts.filter(|pending| !pending.part.is_mutation() && now - pending.send_time >= min_age);
+        old_reads.map(|pending| pending.part.get_transfer_bytes()).sum()
+    }
+
     pub fn count_ready_parts(&self) -> usize {
         self.ready_parts.len()
     }

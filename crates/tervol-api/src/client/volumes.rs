@@ -67,8 +67,17 @@ impl ApiClient {
     }
 
     /// Refused if the volume has snapshots, unless `with_snapshots` is set. With `is_purged`, it cannot be undone.
+    ///
+    /// Repeating a reversible deletion `with_snapshots` succeeds once the replicas enforce it.
     pub async fn delete_volume(&self, name: &str, with_snapshots: bool, is_purged: bool) -> Result<(), ClientError> {
-        let volume_id = Some(self.get_volume(name).await?.volume_id.0);
+        let volume_id = match self.get_volume(name).await {
+            Err(error @ ClientError::Api(ApiError::UnknownVolume { .. })) if with_snapshots && !is_purged => {
+                let mut items = self.list_retained_items(Some(name)).await?.into_iter();
+                items.rfind(|item| item.snapshot.is_none()).ok_or(error)?.volume_id
+            }
+            result => result?.volume_id,
+        };
+        let volume_id = Some(volume_id.0);
         let query = DeleteVolumeQuery { with_snapshots, is_purged, volume_id, ..DeleteVolumeQuery::default() };
         match self
             .send_with_token(Method::DELETE, &format_volume_path(name, "")?, |request| request.query(&query))

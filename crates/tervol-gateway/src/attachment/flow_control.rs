@@ -18,12 +18,16 @@ use crate::rate_limiter::RateLimiter;
 const MIN_WINDOW_BYTES: u64 = 2 * MAX_TRANSFER_BYTES;
 /// The window also holds what the volume completes in this time.
 const WINDOW_DELAY: Duration = Duration::from_millis(50);
+/// An older read probably waits for the repair or release of its region, and not in a queue. So it leaves the window.
+const BLOCKED_READ_AGE: Duration = Duration::from_secs(1);
 /// This many operations do not wait for `Timeouts::batch_interval`.
 const FULL_BATCH_COUNT: usize = 16;
 
 pub(super) struct FlowControl {
     limiter: RateLimiter,
     window: ThroughputWindow,
+    /// The reads beyond [`BLOCKED_READ_AGE`] at the last tick.
+    blocked_read_bytes: u64,
     /// When the limits allow the operation that waits for them.
     limit_deadline: Option<Timestamp>,
     /// Since when an operation has waited without interruption.
@@ -39,6 +43,7 @@ impl FlowControl {
         Self {
             limiter: RateLimiter::default(),
             window,
+            blocked_read_bytes: 0,
             limit_deadline: None,
             backlog_start: None,
             last_send_time: Timestamp::default(),
@@ -68,9 +73,10 @@ impl AttachedVolume {
         if self.flow.batch_deadline.is_some() {
             return;
         }
+        self.flow.blocked_read_bytes = self.flow.blocked_read_bytes.min(self.queue.get_in_flight_bytes());
         self.queue.byte_limit = match self.config.limits.is_sharing_disabled {
             true => MAX_STREAM_BYTES,
-            false => self.flow.window.get_size(now).min(MAX_STREAM_BYTES),
+            false => (self.flow.window.get_size(now) + self.flow.blocked_read_bytes).min(MAX_STREAM_BYTES),
         };
         while let StreamState::Open { request_count, .. } = &mut self.stream_state
             && self.role != Role::TakingOver
@@ -100,6 +106,10 @@ impl AttachedVolume {
         let in_flight_bytes = self.queue.get_in_flight_bytes();
         self.queue.finish_operation(now, sequence, result, outputs);
         self.flow.window.record_completion(now, in_flight_bytes - self.queue.get_in_flight_bytes());
+    }
+
+    pub(super) fn exclude_blocked_reads(&mut self, now: Timestamp) {
+        self.flow.blocked_read_bytes = self.queue.sum_old_read_bytes(now, BLOCKED_READ_AGE);
     }
 
     /// Tells the primary of a backlog that outlasts a burst, so that it can report the cause.

@@ -231,6 +231,19 @@ fn operation_error_fails_only_its_request() {
 }
 
 #[test]
+fn send_write_while_reads_of_held_region_fill_the_window() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    (0..2).for_each(|tag| scenario.gateway.submit_request(client_id, tag, IoRequest::Read { offset: 0, length: MIB }));
+    (2..6).for_each(|tag| scenario.gateway.submit_request(client_id, tag, build_write(tag * MIB, MIB, 1)));
+    let operation_counts = std::array::from_fn(|_| {
+        scenario.now = scenario.now + std::time::Duration::from_millis(400);
+        get_operations(&scenario.take_requests()).len()
+    });
+    // The unanswered writes stay in the window.
+    assert_eq!(operation_counts, [2, 0, 0, 2, 0, 0, 0, 0]);
+}
+
+#[test]
 fn window_follows_the_volumes_own_throughput() {
     let (mut scenario, client_id) = Scenario::create_attached();
     (2..=32).for_each(|index| scenario.attach_neighbor(index));

@@ -230,9 +230,10 @@ fn confirm_volume_deletion_on_retry_after_servers_return() -> Result<()> {
     let servers = cluster.list_node_names("server")?;
     servers.iter().try_for_each(|name| cluster.kill_node(name))?;
     let delete_volume = || run_line(&cluster, "volume delete db --with-snapshots").map(drop);
-    let first_result = delete_volume();
+    (0..2).for_each(|_| assert_error(delete_volume(), "to enforce the deletion"));
     servers.iter().try_for_each(|name| cluster.start_node(name))?;
-    expect_known_failure("does not exist", || first_result.or_else(|_| delete_volume()))?;
+    wait_until(TIMEOUT, delete_volume)?;
+    assert_error(run_line(&cluster, "volume delete db --with-snapshots --purge"), "does not exist");
     cluster.close();
     Ok(())
 }

@@ -53,16 +53,21 @@ async fn delete_volume(
     let token = bind_token(query.idempotency_token, ("delete", &name, query));
     let request = AdminRequest::DeleteVolume { name: name.clone(), query }.with_token(token);
     let mut volumes = AffectedVolumes::default();
+    let volume_id = query.volume_id.map(tervol_protocol::VolumeId);
+    let mut has_record = false;
     let describe_volume = |state: &crate::ClusterState| {
         if query.with_snapshots {
-            volumes.deleted =
-                DeletedVolume::describe_volume(state, &name, query.volume_id.map(tervol_protocol::VolumeId));
+            volumes.deleted = DeletedVolume::describe_volume(state, &name, volume_id);
+            has_record = volume_id.is_some_and(|id| state.get_volumes().contains_key(&id));
         }
         Ok(())
     };
-    let response = execute_checked_request(&context, request, describe_volume).await?;
-    volumes.wait_for_enforcement(&context, "deletion").await?;
-    Ok(response)
+    let result = execute_checked_request(&context, request, describe_volume).await;
+    // A retained volume is unknown by its name, which a client that states the ID takes for the success of an earlier attempt.
+    if result.is_ok() || has_record && matches!(result, Err(tervol_api::ApiError::UnknownVolume { .. })) {
+        volumes.wait_for_enforcement(&context, "deletion").await?;
+    }
+    result
 }
 
 /// Hands over to the replica on a server, and returns once it is the primary.
