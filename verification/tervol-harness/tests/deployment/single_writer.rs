@@ -66,14 +66,15 @@ fn keep_volume_for_writer_whose_stalled_connection_was_closed() -> Result<()> {
     let write_header = [b"\x25\x60\x95\x13\0\0\0\x01".as_slice(), &[0; 16], &(32_u32 << 20).to_be_bytes()].concat();
     let mut socket = std::os::unix::net::UnixStream::connect(socket_path)?;
     socket.write_all(&[handshake, &write_header, &vec![0; 8 << 20]].concat())?;
-    // The second read waits for the memory of the incomplete write.
-    let other_volume = cluster.create_volume("other", 32 * MIB)?;
-    let mut readers = Vec::new();
-    for _ in 0..2 {
-        let (mut sender, receiver) = other_volume.connect()?.split();
-        sender.send_request(1, tervol_nbd::client::Command::Read { offset: 0, length: 32 << 20 })?;
-        readers.push((sender, receiver));
-    }
+    // The first read holds its memory for minutes, so the second waits for that of the incomplete write.
+    let volumes = [cluster.create_volume("limited", 32 * MIB)?, cluster.create_volume("other", 32 * MIB)?];
+    run_line(&cluster, "volume limits limited --max-rate 100kB")?;
+    let mut readers = [volumes[0].connect()?.split(), volumes[1].connect()?.split()];
+    let build_read = || tervol_nbd::client::Command::Read { offset: 0, length: 32 << 20 };
+    readers[0].0.send_request(1, build_read())?;
+    readers[0].0.send_request(2, tervol_nbd::client::Command::Flush)?;
+    assert_eq!(readers[0].1.receive_reply()?.cookie, 2);
+    readers[1].0.send_request(1, build_read())?;
     wait_for_log(&cluster, "gateway-1", "no byte of a write's payload")?;
     drop(readers);
     wait_for_disconnected_writer(&uri)?;
