@@ -35,3 +35,11 @@ A group is only a field of its snapshots, with an index. Nothing needs cleaning 
 
 The simulator treats a snapshot as a read of every cell. For a group, each of those reads now starts no earlier than the newest write in any of its snapshots, so the existing
 linearizability check covers the rule. `tervol-harness snapshot-groups` checks it on real processes.
+
+These are single runs of 1,000 groups of four volumes, with a debug build on a machine at a load of 50 to 90. The latencies only bound the pause from above.
+
+| Run | Writes | Faults | Inconsistent groups | Slowest write per group: p50, p99 and maximum, ms |
+|---|--:|--:|--:|---|
+| `--min-fault-count 30` | 78,953 | 215 | 0 | 20, 601, 931 |
+| No fault | 78,035 | 0 | 0 | 27, 48, 119 |
+| `--without-barrier` | 86,118 | 0 | 714 | 10, 35, 72 |
