@@ -28,3 +28,19 @@ The cost is a copy of the unanswered writes' data during the pause. The successo
 ## Result
 With the drain, the longest stall in a rolling restart of four servers, three controllers and the gateway was 21 to 40 ms
 ([operations](verification-runs.md#stalls-during-operations)). The tests also restart it ten times while no controller runs.
+
+## The pause on a busy machine
+A trace of a reload showed no hot spot in CPU time. But half of its duration went to starting eight shard threads one after another, each with two waits for a core.
+They now start in parallel. These are the longest writes of nine reloads each, from debug builds that alternated on a machine with a load of about 80 on 32 cores. So they are noisy.
+
+| Shard threads start | Longest write in ms | Median |
+|---|---|---|
+| In sequence | 36, 42, 51, 58, 58, 59, 66, 66, 68 | 58 |
+| In parallel | 18, 26, 31, 35, 38, 39, 39, 40, 41 | 38 |
+
+The two builds also differed in unrelated commits. A wrong guess was the TLS library's seeding from CPU jitter, which is already disabled.
+Not tried: a binary without relocations, parsing the arguments without the whole command tree, and connecting to the controllers only after the guests resume.
+Under `strace`, the first two and the `exec` itself each took 6 to 10 ms.
+
+Those runs had a high priority. At the normal one, beside tests and builds, `tervol-harness upgrade` with the new debug build showed 79, 111 and 216 ms.
+The target of 50 ms is not yet checked with a release build on an idle machine.

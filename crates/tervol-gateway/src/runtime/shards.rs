@@ -29,8 +29,11 @@ impl Shards {
         let memory_pool = Arc::new(MemoryPool::new(config.request_memory_bytes));
         let mut shards = Vec::new();
         let mut stop_senders = Vec::new();
-        for core in GatewayCore::create_shards(&config.options, config.shard_count) {
-            let (runtime, stop_sender) = start_thread(shards.len()).await?;
+        // The guests of a reload wait for this, so the threads start in parallel.
+        let threads = (0..config.shard_count).map(start_thread).collect::<io::Result<Vec<_>>>()?;
+        let cores = GatewayCore::create_shards(&config.options, config.shard_count);
+        for ((handle_receiver, stop_sender), core) in threads.into_iter().zip(cores) {
+            let runtime = handle_receiver.await.map_err(io::Error::other)??;
             shards.push(Arc::new(SharedCore::new(core, runtime, memory_pool.clone())));
             stop_senders.push(stop_sender);
         }
@@ -92,7 +95,9 @@ impl Shards {
 }
 
 /// The thread runs until the returned sender is dropped.
-async fn start_thread(shard_index: usize) -> io::Result<(Handle, oneshot::Sender<Infallible>)> {
+fn start_thread(
+    shard_index: usize,
+) -> io::Result<(oneshot::Receiver<io::Result<Handle>>, oneshot::Sender<Infallible>)> {
     let (handle_sender, handle_receiver) = oneshot::channel();
     let (stop_sender, stop_receiver) = oneshot::channel();
     let run_thread = move || match Builder::new_current_thread().enable_all().build() {
@@ -103,5 +108,5 @@ async fn start_thread(shard_index: usize) -> io::Result<(Handle, oneshot::Sender
         Err(error) => _ = handle_sender.send(Err(error)),
     };
     std::thread::Builder::new().name(format!("shard-{shard_index}")).spawn(run_thread)?;
-    Ok((handle_receiver.await.map_err(io::Error::other)??, stop_sender))
+    Ok((handle_receiver, stop_sender))
 }
