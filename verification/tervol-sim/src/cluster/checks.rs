@@ -22,6 +22,7 @@ pub(super) struct Checker {
     pub volume_ids: BTreeMap<ReplicaId, VolumeId>,
     /// Every replica that has been a member.
     pub member_ids: BTreeSet<ReplicaId>,
+    pub member_histories: BTreeMap<ReplicaId, super::promotions::MemberHistory>,
     pub protected_replicas: super::last_copies::ProtectedReplicas,
     pub proof_histories: BTreeMap<ReplicaId, super::promotions::ProofHistory>,
     /// How far each replica was proven at its last promotion. Those records need not have passed through its WAL.
@@ -87,7 +88,7 @@ impl Simulation {
 
     /// Sees every message at the instant at which it is sent.
     pub(super) fn observe_message(&mut self, envelope: &Envelope) {
-        self.observe_rebuild_message(&envelope.message);
+        self.observe_rebuild_message(envelope);
         match &envelope.message {
             Message::GuestReply(reply) => {
                 if let GuestReplyBody::Completed { result: Ok(OperationOutput::Saved(position)), .. } = reply.body
@@ -236,6 +237,7 @@ impl Simulation {
         self.check_held_regions(&config);
         self.checker.volume_ids.extend(config.iter_locations().map(|location| (location.replica_id, volume_id)));
         self.checker.member_ids.extend(config.members.iter().map(|member| member.location.replica_id));
+        self.observe_voters(&config);
         self.checker.ledgers.entry(volume_id).or_default();
         if let Err(violation) = self.check_snapshot_change(command, change.previous_config.as_ref(), &config) {
             self.report_violation(violation);

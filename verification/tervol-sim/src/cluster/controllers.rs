@@ -242,6 +242,9 @@ impl Simulation {
         for command in commands {
             let applied = self.controllers.committed.apply(&command);
             trace!(self, "COMMIT {command:?}");
+            if applied.registered_server.is_some() {
+                self.observe_registration(&command);
+            }
             for change in applied.changes {
                 self.check_config_change(&command, change);
             }

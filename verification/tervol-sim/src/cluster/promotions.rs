@@ -3,22 +3,37 @@
 //! No proof can exclude damage that follows its read. So detected damage is accepted, but only in a block whose own data or
 //! metadata was hit after the proof had reached it. The proof of a member that returns on its current disk does not read the versions
 //! that it already had, so earlier damage is accepted in those. A difference that no checksum detects is never accepted.
+//! Whether a replica may skip those versions follows from the injected faults, and not from what it reports.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use tervol_controller::Command;
 use tervol_protocol::{
     BLOCKS_PER_REGION, DigestScope, FollowerMessage, Lsn, Message, Position, PrimaryMessage, Proof, Record, RecordBody,
-    ReplicaId, ReplicaLocation, Session, VolumeId,
+    RepairMessage, ReplicaId, ReplicaLocation, Session, VolumeConfig, VolumeId,
 };
 use tervol_storage::{BlockDependency, FileName};
 
 use super::Simulation;
 use crate::audit::{Audit, Difference};
 use crate::damage_log::DamageLog;
+use crate::{Address, Envelope};
+
+/// What has happened to a replica that has had a vote.
+#[derive(Default)]
+pub(super) struct MemberHistory {
+    /// Since its last vote, its server has registered a disk that is provably old or foreign.
+    has_old_disk: bool,
+    /// When it last requested a repair, unless a proof has ended since.
+    repair_time: Option<Duration>,
+    /// The first acknowledgment of each position: its time, and the start of the process that sent it.
+    acknowledgments: Vec<(Position, Duration, Duration)>,
+}
 
 /// The sessions of a learner in this epoch, and since it was last a member.
+#[derive(Default)]
 pub(super) struct ProofHistory {
     first_session_time: Duration,
     last_session_time: Duration,
@@ -28,6 +43,8 @@ pub(super) struct ProofHistory {
     /// When the learner logged each digest record. It reads these regions afterwards.
     digests: Vec<(Range<u64>, Duration)>,
     received_blocks: BTreeSet<u64>,
+    /// The learner's process had requested a repair before the last session.
+    has_known_damage: bool,
     /// The last session in which the learner has trusted its old data, and the lowest watermark of any.
     trusted_session: Option<(Session, Lsn)>,
 }
@@ -64,14 +81,86 @@ impl Simulation {
         let start_time = self.servers[self.find_server(location)].start_time;
         let history = self.checker.proof_histories.entry(location.replica_id).or_insert(ProofHistory {
             first_session_time: self.now,
-            last_session_time: self.now,
             first_start_time: start_time,
-            last_start_time: start_time,
-            digests: Vec::new(),
-            received_blocks: BTreeSet::new(),
-            trusted_session: None,
+            ..ProofHistory::default()
         });
         (history.last_session_time, history.last_start_time) = (self.now, start_time);
+        let member = self.checker.member_histories.get(&location.replica_id);
+        history.has_known_damage = member.is_some_and(|member| member.repair_time > Some(start_time));
+    }
+
+    /// Must precede [`Self::observe_voters`] for the changes of `command`.
+    pub(super) fn observe_registration(&mut self, command: &Command) {
+        let Command::Register { registration, .. } = command else { return };
+        let Some(server) = self.servers.iter_mut().find(|server| server.boot_id == registration.boot_id) else {
+            return;
+        };
+        if server.core.is_some() && std::mem::take(&mut server.has_unregistered_old_disk) {
+            let server_id = tervol_protocol::ServerId::from_name(&registration.name);
+            let records = self.get_cluster_state().get_volumes().values();
+            let locations = records
+                .flat_map(|record| record.config.iter_locations())
+                .filter(|location| location.server_id == server_id);
+            for replica_id in Vec::from_iter(locations.map(|location| location.replica_id)) {
+                self.checker.member_histories.entry(replica_id).and_modify(|member| member.has_old_disk = true);
+            }
+        }
+    }
+
+    pub(super) fn observe_voters(&mut self, config: &VolumeConfig) {
+        for member in config.members.iter().filter(|member| member.has_vote) {
+            self.checker.member_histories.entry(member.location.replica_id).or_default().has_old_disk = false;
+        }
+    }
+
+    fn observe_member_message(&mut self, envelope: &Envelope) -> Option<()> {
+        let Address::Server(server) = envelope.source else { return None };
+        match &envelope.message {
+            Message::Repair(RepairMessage::Request { volume_id, .. }) => {
+                let mut locations = self.get_cluster_state().get_volumes().get(volume_id)?.config.iter_locations();
+                let replica_id = locations.find(|location| self.find_server(location) == server)?.replica_id;
+                drop(locations);
+                self.checker.member_histories.get_mut(&replica_id)?.repair_time = Some(self.now);
+            }
+            Message::Primary(fenced) if matches!(fenced.body, PrimaryMessage::CompleteRebuild) => {
+                self.checker.member_histories.get_mut(&fenced.replica_id)?.repair_time = None;
+            }
+            Message::Follower(fenced) if let FollowerMessage::Acknowledge(acknowledgment) = &fenced.body => {
+                let position = Position { epoch: fenced.session.epoch, lsn: acknowledgment.durable_lsn };
+                let acknowledgments = &mut self.checker.member_histories.get_mut(&fenced.replica_id)?.acknowledgments;
+                if acknowledgments.last().is_none_or(|last| last.0 < position) {
+                    acknowledgments.push((position, self.now, self.servers[server].start_time));
+                }
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// Fails if the replica has skipped its old data without being entitled to. A rejoin counts as a trusted session
+    /// that starts when the target is acknowledged, and receives nothing.
+    fn take_proof_history(&mut self, proof: Proof, target: Position) -> Result<Option<ProofHistory>, String> {
+        let history = self.checker.proof_histories.remove(&proof.replica_id);
+        let member = self.checker.member_histories.get(&proof.replica_id).filter(|member| !member.has_old_disk);
+        if proof.is_rejoin() {
+            let mut acknowledgments = member.ok_or("it rejoins on an old disk")?.acknowledgments.iter();
+            let &(_, last_session_time, last_start_time) =
+                acknowledgments
+                    .find(|(position, ..)| *position >= target)
+                    .ok_or(format!("it has not acknowledged target={target:?}"))?;
+            return Ok(Some(ProofHistory { last_session_time, last_start_time, ..ProofHistory::default() }));
+        }
+        match &history {
+            Some(ProofHistory { trusted_session: Some((session, _)), has_known_damage, .. })
+                if *session == proof.session && (member.is_none() || *has_known_damage) =>
+            {
+                Err(format!(
+                    "it trusts its data with has_old_disk={} has_known_damage={has_known_damage}",
+                    member.is_none()
+                ))
+            }
+            _ => Ok(history),
+        }
     }
 
     /// From now on, no promotion may have damage that precedes its proof.
@@ -79,8 +168,9 @@ impl Simulation {
         self.checker.requires_full_proofs = true;
     }
 
-    pub(super) fn observe_rebuild_message(&mut self, message: &Message) {
-        let checker = &mut self.checker;
+    pub(super) fn observe_rebuild_message(&mut self, envelope: &Envelope) {
+        self.observe_member_message(envelope);
+        let (checker, message) = (&mut self.checker, &envelope.message);
         if let Message::Primary(fenced) = message
             && let PrimaryMessage::BaseChunk { versions, .. } = &fenced.body
             && let Some(history) = checker.proof_histories.get_mut(&fenced.replica_id)
@@ -96,7 +186,6 @@ impl Simulation {
                 is_suspect: false,
                 ..
             } = &fenced.body
-            && checker.member_ids.contains(&fenced.replica_id)
             && let Some(history) = checker.proof_histories.get_mut(&fenced.replica_id)
         {
             let lsns =
@@ -121,10 +210,10 @@ impl Simulation {
         proof: Proof,
     ) -> Result<(), Difference> {
         let replica_id = location.replica_id;
-        let history = self.checker.proof_histories.remove(&replica_id);
+        let target = Position { epoch: proof.session.epoch, lsn: proof.target_lsn };
+        let history = self.take_proof_history(proof, target).map_err(Difference::Detected)?;
         let server = &self.servers[self.find_server(location)];
         let (disk, ledger) = (server.get_disk(volume_id), &self.checker.ledgers[&volume_id]);
-        let target = Position { epoch: proof.session.epoch, lsn: proof.target_lsn };
         let open_audit = || Audit::open_flushed(&disk.content, &self.config.store);
         let (difference, is_log_short) =
             match open_audit().and_then(|mut audit| audit.compare_replica(replica_id, ledger)) {
@@ -136,10 +225,6 @@ impl Simulation {
                 Err(Difference::Detected(difference)) => (difference, false),
                 Err(difference) => return Err(difference),
             };
-        // Like a member, a replica that rejoins has read nothing, so it may have damage that no one has found yet.
-        if proof.is_rejoin() && (server.is_corrupted || server.replacement_time.is_some()) {
-            return Ok(());
-        }
         let Some(history) = history else { return Err(Difference::Detected(difference)) };
         let has_target = || {
             let last = open_audit().and_then(|audit| audit.find_last_position(replica_id));

@@ -41,6 +41,8 @@ pub(super) struct Server {
     latency_factor: u32,
     /// When the disk was last wiped or rolled back.
     pub replacement_time: Option<Duration>,
+    /// The controllers' record proves that replacement, and the server has not registered since.
+    pub has_unregistered_old_disk: bool,
     /// The disk may have flipped bits or unreadable sectors, which the checks then tolerate if the server detects them.
     pub is_corrupted: bool,
     pub start_time: Duration,
@@ -62,6 +64,7 @@ impl Server {
             throttle: DiskThrottle::default(),
             latency_factor: 1,
             replacement_time: None,
+            has_unregistered_old_disk: false,
             is_corrupted: false,
             start_time: Duration::ZERO,
             has_lost_disk_id: false,
@@ -202,6 +205,7 @@ impl Simulation {
     pub fn restore_disk(&mut self, server: usize, snapshot: &DiskSnapshot) {
         self.crash_server(server, CrashKind::Process);
         trace!(self, "FAULT replace the disk of server-{server}");
+        self.servers[server].has_unregistered_old_disk = self.is_rollback_detectable(server, snapshot);
         let state = &mut self.servers[server];
         for (disk, content) in state.disks.iter_mut().zip(&snapshot.contents) {
             disk.content = content.clone();
