@@ -11,7 +11,7 @@ use super::receiver::BaseReceiver;
 use super::watermarks;
 use crate::local_state::LocalState;
 use crate::upstream::Upstream;
-use crate::{Context, Counters, Job, JobOutput, JobTag, ServerState};
+use crate::{Context, Counters, Job, JobTag, ServerState};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -31,8 +31,6 @@ pub(crate) struct Learner {
     pub receiver: BaseReceiver,
     checkpoints: CheckpointSchedule,
     base_lsn: Lsn,
-    /// The primary counts the region of that merge as copied.
-    has_merge_failed: bool,
 }
 
 impl Learner {
@@ -100,7 +98,6 @@ impl Learner {
             receiver: BaseReceiver::new(session),
             checkpoints: CheckpointSchedule::new(context.server.now),
             base_lsn: start.base.lsn,
-            has_merge_failed: false,
         };
         learner.start_checkpoint(local, context);
         Some(learner)
@@ -135,7 +132,7 @@ impl Learner {
                 self.store_coverage(local, context);
             }
             (Phase::Copying, PrimaryMessage::Copied { ranges, copied_count, total_count }) => {
-                for regions in ranges.into_iter().filter(|_| !self.has_merge_failed) {
+                for regions in ranges {
                     watermarks::record_copied_regions(&mut local.coverage, regions, self.base_lsn);
                 }
                 self.checkpoints.record_region_counts(copied_count, total_count);
@@ -198,11 +195,10 @@ impl Learner {
         self.upstream.send(local, context, message);
     }
 
-    pub fn handle_job_result(&mut self, local: &mut LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
+    pub fn handle_job_result(&mut self, local: &mut LocalState, context: &mut Context, tag: JobTag) {
         match tag {
-            // A chunk that could not be merged is caught by the digest of its region.
+            // A failed merge has no result, so its region never counts as copied, and its lane times out.
             JobTag::BaseWrite { session, sender, sequences } if session == self.upstream.session => {
-                self.has_merge_failed |= !matches!(output, JobOutput::Done);
                 Upstream { server_id: sender, session }.send(
                     local,
                     context,

@@ -18,6 +18,16 @@ fn plan_recovery(scenario: &Scenario) -> Result<(String, Value)> {
     Ok((status["plan_id"].to_string(), status["outcome"].take()))
 }
 
+/// `recovery resume` must fail with `expected_cause`, and force no recovery.
+fn check_resumption_refused(scenario: &Scenario, expected_cause: &str) -> Result<()> {
+    plan_recovery(scenario)?;
+    let output = scenario.create_tervol_command().args(["recovery", "resume", "--confirm"]).output()?;
+    let expected_line = format!("{VOLUME} stays unavailable: {expected_cause}");
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&expected_line), "{output:?}");
+    assert!(scenario.get_status()?.retained_replicas.is_empty());
+    Ok(())
+}
+
 /// Changes every copy of `block` in the replica files of a stopped server.
 fn corrupt_stored_block(scenario: &Scenario, server: &str, block: &[u8]) -> Result<()> {
     let mut copy_count = 0;
@@ -69,6 +79,7 @@ fn recover_from_evicted_replica_and_retain_returning_ones() -> Result<()> {
     eprintln!("{statement}");
     assert!(statement.contains("ALL WRITES ARE LOST") && lost_servers.iter().all(|lost| statement.contains(lost)));
     scenario.check_refusal(&["volume", "recover", VOLUME, "--confirm", &plan_id], "make a new plan")?;
+    check_resumption_refused(&scenario, &format!("its replica on {survivor} was not in sync"))?;
     assert_eq!(scenario.get_status()?.replicas.len(), 3);
 
     // The gateway's suspicion may start an election after a plan, which outdates it.
@@ -133,6 +144,7 @@ fn name_and_discard_damaged_blocks_of_survivor() -> Result<()> {
         scenario.start_node(&node.name)?;
     }
     crate::power_loss::resume_without_servers(&scenario, &[&lost_servers[0], &lost_servers[1]])?;
+    check_resumption_refused(&scenario, &format!("its replica on {survivor} has damage"))?;
 
     wait_until(TIMEOUT, || {
         let (plan_id, plan) = plan_recovery(&scenario)?;

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tervol_api::{BaseSource, ServerMode};
 use tervol_controller::SnapshotCommandKind as Kind;
-use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, REGION_BYTES};
+use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, Message, PrimaryMessage, REGION_BYTES};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
@@ -17,6 +17,7 @@ define_tests!(
     keep_move_progress_during_absences,
     keep_ranges_of_faster_sender_across_handover,
     prove_resumed_copy,
+    resend_chunk_whose_merge_has_failed,
     resume_copy_after_missed_changes,
     resume_copy_with_damaged_metadata
 );
@@ -132,6 +133,26 @@ fn prove_resumed_copy(seed: u64) -> Outcome {
     simulation.start_server(d);
     simulation.wait_for_promotion(d)?;
     assert_eq!(simulation.get_count("server.digest_mismatches"), 1);
+    simulation.finish().map(drop)
+}
+
+/// If the chunk's region counted as copied, no sender would repeat it, and its proof would fail.
+fn resend_chunk_whose_merge_has_failed(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, _, c]) = start_filled_cluster(seed)?;
+    let rule = simulation.add_rule(RuleAction::Hold, is_base_chunk_after_first_region);
+    let d = simulation.replace_backup(c)?;
+    simulation.wait_for_held_message(rule)?;
+    simulation.disable_rule(rule);
+    for mut envelope in simulation.take_held_messages(rule) {
+        let Message::Primary(fenced) = &mut envelope.message else { unreachable!() };
+        let PrimaryMessage::BaseChunk { versions, .. } = &mut fenced.body else { unreachable!() };
+        let data = &mut versions.payload.data;
+        *data = [&[data[0] ^ 1], &data[1..]].concat().into();
+        simulation.deliver_message(envelope);
+    }
+    simulation.wait_for_promotion(d)?;
+    assert!(count_received_blocks(&simulation) > REGION_COUNT);
+    assert_eq!(simulation.get_count("server.digest_mismatches"), 0);
     simulation.finish().map(drop)
 }
 
