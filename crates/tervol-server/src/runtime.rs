@@ -3,6 +3,7 @@
 mod background;
 mod coordinator;
 mod nic_speed;
+mod write_gate;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -31,6 +32,8 @@ pub const MIN_SHARD_MEMORY_BYTES: u64 = 64 << 20;
 pub enum RuntimeError {
     #[error(transparent)]
     Open(#[from] StoreError),
+    #[error(transparent)]
+    Version(#[from] tervol_protocol::UnsupportedVersion),
     /// The text of the core's error, which the core owns.
     #[error("{0}")]
     Fatal(String),
@@ -65,6 +68,7 @@ struct ShardThread {
     /// Of the timestamps of all shards.
     origin: Instant,
     acceptor: ShardAcceptor,
+    write_gate: write_gate::WriteGate,
     configure_network: Arc<dyn Fn(&mut Network) + Send + Sync>,
     requests: mpsc::Receiver<ShardRequest>,
     event_sender: mpsc::Sender<(usize, ShardEvent)>,
@@ -95,6 +99,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
     let mut disk = FileDisk::open_shard(thread.directory, shard);
     let queue = DiskQueue::new();
     let mut core = ShardCore::new(thread.options, shard, thread.resources, queue.clone());
+    thread.write_gate.load_store(&mut core, &mut disk, &queue).await;
     let mut received_requests = Vec::new();
     let mut timer = pin!(sleep_until(origin));
     let mut events = Vec::<NetworkEvent>::new();

@@ -42,6 +42,7 @@ use futures::future::join_all;
 use openraft::SnapshotPolicy;
 use openraft::storage::RaftLogStorage;
 use tervol_metrics::MetricsEndpoint;
+use tervol_protocol::VersionRange;
 use tervol_transport::{ClusterInfoFile, Network, NetworkOptions};
 use tokio::net::TcpListener;
 
@@ -77,12 +78,10 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let members = Arc::new(Members::new(&name, &config.members));
     let info_file = ClusterInfoFile::new(config.data_directory.clone(), config.credentials.get_identity(), &[]);
     // Opening the database would write to it.
-    if let Err(error) = info_file.read_info().validate_version() {
-        // Each request has the sender's version, which the leader shows in its status.
-        let peers = Peers::new(&config, members.clone(), None)?;
-        join_all(members.list_peer_ids().into_iter().map(|id| peers.call::<Enrollment>(id, "enrollment", &()))).await;
-        return Err(error.into());
-    }
+    let peer_version = Peers::new(&config, members.clone(), None)?.query_cluster_version().await;
+    let newer_version = peer_version.filter(|version| *version > VersionRange::get_supported().max);
+    newer_version.map_or(Ok(()), |version| VersionRange::get_supported().validate_version(version))?;
+    info_file.read_info().validate_version()?;
     let timeouts = config.options.compute_timeouts();
     // The core's thread serves every node. If Raft shared it, a burst of messages or handshakes would end the leadership.
     let raft_pool = ThreadPool::start("raft", RAFT_THREAD_COUNT).map_err(RuntimeError::Thread)?;

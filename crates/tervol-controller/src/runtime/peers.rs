@@ -17,7 +17,7 @@ use openraft::type_config::alias::{LogIdOf, VoteOf};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tervol_api::client::describe_root_cause;
-use tervol_protocol::NodeVersion;
+use tervol_protocol::{ClusterVersion, NodeVersion};
 
 use super::config::RuntimeConfig;
 use super::format::{ControllerNode, FORMAT_VERSION, TypeConfig};
@@ -26,6 +26,7 @@ use super::peer_connections::PeerConnections;
 use super::snapshot_file::{Snapshot, encode_with_header};
 
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
+const VERSION_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Entries and snapshots travel in their stored encoding, so the two formats share one version.
 pub(super) const VERSION_HEADER: &str = "tervol-format-version";
 pub(super) const GROUP_HEADER: &str = "tervol-group-id";
@@ -89,6 +90,16 @@ impl Peers {
         causes
             .filter_map(|cause| cause.downcast_ref::<io::Error>())
             .any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
+    /// Returns the highest version that a reachable member has applied. Each request has the sender's supported versions,
+    /// which the leader shows in its status.
+    pub async fn query_cluster_version(&self) -> Option<ClusterVersion> {
+        let query_member = async |member_id| {
+            let request = self.build_request(member_id, "cluster-version").timeout(VERSION_QUERY_TIMEOUT);
+            self.execute_request(request).await.ok()
+        };
+        futures::future::join_all(self.members.list_peer_ids().into_iter().map(query_member)).await.into_iter().max()?
     }
 
     pub async fn call<T: DeserializeOwned>(

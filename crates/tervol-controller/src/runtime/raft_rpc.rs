@@ -19,7 +19,7 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::{LogIdOf, StoredMembershipOf, VoteOf};
 use tervol_api::ApiError;
-use tervol_protocol::NodeId;
+use tervol_protocol::{ClusterVersion, NodeId};
 use tervol_transport::{Identity, Role};
 
 use super::context::{Context, Raft};
@@ -46,6 +46,7 @@ pub(super) fn build_router(context: &Arc<Context>) -> Router<Arc<Context>> {
         .route("/transfer", post(handle_transfer))
         .route_layer(middleware::from_fn_with_state(context.clone(), admit_group_member))
         .route("/enrollment", post(handle_enrollment))
+        .route("/cluster-version", post(handle_cluster_version))
         .route("/candidate", post(handle_candidate))
         .route("/membership", post(handle_membership))
         .route("/watch", post(handle_watch))
@@ -194,6 +195,10 @@ async fn handle_snapshot(
 
 async fn handle_enrollment(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Enrollment> {
     Json(context.enrollment.lock().clone())
+}
+
+async fn handle_cluster_version(State(context): State<Arc<Context>>) -> Json<ClusterVersion> {
+    Json(context.shared.lock().0.core.get_state().get_cluster_version())
 }
 
 async fn handle_candidate(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Candidate> {

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::nic_speed::start_nic_monitor;
+use super::write_gate::WriteGate;
 use super::{MIN_SHARD_MEMORY_BYTES, RuntimeError, ShardEvent, ShardRequest, ShardThread};
 use crate::{Coordinator, Counters, Gauges, ServerOptions, ShardContent, SharedResources};
 
@@ -33,6 +34,7 @@ struct ShardThreads {
     directory: DataDirectory,
     resources: SharedResources,
     origin: Instant,
+    write_gate: WriteGate,
     configure_network: Arc<dyn Fn(&mut Network) + Send + Sync>,
     request_senders: Vec<mpsc::Sender<ShardRequest>>,
     event_sender: mpsc::Sender<(usize, ShardEvent)>,
@@ -55,6 +57,7 @@ impl ShardThreads {
                 resources: self.resources.clone(),
                 origin: self.origin,
                 acceptor: network.add_shard(),
+                write_gate: self.write_gate.clone(),
                 configure_network: self.configure_network.clone(),
                 requests,
                 event_sender: self.event_sender.clone(),
@@ -120,7 +123,7 @@ pub async fn run_server(
     memory_limit_bytes: u64,
     mut network: Network,
     configure_network: impl Fn(&mut Network) + Send + Sync + 'static,
-    metrics: MetricsEndpoint,
+    mut metrics: MetricsEndpoint,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<(), RuntimeError> {
     let mut stop_signal = pin!(stop_signal);
@@ -130,6 +133,7 @@ pub async fn run_server(
         directory: lock_directory(data_directory).await?,
         resources: SharedResources::default(),
         origin: Instant::now(),
+        write_gate: WriteGate::default(),
         configure_network: Arc::new(configure_network),
         request_senders: Vec::new(),
         event_sender,
@@ -139,13 +143,16 @@ pub async fn run_server(
     if let Err(error) = start_nic_monitor(shards.options.address.clone(), shards.resources.link_limits.clone()) {
         tracing::warn!(%error, "cannot start the thread that reads the speed of the network interface");
     }
+    let (write_gate, stored_shard_count) = (shards.write_gate.clone(), shards.directory.count_shards()?);
+    let admission = write_gate.open_after_admission(network.wait_for_leader(), stored_shard_count, &mut metrics);
     let open_all_shards = async {
         // A directory that cannot be opened gets no new files.
-        shards.open_shards(&mut network, shards.directory.count_shards()?).await?;
+        shards.open_shards(&mut network, stored_shard_count).await?;
         shards.open_shards(&mut network, shards.limit_shard_count()?).await
     };
     tokio::select! {
         result = open_all_shards => result?,
+        Err(error) = admission => return Err(error.into()),
         () = &mut stop_signal => return Ok(()),
     }
     shards.check_memory_limit(memory_limit_bytes)?;

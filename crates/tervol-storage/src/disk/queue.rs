@@ -93,6 +93,17 @@ impl DiskQueue {
             .any(|request| matches!(request.operation, DiskOperation::Write { is_durable: true, .. }))
     }
 
+    /// Returns whether a queued request would change the directory.
+    pub fn has_queued_change(&self) -> bool {
+        use DiskOperation::{Open, PunchHole, Remove, Write};
+        self.0.borrow().requests.iter().any(|request| {
+            matches!(
+                request.operation,
+                Open { should_create: true, .. } | Write { .. } | PunchHole { .. } | Remove { .. }
+            )
+        })
+    }
+
     /// Wakes the future that waits for the request, if it still exists.
     pub fn complete(&self, completion: DiskCompletion) {
         let mut state = self.0.borrow_mut();

@@ -24,7 +24,16 @@ impl Network {
 
     /// Fails if this node does not support its cluster's version. Waits briefly for a leader, whose version counts.
     pub async fn wait_for_admission(&self) -> Result<(), UnsupportedVersion> {
-        self.connector.wait_for_admission().await
+        self.connector.wait_for_admission().await.map(drop)
+    }
+
+    /// Like [`Self::wait_for_admission`], but succeeds only once a leader has accepted this node's version.
+    pub fn wait_for_leader(&self) -> impl Future<Output = Result<(), UnsupportedVersion>> + use<> {
+        let connector = self.connector.clone();
+        async move {
+            while !connector.wait_for_admission().await? {}
+            Ok(())
+        }
     }
 
     pub(super) fn send_added_controllers(&mut self, index: usize) {

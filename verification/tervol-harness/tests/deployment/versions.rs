@@ -80,14 +80,16 @@ fn upgrade_and_roll_back_mixed_versions_under_load() -> Result<()> {
     run_upgrade(&UpgradeArguments { old_binary, new_binary, old_version: Some(5), joint_restart: false })
 }
 
+fn hash_files(cluster: &LocalCluster, name: &str) -> Result<String> {
+    let directory = cluster.get_node(name)?.data_directory;
+    run_command(std::process::Command::new("find").arg(directory).args("-type f -exec cksum {} +".split(' ')))
+}
+
 /// The stopped node `name` must exit without changing its directory, and the status must name it.
 fn check_start_refused(cluster: &LocalCluster, name: &str, expected: &str) -> Result<()> {
-    let directory = cluster.get_node(name)?.data_directory;
-    let hash_files =
-        || run_command(std::process::Command::new("find").arg(&directory).args("-type f -exec cksum {} +".split(' ')));
-    let hashes = hash_files()?;
+    let hashes = hash_files(cluster, name)?;
     assert_error(cluster.start_node(name), expected);
-    assert_eq!(hash_files()?, hashes, "name={name}");
+    assert_eq!(hash_files(cluster, name)?, hashes, "name={name}");
     let status = run_line(cluster, "status")?;
     assert!(status.contains(&format!("{name} is refused, because {expected}")), "{status}");
     Ok(())
@@ -121,9 +123,19 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
     assert_error(run_line(&cluster, "upgrade finalize --ignore-offline"), "is not supported by controller-3");
     cluster.kill_node("controller-3")?;
     wait_until(TIMEOUT, || cluster.check_refusal(&["upgrade", "finalize"], "start controller-3"))?;
+    cluster.kill_node("server-4")?;
     run_line(&cluster, "upgrade finalize --ignore-offline")?;
     version_override.set_version(Some(5))?;
-    cluster.start_node("controller-3")?;
+    let expected = "cluster_version=6 is outside supported_versions=5..=5";
+    check_start_refused(&cluster, "controller-3", expected)?;
+
+    // Both nodes have missed the finalization, and start while no controller can report it.
+    let hashes = hash_files(&cluster, "server-4")?;
+    ["controller-1", "controller-2"].into_iter().try_for_each(|name| cluster.pause_node(name))?;
+    ["server-4", "controller-3"].into_iter().try_for_each(|name| cluster.start_node(name))?;
+    ["controller-1", "controller-2"].into_iter().try_for_each(|name| cluster.resume_node(name))?;
+    wait_for_log(&cluster, "server-4", &format!("stopped: {expected}"))?;
+    assert_eq!(hash_files(&cluster, "server-4")?, hashes);
     wait_for_log(&cluster, "controller-3", "refusing a log entry")?;
     wait_until(TIMEOUT, || {
         let status = run_line(&cluster, "status")?;
@@ -132,8 +144,8 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
     })?;
     version_override.set_version(None)?;
     cluster.restart_node("controller-3")?;
+    cluster.start_node("server-4")?;
 
-    let expected = "cluster_version=6 is outside supported_versions=5..=5";
     check_each_role(5, expected)?;
     version_override.set_version(Some(5))?;
     cluster.signal_node("gateway-1", rustix::process::Signal::HUP)?;

@@ -29,13 +29,14 @@ impl Connector {
         self.cluster_info.send_if_modified(|info| info.merge_update(update))
     }
 
-    pub async fn wait_for_admission(&self) -> Result<(), UnsupportedVersion> {
+    /// Returns false if no leader has answered in time.
+    pub async fn wait_for_admission(&self) -> Result<bool, UnsupportedVersion> {
         let result = self.cluster_info.borrow().validate_version();
         let mut leader_count = self.leader_count.subscribe();
         match timeout(ADMISSION_TIMEOUTS[usize::from(result.is_err())], leader_count.wait_for(|count| *count > 0)).await
         {
-            Ok(_) => Ok(()),
-            Err(_) => self.version_refusal.borrow().map_or(result, Err),
+            Ok(_) => Ok(true),
+            Err(_) => self.version_refusal.borrow().map_or(result, Err).map(|()| false),
         }
     }
 }
