@@ -54,6 +54,15 @@ pub(super) fn collect_blocking_witnesses(cluster: ClusterView) -> BTreeSet<Serve
     blocked_sets.flatten().copied().filter(|server_id| !is_online(*server_id)).collect()
 }
 
+/// Lost witnesses stay in the set below this size. Otherwise the last servers of a gradual shutdown would be the only
+/// witnesses, and the next start would depend on nearly all of them.
+fn compute_min_set_size(state: &ClusterState) -> usize {
+    match state.get_servers().values().filter(|server| server.mode.allows_replicas()).count() {
+        ..=MIN_WITNESS_COUNT => REPLICA_COUNT,
+        server_count => (server_count - server_count / 3).clamp(MIN_WITNESS_COUNT + 1, MAX_WITNESS_COUNT),
+    }
+}
+
 /// Spreads the witnesses over hosts and racks. Ties go to the lowest ID, which is a hash, so the choice rarely changes.
 fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
     let (mut host_counts, mut rack_counts) = (FxHashMap::default(), FxHashMap::default());
@@ -86,7 +95,7 @@ fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> B
     }
     // With two lost witnesses, the online ones would be no read quorum.
     let lost_count = usize::from(candidates.len() < MIN_WITNESS_COUNT);
-    lost_ids.truncate(lost_count.max(REPLICA_COUNT.saturating_sub(candidates.len())));
+    lost_ids.truncate(lost_count.max(compute_min_set_size(cluster.state).saturating_sub(candidates.len())));
     draining_ids.truncate(REPLICA_COUNT.saturating_sub(candidates.len() + lost_ids.len()));
     candidates.into_iter().map(|(_, _, server_id)| server_id).chain(lost_ids).chain(draining_ids).collect()
 }

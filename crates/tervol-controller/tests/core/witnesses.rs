@@ -15,6 +15,18 @@ fn keep_at_most_one_lost_witness() {
 }
 
 #[test]
+fn tolerate_two_absent_servers_after_gradual_shutdown() {
+    for (server_count, expected_count) in [(6, 6), (12, 8), (24, 15)] {
+        let mut fixture = Fixture::new(server_count);
+        for server_id in Vec::from_iter(fixture.servers.keys().copied()) {
+            fixture.kill_server(server_id);
+            fixture.run_for(TIMEOUT * 15);
+        }
+        assert_eq!(fixture.core.get_state().collect_witness_ids().len(), expected_count);
+    }
+}
+
+#[test]
 fn give_three_racks_equal_witness_counts() {
     for host_count in [18, 21, 24, 27] {
         let mut fixture = Fixture::with_servers((0..6 * host_count).map(|index| {
