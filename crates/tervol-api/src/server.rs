@@ -67,6 +67,9 @@ pub struct ServerDetails {
     /// The volumes whose elections wait for this server or its previous disk.
     #[serde(default)]
     pub waiting_volumes: Vec<String>,
+    /// The volumes whose replica here is not in sync, or has not been confirmed by its primary since a restart.
+    #[serde(default)]
+    pub lagging_volumes: Vec<String>,
 }
 
 /// The work in progress after one round of rebalancing. The cluster is balanced when there is none.

@@ -82,6 +82,11 @@ pub(super) fn describe_move_wait(view: &VolumeView) -> Option<String> {
     ))
 }
 
+pub(super) fn has_caught_up(view: &VolumeView, server_id: ServerId) -> bool {
+    view.config.members.iter().any(|member| member.location.server_id == server_id && view.is_in_sync(member))
+        && !view.servers.get_observation(server_id).unconfirmed_volumes.contains(&view.config.volume_id)
+}
+
 /// Returns why the volume's guest could stall if `server_id`, which is in maintenance, stopped now.
 pub(super) fn find_stop_blocker(
     view: &VolumeView,

@@ -174,8 +174,12 @@ impl<'a> StatusReader<'a> {
             .filter(|view| view.find_awaited_voter().is_some_and(|voter| voter.server_id == server_id))
             .map(|view| view.config.name.to_string())
             .collect();
+        let lagging_volumes = (volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id])))
+            .filter(|view| !super::maintenance::has_caught_up(view, server_id))
+            .map(|view| view.config.name.to_string())
+            .collect();
         let status = self.describe_server(server_id, record);
-        Ok(ServerDetails { status, stop_blocker, placement_error, volumes, waiting_volumes })
+        Ok(ServerDetails { status, stop_blocker, placement_error, volumes, waiting_volumes, lagging_volumes })
     }
 
     /// Returns the names of the attached volumes whose I/O stops if they lose the server.

@@ -4,7 +4,7 @@ use tervol_api::Health;
 use tervol_protocol::ServerId;
 
 use crate::fixture::*;
-use crate::operations::complete_work;
+use crate::operations::{complete_work, get_details};
 
 fn move_to_host_of(fixture: &mut Fixture, server_id: ServerId, peer_id: ServerId) {
     // Host names ignore case.
@@ -25,6 +25,10 @@ fn report_a_shared_host_that_cannot_be_repaired() {
     let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
     assert_eq!(status.describe_safety(), "AT RISK: 1 volume has two replicas on one host");
     assert_eq!(status.repair.blocked_volume_count, 1);
+    assert!(get_details(&fixture, backup).lagging_volumes.is_empty());
+    fixture.set_report(&[backup], Vec::new());
+    fixture.run_for(TIMEOUT);
+    assert_eq!(get_details(&fixture, backup).lagging_volumes.len(), 1);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! `tervol server restart`
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tervol_api::{ReplicaState, ServerMode, ServerStatus, VolumeQuery};
+use tervol_api::{ServerMode, ServerStatus};
 
 use super::Client;
 use crate::output::{create_spinner, print_line};
@@ -43,6 +44,11 @@ impl RestartCommand {
         if servers.is_empty() {
             return Ok(());
         }
+        // A rebuild may take hours, and a full disk or a held region may prevent a catch-up.
+        let mut ignored_volumes = BTreeMap::new();
+        for ServerStatus { name, .. } in &servers {
+            ignored_volumes.insert(name.clone(), client.api.get_server(name).await?.lagging_volumes);
+        }
         if let Err(error) = self.enter_maintenance(client, &servers).await {
             restore_modes(client, &servers).await?;
             return Err(error.context("no server was restarted"));
@@ -54,7 +60,12 @@ impl RestartCommand {
             .filter(|server| server.mode == ServerMode::Maintenance)
             .for_each(|server| server.mode = ServerMode::Active);
         restore_modes(client, &servers).await?;
-        self.wait_for_servers(&servers, async |server| find_lagging_replica(client, &server.name).await).await?;
+        let find_lagging_replica = async |server: &ServerStatus| {
+            let names = client.api.get_server(&server.name).await?.lagging_volumes;
+            let name = names.iter().find(|name| !ignored_volumes[&server.name].contains(name));
+            Ok(name.map(|name| format!("its replica of volume {name:?} is not in sync")))
+        };
+        self.wait_for_servers(&servers, find_lagging_replica).await?;
         print_line(format_args!("Restarted server_count={}, and their replicas are in sync", servers.len()))
     }
 
@@ -83,7 +94,7 @@ impl RestartCommand {
 
     async fn restart_servers(&self, client: &Client, servers: &[ServerStatus]) -> Result<()> {
         let names = Vec::from_iter(servers.iter().map(|server| server.name.as_str()));
-        let hosts = std::collections::BTreeSet::from_iter(servers.iter().map(|server| server.host.as_str()));
+        let hosts = BTreeSet::from_iter(servers.iter().map(|server| server.host.as_str()));
         let (program, arguments) = self.command.split_first().expect("clap requires the command");
         let status = Command::new(program)
             .args(arguments)
@@ -126,17 +137,4 @@ async fn restore_modes(client: &Client, servers: &[ServerStatus]) -> Result<()> 
         client.api.set_server_mode(&server.name, server.mode).await?;
     }
     Ok(())
-}
-
-async fn find_lagging_replica(client: &Client, server: &str) -> Result<Option<String>> {
-    let volumes =
-        client.api.search_volumes(VolumeQuery { server: Some(server.into()), ..VolumeQuery::default() }).await?;
-    let volume = volumes.iter().find(|volume| {
-        let mut lagging_replicas =
-            volume.replicas.iter().filter(|replica| replica.state != ReplicaState::InSync).peekable();
-        // A restarted member leaves the volume degraded until its primary has confirmed it.
-        let is_unconfirmed = lagging_replicas.peek().is_none() && volume.health == tervol_api::Health::Degraded;
-        is_unconfirmed || lagging_replicas.any(|replica| replica.server == server)
-    });
-    Ok(volume.map(|volume| format!("its replica of volume {:?} is not in sync", volume.name)))
 }
