@@ -73,7 +73,7 @@ pub struct SimulatedServer {
 }
 
 impl SimulatedServer {
-    pub fn new(index: u32) -> Self {
+    pub fn new(index: u32, rack_size: u32) -> Self {
         let name = format_server_name(index);
         let registration = Registration {
             nonce: 0,
@@ -81,7 +81,7 @@ impl SimulatedServer {
             address: format!("{name}.invalid:7100"),
             name,
             host: format!("host-{}", index / SERVERS_PER_HOST),
-            rack: format!("rack-{}", index / SERVERS_PER_RACK),
+            rack: format!("rack-{}", index / rack_size),
             disk_id: DiskId(1),
             boot_generation: 1,
             recent_boot_ids: Vec::new(),

@@ -97,7 +97,7 @@ pub async fn run_worker(arguments: WorkerArguments) -> Result<()> {
 }
 
 async fn run_server(index: u32, options: NetworkOptions, shared: Rc<Shared>, mut receiver: watch::Receiver<Condition>) {
-    let mut server = SimulatedServer::new(index);
+    let mut server = SimulatedServer::new(index, crate::server::SERVERS_PER_RACK);
     let mut network = None;
     let mut events = Vec::new();
     let mut requests = Vec::new();

@@ -7,6 +7,7 @@
 //! With `--segments`, each volume of the controller stands for one segment of a guest's volume.
 
 mod exposure;
+mod restart;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -76,6 +77,15 @@ pub struct YearArguments {
     /// New data per volume, in MB/s
     #[arg(long, default_value_t = 1.0)]
     write_rate: f64,
+    /// Servers per rack, a multiple of the 8 per host
+    #[arg(long, default_value_t = SERVERS_PER_RACK, value_parser = clap::value_parser!(u32).range(8..))]
+    rack_size: u32,
+    /// Restart one rack after another, each with an absence of this length, and end the run after the last
+    #[arg(long)]
+    restart_absence: Option<humantime::Duration>,
+    /// A rack that is not safe to stop after this time is restarted last. A catch-up is awaited for as long
+    #[arg(long, default_value = "20m")]
+    step_timeout: humantime::Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -138,8 +148,16 @@ pub fn run_model(arguments: &YearArguments) -> Result<()> {
     model.volume_indexes =
         volume_ids.zip(0..).map(|(volume_id, index)| (*volume_id, index / arguments.segments)).collect();
     let end_time = Timestamp(*arguments.duration);
+    let rack_count = arguments.size.servers.div_ceil(arguments.rack_size);
+    let mut restart = arguments.restart_absence.map(|absence| restart::RollingRestart::new(rack_count, *absence));
     while model.now < end_time {
         model.settle_cluster();
+        if let Some(restart) = &mut restart
+            && restart.advance_restart(&mut model)?
+        {
+            restart.print_figures(&mut model);
+            return Ok(());
+        }
         model.account_volumes();
         let next_times = [model.events.first().map(|(time, ..)| *time), model.transfers.share_capacities()];
         let next_time = next_times.into_iter().flatten().fold(end_time, Timestamp::min);
@@ -152,6 +170,7 @@ pub fn run_model(arguments: &YearArguments) -> Result<()> {
             model.handle_event(event, server_id);
         }
     }
+    ensure!(restart.is_none(), "the restart has not ended within duration={}", arguments.duration);
     model.print_figures();
     Ok(())
 }
@@ -170,7 +189,7 @@ impl<'a> Model<'a> {
             now: Timestamp::default(),
             core,
             servers: (0..arguments.size.servers)
-                .map(|index| (compute_server_id(index), SimulatedServer::new(index)))
+                .map(|index| (compute_server_id(index), SimulatedServer::new(index, arguments.rack_size)))
                 .collect(),
             last_reports: BTreeMap::new(),
             environment: Environment {
@@ -182,7 +201,7 @@ impl<'a> Model<'a> {
             dirty_servers: BTreeSet::new(),
             dirty_volumes: BTreeSet::new(),
             volume_indexes: FxHashMap::default(),
-            transfers: Transfers::new(capacities, replica_bytes, arguments.size.servers),
+            transfers: Transfers::new(capacities, replica_bytes, arguments.size.servers, arguments.rack_size),
             degraded: Exposure::default(),
             below_quorum: Exposure::default(),
             unavailable: Exposure::default(),
@@ -196,7 +215,7 @@ impl<'a> Model<'a> {
         let kinds = [
             (arguments.disk_losses, 1, None),
             (arguments.server_outages, 1, Some(arguments.median_server_outage)),
-            (arguments.rack_outages, SERVERS_PER_RACK, Some(arguments.median_rack_outage)),
+            (arguments.rack_outages, arguments.rack_size, Some(arguments.median_rack_outage)),
         ];
         for (yearly_rate, group_size, median) in kinds {
             let group_count = arguments.size.servers / group_size;

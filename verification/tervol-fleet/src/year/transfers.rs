@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tervol_protocol::{ReplicaId, ServerId, Timestamp, VolumeConfig, VolumeId};
 
-use crate::server::{SERVERS_PER_RACK, compute_server_id};
+use crate::server::compute_server_id;
 
 /// In bytes per second and direction.
 #[derive(Clone, Copy)]
@@ -45,11 +45,11 @@ pub struct Transfers {
 }
 
 impl Transfers {
-    pub fn new(capacities: Capacities, replica_bytes: f64, server_count: u32) -> Self {
+    pub fn new(capacities: Capacities, replica_bytes: f64, server_count: u32, rack_size: u32) -> Self {
         Self {
             capacities,
             replica_bytes,
-            racks: (0..server_count).map(|index| (compute_server_id(index), index / SERVERS_PER_RACK)).collect(),
+            racks: (0..server_count).map(|index| (compute_server_id(index), index / rack_size)).collect(),
             running: BTreeMap::new(),
             missing_bytes: FxHashMap::default(),
             update_time: Timestamp::default(),
