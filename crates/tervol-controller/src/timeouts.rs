@@ -33,6 +33,8 @@ pub(crate) struct Timeouts {
     pub suspicion: Duration,
     /// Without a peer's suspicion, the fault may be only between the primary and the controller.
     pub unconfirmed_silence: Duration,
+    /// From the loss of a server to the elections of its detached volumes.
+    pub detached_election_delay: Duration,
     /// Between elections or handovers of one volume that do not help. Each may stall its guest.
     pub min_failover_backoff: Duration,
     pub max_failover_backoff: Duration,
@@ -127,6 +129,7 @@ impl Timeouts {
             min_online_duration: failure_timeout * 2,
             suspicion: failure_timeout * 2,
             unconfirmed_silence: failure_timeout * 5,
+            detached_election_delay: period / 5,
             min_failover_backoff: failure_timeout / 4,
             max_failover_backoff: failure_timeout * 32,
             failover_backoff_reset: failure_timeout * 10,

@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Epoch, Fenced, FollowerMessage, GatewayShard, GuestReplyBody, GuestRequest, InventoryEntry, NodeId, PrimaryMessage,
-    REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaId, ServerId, SnapshotId, StoredReplica, VolumeConfig,
-    VolumeReport, mutation,
+    Epoch, Fenced, FollowerMessage, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody, InventoryEntry,
+    NodeId, PrimaryMessage, REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaId, ServerId, SnapshotId,
+    StoredReplica, VolumeConfig, VolumeReport, mutation,
 };
 
 use crate::follower::Follower;
@@ -30,6 +30,8 @@ enum Role {
 pub struct Replica {
     local: LocalState,
     role: Role,
+    /// An `Open` that has overtaken the config which elects this replica. A refusal would cost its gateway a retry delay.
+    early_open: Option<Box<(GatewayShard, GuestRequest)>>,
     repairer: Repairer,
     inspection: Option<Inspection>,
     snapshot_reads: SnapshotReads,
@@ -59,6 +61,7 @@ impl Replica {
         let mut replica = Self {
             local,
             role,
+            early_open: None,
             repairer: Repairer::default(),
             inspection: None,
             snapshot_reads: SnapshotReads::default(),
@@ -158,6 +161,9 @@ impl Replica {
             Role::Follower(follower) => follower.apply_config(local, context),
         }
         self.resign_if_suspect(context);
+        if let Some(early_open) = self.early_open.take() {
+            self.handle_guest_request(context, early_open.0, early_open.1);
+        }
     }
 
     /// Refuses all epochs before `generation`. Returns the replica's entry once its whole log and that seal are durable.
@@ -242,11 +248,16 @@ impl Replica {
             context.server.counters.fenced_guest_requests += u64::from(reply == GuestReplyBody::Fenced);
             return stream::send_reply(context, gateway, request.volume_id, request.stream_id, reply);
         }
+        let config = &self.local.config;
+        let is_early_open = matches!(request.body, GuestRequestBody::Open { .. })
+            && (config.epoch, config.primary.is_some()) < (request.stream_id.epoch, true);
         match &mut self.role {
             Role::Primary(primary) if request.stream_id.epoch == self.local.header.sealed_epoch => {
                 primary.handle_guest_request(&mut self.local, context, gateway, request);
                 self.resign_if_suspect(context);
             }
+            // A repetition is refused, so that the gateway reports a primary which never gets its config.
+            _ if is_early_open && self.early_open.is_none() => self.early_open = Some(Box::new((gateway, request))),
             _ => {
                 let reply = GuestReplyBody::NotPrimary;
                 stream::send_reply(context, gateway, request.volume_id, request.stream_id, reply);

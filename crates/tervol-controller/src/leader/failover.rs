@@ -126,6 +126,12 @@ impl FailoverPolicy {
         let online_count = iter_backups().filter(|backup| view.get_server(backup).is_online()).count();
         let has_quorum = online_count >= compute_seal_quorum(view.config);
         let server = view.get_server(primary);
+        // The elections of one server's volumes delay each other, so those without a guest come later.
+        if view.config.attachment.is_none()
+            && lost_since.is_some_and(|since| !view.has_passed(since + view.timeouts.detached_election_delay))
+        {
+            return None;
+        }
         // In a mass outage, the volumes with guests come first: their own peers send `SuspectPrimary`.
         let is_mass_outage = view.servers.mass_outage_at >= lost_since;
         if server.is_unreachable && server.is_suspected && has_quorum && !is_mass_outage {

@@ -1,11 +1,55 @@
 //! Moves a primary away from a server that should not have it, or to where rebalancing wants it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tervol_protocol::{ControlCommand, ReplicaLocation, ServerId, Timestamp};
+use tervol_protocol::{ControlCommand, ReplicaLocation, ServerId, Timestamp, VolumeId};
 
 use super::view::VolumeView;
 use tervol_api::ServerMode;
+
+/// A guest waits at each step of its handover for those of the other volumes, on the controller and on the servers.
+/// See `journal/handover-stalls.md`.
+const MAX_RUNNING_HANDOVER_COUNT: usize = 16;
+
+/// Limits the concurrent handovers of the cluster. A waiting volume keeps serving its guest.
+#[derive(Default)]
+pub(super) struct HandoverSlots {
+    /// When each slot expires, so that a handover which does not end cannot block the others.
+    deadlines: BTreeMap<VolumeId, Timestamp>,
+    waiting_ids: BTreeSet<VolumeId>,
+}
+
+impl HandoverSlots {
+    /// Returns when [`Self::pop_waiting_volume`] next has a result.
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.waiting_ids.first().map(|_| self.get_free_time())
+    }
+
+    fn get_free_time(&self) -> Timestamp {
+        let is_full = self.deadlines.len() >= MAX_RUNNING_HANDOVER_COUNT;
+        self.deadlines.values().copied().min().filter(|_| is_full).unwrap_or_default()
+    }
+
+    pub fn pop_waiting_volume(&mut self, now: Timestamp) -> Option<VolumeId> {
+        self.get_deadline().filter(|deadline| *deadline <= now).and_then(|_| self.waiting_ids.pop_first())
+    }
+
+    pub fn release_slot(&mut self, volume_id: VolumeId) {
+        self.deadlines.remove(&volume_id);
+    }
+
+    /// Queues the volume if no slot is free.
+    fn acquire_slot(&mut self, view: &VolumeView) -> bool {
+        if view.now < self.get_free_time() {
+            self.waiting_ids.insert(view.config.volume_id);
+            return false;
+        }
+        self.deadlines.retain(|_, deadline| view.now < *deadline);
+        self.deadlines.insert(view.config.volume_id, view.now + view.timeouts.min_failover_backoff);
+        true
+    }
+}
 
 #[derive(Default)]
 pub(super) struct HandoverPlanner {
@@ -19,7 +63,11 @@ pub(super) struct HandoverPlanner {
 
 impl HandoverPlanner {
     /// Returns a command for the primary's server, if one is due.
-    pub fn choose_command(&mut self, view: &VolumeView) -> Option<(ServerId, ControlCommand)> {
+    pub fn choose_command(
+        &mut self,
+        view: &VolumeView,
+        slots: &mut HandoverSlots,
+    ) -> Option<(ServerId, ControlCommand)> {
         let primary = view.config.find_primary_location()?;
         self.request.take_if(|(server_id, deadline)| *server_id == primary.server_id || view.has_passed(*deadline));
         let find_requested = || {
@@ -30,7 +78,7 @@ impl HandoverPlanner {
             *self = Self::default();
             return None;
         };
-        if !view.has_passed(self.retry_at) {
+        if !view.has_passed(self.retry_at) || !slots.acquire_slot(view) {
             return None;
         }
         let timeouts = &view.timeouts;

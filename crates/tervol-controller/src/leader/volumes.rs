@@ -19,7 +19,7 @@ use super::conditions::ConditionIndex;
 use super::context::LeaderContext;
 use super::election::Election;
 use super::failover::FailoverPolicy;
-use super::handover::HandoverPlanner;
+use super::handover::{HandoverPlanner, HandoverSlots};
 use super::repair::{Repair, RepairStep};
 use super::servers::Reservation;
 use super::slow_replicas::SlowReplicaPolicy;
@@ -39,6 +39,7 @@ pub(super) struct VolumeReconciler {
     pending_count: u32,
     timers: BTreeSet<(Timestamp, VolumeId)>,
     admission_queue: AdmissionQueue,
+    handover_slots: HandoverSlots,
     /// A status refreshes it through a shared reference.
     conditions: RefCell<ConditionIndex>,
 }
@@ -106,7 +107,8 @@ impl VolumeReconciler {
 
     /// Returns when [`Self::reconcile_due_volumes`] next has work.
     pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        if self.has_dirty_volumes() { Some(now) } else { self.timers.first().map(|(wake_at, _)| *wake_at) }
+        let deadlines = [self.timers.first().map(|(wake_at, _)| *wake_at), self.handover_slots.get_deadline()];
+        if self.has_dirty_volumes() { Some(now) } else { deadlines.into_iter().flatten().min() }
     }
 
     pub fn mark_dirty(&mut self, volume_id: VolumeId) -> &mut VolumeTracker {
@@ -157,6 +159,7 @@ impl VolumeReconciler {
             && !changes.is_empty()
         {
             self.trackers.entry(winner.volume_id).or_default().elected_at = Some(context.now);
+            self.handover_slots.release_slot(winner.volume_id);
         }
         if let Some(volume_id) = find_reconciled_volume(command)
             && let Some(tracker) = self.trackers.get_mut(&volume_id)
@@ -184,7 +187,8 @@ impl VolumeReconciler {
             self.dirty_volumes.insert(volume_id);
         }
         while !context.outbox.has_full_batch()
-            && let Some(volume_id) = self.dirty_volumes.pop_first()
+            && let Some(volume_id) =
+                self.dirty_volumes.pop_first().or_else(|| self.handover_slots.pop_waiting_volume(context.now))
         {
             self.conditions.get_mut().mark_stale(volume_id);
             self.update_claims(context, volume_id);
@@ -222,7 +226,8 @@ impl VolumeReconciler {
             Some((Command::StartElection { volume_id, epoch: record.config.epoch, cause }, Vec::new()))
         } else {
             context.outbox.extend(tracker.detector.advance_path_test(&view).into_iter().map(NetworkOutput::build_ping));
-            let commands = [tracker.handover.choose_command(&view), tracker.slow_replicas.choose_bypass(&view)];
+            let handover = tracker.handover.choose_command(&view, &mut self.handover_slots);
+            let commands = [handover, tracker.slow_replicas.choose_bypass(&view)];
             for (primary, command) in commands.into_iter().flatten() {
                 context.outbox.send(NodeId::Server(primary), command);
             }

@@ -29,6 +29,21 @@ fn replace_killed_primary_on_one_suspicion_without_waiting() {
 }
 
 #[test]
+fn elect_attached_volume_before_detached_one() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(3);
+    (0..5).for_each(|index| drop(fixture.create_volume(&format!("idle-{index}")).unwrap()));
+    let count_primaries = |fixture: &Fixture| fixture.core.get_state().get_servers()[&primary].load.primary_count;
+    fixture.attach(GATEWAY, 1, false).unwrap().unwrap();
+    let VolumeConfig { volume_id, epoch, .. } = fixture.get_config();
+    fixture.kill_server(primary);
+    assert_eq!(count_primaries(&fixture), 2);
+    fixture.send(backup, ControlRequest::SuspectPrimary { volume_id, epoch, is_provisional: true });
+    assert!(count_primaries(&fixture) == 1 && fixture.find_primary() != Some(primary));
+    fixture.run_for(TIMEOUT / 4);
+    assert_eq!(count_primaries(&fixture), 0);
+}
+
+#[test]
 fn replace_all_primaries_of_silent_server_on_suspicion_of_one() {
     let (mut fixture, [primary, backup, _]) = Fixture::with_volume(3);
     (0..5).for_each(|index| drop(fixture.create_volume(&format!("idle-{index}")).unwrap()));

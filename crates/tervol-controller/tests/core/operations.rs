@@ -192,3 +192,23 @@ fn report_offline_server_as_cause_of_delayed_drain() {
     set_mode(&mut fixture, offline_id, ServerMode::Removed).unwrap();
     assert!(!get_details(&fixture, drained_id).stop_blocker.unwrap().contains(&remedy));
 }
+
+#[test]
+fn limit_concurrent_handovers_and_skip_unanswered_ones() {
+    let (mut fixture, [primary, ..]) = Fixture::with_volume(3);
+    (1..180).for_each(|index| drop(fixture.create_volume(&format!("volume-{index}")).unwrap()));
+    let count_requests = |fixture: &Fixture| {
+        fixture.sent.iter().filter(|(_, command)| matches!(command, ControlCommand::PrepareHandover { .. })).count()
+    };
+    set_mode(&mut fixture, primary, ServerMode::Maintenance).unwrap();
+    assert_eq!(count_requests(&fixture), 16);
+    fixture.sent.clear();
+    fixture.run_for(TIMEOUT);
+    let volume_ids = fixture.sent.iter().filter_map(|(_, command)| match command {
+        ControlCommand::PrepareHandover { volume_id, .. } => Some(volume_id),
+        _ => None,
+    });
+    assert!(std::collections::BTreeSet::from_iter(volume_ids).len() > 16);
+    complete_work(&mut fixture);
+    assert_eq!(get_details(&fixture, primary).status.primary_count, 0);
+}

@@ -30,7 +30,7 @@ pub struct RestartArguments {
     #[arg(long, default_value_t = 200)]
     attached: usize,
     /// Requests per second of each guest
-    #[arg(long, default_value_t = 4.0)]
+    #[arg(long, default_value_t = 20.0)]
     guest_rate: f64,
     #[arg(long, value_delimiter = ',', default_value = "planned,crash,silence,silence-with-leader")]
     cases: Vec<Case>,
@@ -59,6 +59,7 @@ fn get_status(cluster: &LocalCluster) -> Result<ClusterStatus> {
 
 /// Covers the requests that have ended since the last call.
 fn print_max_latency(load: &Load, step: &str) -> Result<()> {
+    load.wait_for_progress(1, TIMEOUT)?;
     let report = load.take_report();
     let max_latency = report.iter_samples().map(|sample| sample.get_latency()).max().unwrap_or_default();
     println!("{step}_max_latency_ms: {}", max_latency.as_millis());
@@ -83,7 +84,6 @@ fn run_case(cluster: &LocalCluster, load: &Load, case: Case, server: &str, absen
         }
     }
     std::thread::sleep(absence);
-    load.wait_for_progress(1, TIMEOUT)?;
     print_max_latency(load, &name)?;
     let return_time = Instant::now();
     match case {
@@ -123,6 +123,7 @@ pub fn run_benchmark(arguments: &RestartArguments) -> Result<()> {
     for (index, case) in arguments.cases.iter().enumerate() {
         run_case(&cluster, &load, *case, &format!("server-{}", index % 3 + 1), arguments.absence)?;
     }
+    load.wait_for_progress(1, TIMEOUT)?;
     load.stop().check_no_errors()?;
     map_in_parallel(volumes.len(), 16, |index| volumes[index].read_back())?;
     cluster.close();

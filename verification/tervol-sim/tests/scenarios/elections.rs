@@ -1,6 +1,6 @@
 //! Elections and membership with too few usable members, and the logs that a failover leaves behind.
 
-use tervol_protocol::{ControlRequest, FollowerMessage, Message};
+use tervol_protocol::{ControlCommand, ControlRequest, FollowerMessage, Message};
 use tervol_sim::{Address, CrashKind, LinkFault, MessageKind, RuleAction, SimulationConfig};
 use tervol_storage::{DiskOperation, FileName};
 
@@ -16,6 +16,7 @@ define_tests!(
     end_epoch_when_primary_restarts,
     truncate_tail_of_deposed_primary,
     follow_handovers_without_the_controllers,
+    answer_open_that_precedes_config,
 );
 
 /// C is evicted, then B dies. The proof's records can commit only after A has shrunk the set to itself.
@@ -177,4 +178,25 @@ fn count_recovered_backup_while_controllers_are_empty(seed: u64) -> Outcome {
     let expected = simulation.write_block(client, 2)?;
     assert_eq!(simulation.read_block(client, 2)?, [expected]);
     Ok(())
+}
+
+/// B gets only the gateway's first `Open`, before it learns of its election.
+fn answer_open_that_precedes_config(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_cluster(SimulationConfig::new(seed))?;
+    let config_rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.destination == Address::Server(b)
+            && matches!(&envelope.message, Message::ControlCommand(command)
+                if matches!(&**command, ControlCommand::Volume(config) if config.primary.is_some()))
+    });
+    let open_rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::GuestOpen);
+    simulation.move_primary(b)?;
+    simulation.wait_for_held_message(open_rule)?;
+    let open = simulation.take_held_messages(open_rule).remove(0);
+    simulation.deliver_message(open);
+    simulation.run_for(SETTLE_DURATION / 3)?;
+    simulation.release_messages(config_rule);
+    let write = simulation.submit_write(client, get_block_bytes(1));
+    simulation.wait_for_success(SETTLE_DURATION, write)?;
+    simulation.disable_rule(open_rule);
+    simulation.finish().map(drop)
 }
