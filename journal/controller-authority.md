@@ -95,3 +95,9 @@ gets all distinct states, and takes the one that contains the positions of the m
 
 openraft takes every log ID at or below its committed index for a match. A controller whose snapshot is ahead of such a leader would have applied the leader's later entries
 to its own state, so it now refuses that leader.
+
+## A gradual shutdown
+
+The set first shrank with the online servers, down to three. After 12 servers had stopped one by one, two absent ones could lock the next start. It now keeps lost witnesses
+below two thirds of the servers, and at least six. No rule avoids both waits: if `w` servers can acknowledge a change, a start without those `w` cannot be proved.
+The price is that a cluster which has lost half of its servers needs `server remove` for them, or else `recovery resume` at a cold start.

@@ -36,4 +36,9 @@ The scenario now asserts that the write waits, and that B rejoins as soon as the
 | Crash | 1.62 s | 451 ms | 250 ms |
 | Silence | 0.82 s | 238 ms | 1.5 s |
 
-Untried for the two misses: all of a server's elections start at once, so a guest probably waits behind those of idle volumes.
+[Later work](handover-stalls.md) traced the two misses.
+
+## The checker
+
+The simulator first excused a rejoin on any server that had ever been damaged or replaced, and believed a learner that called its old data trusted. It now records which disks
+were provably old at their registration, which replicas have requested repairs, and when each position was acknowledged. An unreadable block needs a fault that has hit it.

@@ -5,7 +5,7 @@ Each change of the node protocol needed all nodes restarted together, and had no
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Who refuses a node? | The leader's hello offers only the cluster version | A check at the registration. Gateways do not register, and a server has written to its disk by then |
-| How does a refused node keep its disk unchanged? | It stores the cluster version, and waits 250 ms for a leader before it opens its directory | Always waiting for a leader. A cold start would replay no WAL until the controllers had elected one |
+| How does a refused node keep its disk unchanged? | A server replays its WAL, but writes only once a leader has accepted it. A controller asks its peers before it opens its database | Waiting 250 ms for a leader, as at first: a server that had missed the upgrade then wrote. Waiting before the replay, which lengthens a cold start. A controller that waits for a majority's answers: the current members are in its database |
 | Does it exit? | Yes, and its service manager retries | Waiting. `start-node` would hang, with the cause only in a log |
 | Where are the nodes' versions? | In each controller's memory, from the hellos | In the log. A stored version says nothing about an offline node, which may have gone back since |
 | How does a feature wait? | One check in the controller, `require_version` | Checks in servers. They learn of a feature only through its configs |

@@ -42,6 +42,7 @@ pub struct SimulationConfig {
     pub batch_delay: Duration,
     /// The fraction of acknowledgments at which all members are recovered from their flushed bytes and compared.
     pub audit_probability: f64,
+    pub initial_cluster_version: tervol_protocol::ClusterVersion,
     pub workload: WorkloadConfig,
     /// Prints every event to standard output.
     pub is_traced: bool,
@@ -122,6 +123,7 @@ impl SimulationConfig {
             has_cpu_costs: false,
             batch_delay: Duration::from_micros(20),
             audit_probability: 0.2,
+            initial_cluster_version: tervol_protocol::VersionRange::get_supported().max,
             workload: WorkloadConfig {
                 block_count: 24,
                 queue_depth: 4,
@@ -226,6 +228,7 @@ impl SimulationConfig {
             }),
             batch_delay: choose_micros(random, &[0, 20, 500]),
             audit_probability: 0.01,
+            initial_cluster_version: tervol_protocol::VersionRange::get_supported().max,
             workload: WorkloadConfig {
                 block_count: choose(random, &[2, 8, 24, 60]),
                 queue_depth: choose(random, &[1, 4, 16]),

@@ -17,13 +17,14 @@ const MAX_RUNNING_HANDOVER_COUNT: usize = 16;
 pub(super) struct HandoverSlots {
     /// When each slot expires, so that a handover which does not end cannot block the others.
     deadlines: BTreeMap<VolumeId, Timestamp>,
-    waiting_ids: BTreeSet<VolumeId>,
+    /// With their backoffs, so that first attempts precede retries.
+    waiting_volumes: BTreeSet<(Duration, VolumeId)>,
 }
 
 impl HandoverSlots {
     /// Returns when [`Self::pop_waiting_volume`] next has a result.
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        self.waiting_ids.first().map(|_| self.get_free_time())
+        self.waiting_volumes.first().map(|_| self.get_free_time())
     }
 
     fn get_free_time(&self) -> Timestamp {
@@ -32,7 +33,8 @@ impl HandoverSlots {
     }
 
     pub fn pop_waiting_volume(&mut self, now: Timestamp) -> Option<VolumeId> {
-        self.get_deadline().filter(|deadline| *deadline <= now).and_then(|_| self.waiting_ids.pop_first())
+        self.get_deadline().filter(|deadline| *deadline <= now)?;
+        self.waiting_volumes.pop_first().map(|(_, volume_id)| volume_id)
     }
 
     pub fn release_slot(&mut self, volume_id: VolumeId) {
@@ -40,9 +42,9 @@ impl HandoverSlots {
     }
 
     /// Queues the volume if no slot is free.
-    fn acquire_slot(&mut self, view: &VolumeView) -> bool {
-        if view.now < self.get_free_time() {
-            self.waiting_ids.insert(view.config.volume_id);
+    fn acquire_slot(&mut self, view: &VolumeView, backoff: Duration) -> bool {
+        if view.now < self.get_free_time() || self.waiting_volumes.first().is_some_and(|first| first.0 < backoff) {
+            self.waiting_volumes.insert((backoff, view.config.volume_id));
             return false;
         }
         self.deadlines.retain(|_, deadline| view.now < *deadline);
@@ -78,7 +80,7 @@ impl HandoverPlanner {
             *self = Self::default();
             return None;
         };
-        if !view.has_passed(self.retry_at) || !slots.acquire_slot(view) {
+        if !view.has_passed(self.retry_at) || !slots.acquire_slot(view, self.backoff) {
             return None;
         }
         let timeouts = &view.timeouts;

@@ -57,7 +57,7 @@ impl Simulation {
             gateway,
             pattern: "*".into(),
         });
-        let version = tervol_protocol::VersionRange::get_supported().max;
+        let version = self.config.initial_cluster_version;
         for command in grants.chain([Command::FinalizeUpgrade { version }]) {
             self.controllers.committed.apply(&command);
             self.controllers.log.push(command);
@@ -104,6 +104,12 @@ impl Simulation {
         let now = self.get_local_time(Address::Controller);
         self.schedule_batch(Address::Controller);
         self.controllers.leader.as_mut().is_some_and(|leader| leader.submit_admin_request(now, request).is_ok())
+    }
+
+    pub fn finalize_upgrade(&mut self) {
+        self.commit_commands(vec![Command::FinalizeUpgrade {
+            version: tervol_protocol::VersionRange::get_supported().max,
+        }]);
     }
 
     pub fn request_handover(&mut self, volume: usize, server: usize) -> bool {

@@ -1,8 +1,8 @@
 //! Snapshot groups of volumes 0 and 1, whose guests use different gateways.
 
 use tervol_controller::{AdminRequest, GroupRequest, SnapshotCommandKind};
-use tervol_protocol::SnapshotAction;
-use tervol_sim::{Address, Client, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig};
+use tervol_protocol::{ClusterVersion, ControlCommand, Message, SnapshotAction};
+use tervol_sim::{Address, Client, CrashKind, Envelope, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig};
 
 use crate::support::*;
 
@@ -13,6 +13,7 @@ define_tests!(
     resume_writes_without_controllers,
     release_other_volumes_if_one_does_not_answer,
     abort_group_when_a_volume_is_deleted,
+    create_no_group_while_versions_are_mixed,
     roll_back_and_delete_all_members_across_leader_change,
 );
 
@@ -33,7 +34,7 @@ fn start_delayed_group(simulation: &mut Simulation) -> Outcome<(AdminRequest, Ru
     let destination = Address::Server(simulation.find_primary(1).expect("the volume is healthy"));
     let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
         (envelope.source, envelope.destination) == (Address::Controller, destination)
-            && matches!(envelope.message, tervol_protocol::Message::ControlCommand(_))
+            && matches!(envelope.message, Message::ControlCommand(_))
     });
     let request = simulation.build_group_creation("group", [0, 1]);
     assert!(simulation.submit_admin_request(request.clone()));
@@ -179,5 +180,50 @@ fn roll_back_and_delete_all_members_across_leader_change(seed: u64) -> Outcome {
         let client = simulation.attach_volume(volume, volume, false)?;
         assert_eq!(simulation.read_block(client, 0)?, [expected[volume]]);
     }
+    simulation.finish().map(drop)
+}
+
+fn needs_group_support(envelope: &Envelope) -> bool {
+    let Message::ControlCommand(command) = &envelope.message else { return false };
+    let configs = match &**command {
+        ControlCommand::Volume(config) => std::slice::from_ref(config),
+        ControlCommand::Assignments { configs, .. } => configs,
+        _ => return false,
+    };
+    let mut actions = configs.iter().filter_map(|config| Some(config.snapshot_operation?.action));
+    actions.any(|action| matches!(action, SnapshotAction::CreateWithBarrier(_) | SnapshotAction::ReleaseBarrier(_)))
+}
+
+/// Any node may go back until the finalization, so none may get a message of the new version, also across a rebuild and a leader change.
+fn create_no_group_while_versions_are_mixed(seed: u64) -> Outcome {
+    let config = SimulationConfig {
+        volume_count: 2,
+        initial_cluster_version: ClusterVersion::FIRST,
+        ..SimulationConfig::new(seed)
+    };
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    let rule = simulation.add_rule(RuleAction::Hold, needs_group_support);
+    for server in [a, b, c] {
+        let request = simulation.build_group_creation("early", [0, 1]);
+        simulation.submit_admin_request(request);
+        if server == b {
+            simulation.destroy_server(b)
+        } else {
+            simulation.restart_server(server, CrashKind::Process)
+        }
+        simulation.write_block(client, 1)?;
+        simulation.remove_controller_quorum(&[]);
+        simulation.restore_controller_quorum();
+        // Like a maintenance, the next step waits until a restarted member is confirmed.
+        simulation.run_for(TIMEOUT / 30)?;
+        simulation.wait_until_healthy(TIMEOUT)?;
+    }
+    assert!(simulation.get_held_messages(rule).is_empty() && count_snapshots(&simulation) == [0, 0]);
+    simulation.finalize_upgrade();
+    let request = simulation.build_group_creation("group", [0, 1]);
+    assert!(simulation.submit_admin_request(request));
+    simulation.wait_for_held_message(rule)?;
+    simulation.release_messages(rule);
+    wait_for_group(&mut simulation)?;
     simulation.finish().map(drop)
 }
