@@ -48,7 +48,10 @@ struct ComputePool(Option<Runtime>);
 impl ComputePool {
     fn new() -> Self {
         let mut builder = Builder::new_current_thread();
-        builder.thread_name("tervol-compute").max_blocking_threads(COMPUTE_JOB_COUNT);
+        builder.thread_name("tervol-compute").on_thread_start(tervol_flow::lower_thread_priority);
+        // One core remains for the event loop.
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        builder.max_blocking_threads((core_count - 1).clamp(1, COMPUTE_JOB_COUNT));
         Self(Some(builder.build().expect("a runtime without drivers opens nothing")))
     }
 }

@@ -23,18 +23,23 @@ pub(super) fn select_thread(lane: Lane) -> Option<Handle> {
     let mut threads = threads.lock().expect("no holder of the lock panics");
     let count_connections = |thread: &&Handle| thread.metrics().num_alive_tasks();
     if threads.len() < max_count && threads.iter().all(|thread| count_connections(&thread) > 0) {
-        threads.extend(start_thread(name).inspect_err(|error| tracing::warn!(%error, name, "cannot start a thread")));
+        threads.extend(
+            start_thread(name, lane).inspect_err(|error| tracing::warn!(%error, name, "cannot start a thread")),
+        );
     }
     let thread = threads.iter().min_by_key(count_connections);
     thread.filter(|thread| lane == Lane::Base || count_connections(thread) == 0).cloned()
 }
 
-fn start_thread(name: &str) -> io::Result<Handle> {
+fn start_thread(name: &str, lane: Lane) -> io::Result<Handle> {
     // The thread builds the runtime, because dropping one after a failed spawn would panic inside the caller's.
     let (sender, receiver) = std::sync::mpsc::sync_channel(1);
     let run_thread = move || match Builder::new_current_thread().enable_all().build() {
         Ok(runtime) => {
             let _ = sender.send(Ok(runtime.handle().clone()));
+            if lane == Lane::Base {
+                tervol_flow::lower_thread_priority();
+            }
             runtime.block_on(std::future::pending())
         }
         Err(error) => _ = sender.send(Err(error)),
