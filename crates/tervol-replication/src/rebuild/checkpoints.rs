@@ -9,6 +9,9 @@ use crate::ServerState;
 /// A checkpoint is due after both. Each one flushes the disk several times, which delays the guests' writes.
 const INTERVAL_PERCENT: u64 = 2;
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
+/// Without a rate limit, it also waits for this many regions or this long. Small volumes would otherwise need 50 checkpoints.
+const MIN_REGION_COUNT: u64 = 8;
+const SHORT_COPY_INTERVAL: Duration = Duration::from_millis(500);
 /// A copy under the operator's rate limit pauses when a crash would lose more than both.
 const MAX_UNSAVED_PERCENT: u64 = 3;
 const MAX_UNSAVED_DURATION: Duration = Duration::from_millis(200);
@@ -67,7 +70,11 @@ impl CheckpointSchedule {
     }
 
     pub fn is_checkpoint_due(&self, server: &ServerState) -> bool {
+        let is_copy_short = self.copied_count - self.last_started.copied_count < MIN_REGION_COUNT;
         let interval = match self.has_copied_since(self.last_started, INTERVAL_PERCENT) {
+            true if is_copy_short && server.settings.max_bytes_per_second.is_none() => {
+                SHORT_COPY_INTERVAL.min(server.timeouts.learner_checkpoint_interval)
+            }
             true => MIN_INTERVAL,
             false => server.timeouts.learner_checkpoint_interval,
         };

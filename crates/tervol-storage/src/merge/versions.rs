@@ -10,7 +10,7 @@ use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{BlockChecksum, BlockVersions, LayerId, LineageId, Lsn, VersionRun, mutation};
 
 use crate::context::StoreContext;
-use crate::disk::PooledBuffer;
+use crate::disk::{PAGE_SIZE, PooledBuffer};
 use crate::error::ReadError;
 use crate::geometry::{
     Address, END_BLOCK, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_index_in_region, get_region,
@@ -105,7 +105,10 @@ impl VersionMerger {
         let merger = self.clone();
         self.replicas.spawn_replica_task(&replica.clone(), async move {
             // Allocated here, because each compute thread would otherwise keep a pool.
-            let buffer = PooledBuffer::allocate(parts.iter().map(|part| part.payload.data.len()).sum());
+            let is_aligned =
+                matches!(&parts[..], [part] if part.payload.data.as_ptr().addr().is_multiple_of(PAGE_SIZE));
+            let buffer =
+                (!is_aligned).then(|| PooledBuffer::allocate(parts.iter().map(|part| part.payload.data.len()).sum()));
             let join_parts = move || join_versions(parts, lineage_id, buffer);
             let versions =
                 if kind == MergeKind::BaseChunk { merger.io.compute(join_parts).await } else { join_parts() };
@@ -358,12 +361,13 @@ fn group_by_region(BlockVersions { runs, payload }: &BlockVersions) -> BTreeMap<
     regions
 }
 
-/// Validates `parts`, and copies their data into `buffer`, which has their total size.
+/// Validates `parts`, and copies their data into `buffer`, which has their total size. Without it, there is one part.
 fn join_versions(
-    parts: Vec<BlockVersions>,
+    mut parts: Vec<BlockVersions>,
     lineage_id: LineageId,
-    mut buffer: PooledBuffer,
+    buffer: Option<PooledBuffer>,
 ) -> Result<BlockVersions, ReadError> {
+    let Some(mut buffer) = buffer else { return validate_versions(&parts[0], lineage_id).map(|()| parts.remove(0)) };
     let mut versions = BlockVersions::default();
     let mut offset = 0;
     for part in parts {

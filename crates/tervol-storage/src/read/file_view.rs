@@ -21,6 +21,9 @@ use crate::map::{
 use crate::replica::{DiskReplica, MAX_STEP_GROUP_COUNT, Reader, ReaderGuard};
 use crate::table::{ALL_INDEXES, StoredRegion, TablePage, VersionSet, get_page_key};
 
+/// One step of background work decodes the table pages of this many regions.
+const STEP_REGION_COUNT: usize = 4;
+
 struct GroupView {
     index: GroupIndex,
     /// The content if it was resident and the view is short, or once it is loaded. `None` inside if that has failed.
@@ -158,7 +161,10 @@ impl FileView {
         pages.sort_unstable();
         let file = FileName::Table { replica_id: self.get_replica().id };
         let buffers = PageBuffers::read(reader, pages, class, |page| (file, page * PAGE_BYTES)).await;
-        for (region, content) in &mut missing {
+        for (position, (region, content)) in missing.iter_mut().enumerate() {
+            if class != IoClass::Guest && position > 0 && position.is_multiple_of(STEP_REGION_COUNT) {
+                reader.io.yield_to_guests().await;
+            }
             let pages = self.get_pages(**region);
             let frame = buffers.find_pages(pages.start.into()..pages.end.into()).unwrap_or_default();
             if frame.is_empty() {
