@@ -5,10 +5,11 @@
 
 use std::cell::RefCell;
 use std::ops::{Deref, DerefMut, Range};
-use std::sync::Arc;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::{Bytes, BytesMut};
-use memmap2::{Advice, MmapOptions, MmapRaw};
+use memmap2::{Advice, MmapMut, MmapRaw};
 
 use super::{PAGE_SIZE, allocate_zeroed_buffer};
 
@@ -21,10 +22,37 @@ thread_local! {
     static POOL: RefCell<BufferPool> = RefCell::default();
 }
 
+/// Yields mappings whose chunk is resident, once [`start_prefaulting`] has succeeded.
+static SPARE_MAPPINGS: OnceLock<Option<Mutex<Receiver<MmapMut>>>> = OnceLock::new();
+
+/// Starts a thread that keeps two chunks ready for the pools of all threads. The first access to a huge page takes up to 10 ms
+/// in a virtual machine, or if the kernel must compact memory. Pools grow when a rebuild starts, and guests would wait for that.
+pub fn start_prefaulting() {
+    SPARE_MAPPINGS.get_or_init(|| {
+        let (sender, receiver) = sync_channel(1);
+        let send_mappings = move || std::iter::from_fn(map_resident_chunk).try_for_each(|mapping| sender.send(mapping));
+        std::thread::Builder::new().name("tervol-prefault".into()).spawn(send_mappings).ok().map(|_| receiver.into())
+    });
+}
+
+/// The mapping has twice the size of a chunk, so that it contains an aligned one. The remainder is never touched.
+fn map_resident_chunk() -> Option<MmapMut> {
+    let mut mapping = MmapMut::map_anon(2 * CHUNK_BYTES).ok()?;
+    // Without huge pages the chunk is only slower.
+    let _ = mapping.advise(Advice::HugePage);
+    let range = locate_chunk(mapping.as_ptr());
+    mapping[range].chunks_mut(PAGE_SIZE).for_each(|page| page[0] = 0);
+    Some(mapping)
+}
+
+fn locate_chunk(mapping_address: *const u8) -> Range<usize> {
+    let start = mapping_address.addr().wrapping_neg() % CHUNK_BYTES;
+    start..start + CHUNK_BYTES
+}
+
 /// Cuts buffers from one chunk after the other. A chunk is reused once all of its buffers are dropped.
 #[derive(Default)]
 struct BufferPool {
-    /// Each mapping has twice the size of a chunk, so that it contains an aligned one. The remainder is never touched.
     mappings: Vec<Arc<MmapRaw>>,
     current_index: usize,
     /// The part of the current mapping that is not yet handed out.
@@ -39,8 +67,7 @@ impl BufferPool {
             // `get_mut` also orders the last accesses of the other threads before the reuse.
             let unused_index = self.mappings.iter_mut().position(|mapping| Arc::get_mut(mapping).is_some());
             self.current_index = unused_index.or_else(|| self.map_chunk())?;
-            let start = self.mappings[self.current_index].as_ptr().addr().wrapping_neg() % CHUNK_BYTES;
-            self.free_range = start..start + CHUNK_BYTES;
+            self.free_range = locate_chunk(self.mappings[self.current_index].as_ptr());
         }
         let start = self.free_range.start;
         self.free_range.start += padded_length;
@@ -52,10 +79,11 @@ impl BufferPool {
         if self.mappings.len() == MAX_CHUNK_COUNT {
             return None;
         }
-        let mapping = MmapRaw::from(MmapOptions::new().len(2 * CHUNK_BYTES).map_anon().ok()?);
-        // Without huge pages the chunk is only slower.
-        let _ = mapping.advise(Advice::HugePage);
-        self.mappings.push(mapping.into());
+        let mapping = match SPARE_MAPPINGS.get() {
+            Some(Some(receiver)) if !self.mappings.is_empty() => receiver.try_lock().ok()?.try_recv().ok()?,
+            _ => map_resident_chunk()?,
+        };
+        self.mappings.push(Arc::new(mapping.into()));
         Some(self.mappings.len() - 1)
     }
 }
@@ -70,7 +98,7 @@ pub(crate) struct PooledBuffer(Storage);
 
 impl PooledBuffer {
     /// The content is that of an earlier transfer, so the caller must overwrite all of it. Uses the heap while the
-    /// calling thread's pool is exhausted.
+    /// calling thread's pool is exhausted, or its next chunk is not resident yet.
     pub fn allocate(length: usize) -> Self {
         let slice = POOL.with_borrow_mut(|pool| pool.allocate_slice(length));
         Self(slice.unwrap_or_else(|| Storage::Heap(allocate_zeroed_buffer(length))))
