@@ -131,6 +131,7 @@ pub enum FollowerMessage {
     /// These chunks are merged and written.
     BaseChunkWritten {
         sequences: Range<u64>,
+        is_cpu_saturated: bool,
     },
     /// The answer to the digest record at `lsn`; `None` if a block in its scope is damaged.
     Digest {
@@ -247,6 +248,11 @@ pub enum Bottleneck {
     /// The operator's limit.
     #[n(5)]
     RateLimit,
+    /// A thread of the source is saturated, or waits for a core.
+    #[n(6)]
+    SourceCpu,
+    #[n(7)]
+    TargetCpu,
 }
 
 /// The blocks with `watermark < stamp <= base_lsn`.

@@ -129,7 +129,9 @@ impl ShardCore {
     /// Returns `None` unless the store is open.
     fn advance_running(&mut self, now: Timestamp) -> Option<Result<Timestamp, StoreError>> {
         let other_load = self.resources.sum_other_loads(self.shard, self.shard_count);
+        let is_cpu_saturated = self.resources.is_cpu_saturated();
         let (running, _) = self.get_running(now)?;
+        running.set.server.is_cpu_saturated = is_cpu_saturated;
         let result = running.run_due_work(now, &other_load);
         let load = running.get_load();
         self.resources.publish_load(self.shard, load);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tervol_protocol::{BootId, DiskId, ShardOptions};
 use tervol_replication::ReplicationLimits;
-use tervol_storage::StoreOptions;
+use tervol_storage::{DiskQuota, StoreOptions};
 
 const MIN_SHARD_WAL_BYTES: u64 = 16 << 20;
 
@@ -21,6 +21,8 @@ pub struct ServerOptions {
     pub new_disk_id: DiskId,
     pub failure_timeout: Duration,
     pub store: StoreOptions,
+    /// They apply besides those of the process's control groups.
+    pub disk_quotas: Vec<DiskQuota>,
     pub limits: ReplicationLimits,
     pub scrub: ScrubOptions,
     pub shards: ShardOptions,

@@ -1,7 +1,10 @@
 //! Drives each [`ShardCore`] with real sockets, files and time, on a thread of its own.
 
 mod background;
+mod control_group;
 mod coordinator;
+mod cpu_monitor;
+mod host_monitor;
 mod nic_speed;
 mod write_gate;
 

@@ -2,6 +2,7 @@
 //!
 //! Each shard publishes its load once per iteration, and applies the server's limits to the sum.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tervol_protocol::MAX_SHARD_COUNT;
@@ -40,6 +41,7 @@ struct PublishedLoad(Mutex<ShardLoad>);
 #[derive(Clone, Default)]
 pub struct SharedResources {
     loads: Arc<[PublishedLoad; MAX_SHARD_COUNT]>,
+    is_cpu_saturated: Arc<AtomicBool>,
     pub(crate) disk_quotas: DiskQuotas,
     pub(crate) link_limits: LinkLimits,
 }
@@ -51,6 +53,18 @@ impl SharedResources {
 
     pub(crate) fn publish_load(&self, shard: usize, load: ShardLoad) {
         *self.lock_load(shard) = load;
+    }
+
+    pub(crate) fn iter_loads(&self) -> impl Iterator<Item = ShardLoad> {
+        (0..MAX_SHARD_COUNT).map(|shard| *self.lock_load(shard))
+    }
+
+    pub(crate) fn set_cpu_saturated(&self, is_saturated: bool) {
+        self.is_cpu_saturated.store(is_saturated, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_cpu_saturated(&self) -> bool {
+        self.is_cpu_saturated.load(Ordering::Relaxed)
     }
 
     /// Returns the total of the first `shard_count` shards without `own_shard`.

@@ -67,7 +67,7 @@ pub use error::*;
 pub use file_name::FileName;
 #[cfg(feature = "test-util")]
 pub use frame::{ARE_STALE_FRAMES_ACCEPTED, compute_body_checksum};
-pub use io::DiskQuotas;
+pub use io::{DiskQuota, DiskQuotas, QuotaUnit};
 pub use manifest::ScrubPosition;
 pub use options::StoreOptions;
 pub use replica::WriteTicket;

@@ -19,7 +19,7 @@ use tervol_gateway::GatewayOptions;
 use tervol_metrics::MetricsEndpoint;
 use tervol_protocol::{BootId, ClusterVersion, DiskId, MAX_SHARD_COUNT, ShardOptions, VersionRange};
 use tervol_server::{ReplicationLimits, ServerOptions};
-use tervol_storage::StoreOptions;
+use tervol_storage::{DiskQuota, QuotaUnit, StoreOptions};
 use tervol_transport::{ClusterInfoFile, Credentials, Network, NetworkOptions, RevocationStore, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -80,6 +80,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ServerConfig>(config_path)?;
     let (store, limits) = resolve_storage_settings(&config)?;
     let shards = resolve_shard_options(&config)?;
+    let disk_quotas = resolve_disk_quotas(&config)?;
     let affordable_shard_count = count_affordable_shards(&config)?;
     let memory_limit = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT);
     let _log_guard = start_logging()?;
@@ -108,6 +109,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         failure_timeout,
         store,
         limits,
+        disk_quotas,
         scrub: Default::default(),
         shards,
     };
@@ -305,6 +307,19 @@ fn resolve_failure_timeout(configured: Option<Duration>) -> Result<Duration> {
 
 pub fn parse_failure_timeout(text: &str) -> Result<Duration> {
     resolve_failure_timeout(Some(crate::duration::parse_duration(text)?))
+}
+
+fn resolve_disk_quotas(config: &ServerConfig) -> Result<Vec<DiskQuota>> {
+    let mut quotas = Vec::new();
+    if let Some(bandwidth) = config.disk_bandwidth {
+        ensure!(bandwidth >= ByteSize::mb(10), "disk_bandwidth={bandwidth} is below 10 MB per second");
+        quotas.push(DiskQuota { direction: None, unit: QuotaUnit::Bytes, rate: bandwidth.0 });
+    }
+    if let Some(rate) = config.disk_iops {
+        ensure!(rate >= 100, "disk_iops={rate} is below 100");
+        quotas.push(DiskQuota { direction: None, unit: QuotaUnit::Requests, rate });
+    }
+    Ok(quotas)
 }
 
 /// Divides `memory_limit` among the store and the retained log. An eighth remains for the rest of the process, and

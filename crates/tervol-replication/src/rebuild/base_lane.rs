@@ -62,6 +62,7 @@ pub(crate) struct BaseLane {
     receipt_progress_time: Timestamp,
     write_progress_time: Timestamp,
     has_learner_guest: bool,
+    is_learner_saturated: bool,
     window_bytes: u64,
     wait_times: WaitTimes,
     last_sequence: u64,
@@ -91,6 +92,7 @@ impl BaseLane {
             receipt_progress_time: now,
             write_progress_time: now,
             has_learner_guest: true,
+            is_learner_saturated: false,
             window_bytes: 0,
             wait_times: WaitTimes::new(now),
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
@@ -146,7 +148,12 @@ impl BaseLane {
     /// Returns true if the lane waits for the operator's limit.
     pub fn send_due_chunks(&mut self, context: &mut Context, applied_lsn: Lsn, limits: BaseLimits) -> bool {
         self.continue_reads(context);
-        let bottleneck = self.send_chunks(context.server, limits);
+        // A lack of CPU time delays reads, receipts and writes alike.
+        let bottleneck = match self.send_chunks(context.server, limits) {
+            Bottleneck::SourceDisk | Bottleneck::Network if context.server.is_cpu_saturated => Bottleneck::SourceCpu,
+            Bottleneck::TargetDisk | Bottleneck::Network if self.is_learner_saturated => Bottleneck::TargetCpu,
+            bottleneck => bottleneck,
+        };
         self.wait_times.start_wait(context.server.now, bottleneck);
         self.continue_reads(context);
         if applied_lsn >= self.image.base_lsn {
@@ -292,7 +299,8 @@ impl BaseLane {
                 let round_trip = server.now - Timestamp(Duration::from_micros(receipt.send_microseconds));
                 self.window.record_receipt(server.now, byte_count, round_trip);
             }
-            FollowerMessage::BaseChunkWritten { sequences } if !sequences.is_empty() => {
+            FollowerMessage::BaseChunkWritten { sequences, is_cpu_saturated } if !sequences.is_empty() => {
+                self.is_learner_saturated = is_cpu_saturated;
                 if self.unwritten_chunks.keys().next().is_some_and(|oldest| sequences.contains(oldest)) {
                     self.write_progress_time = server.now;
                 }

@@ -202,7 +202,7 @@ impl Learner {
                 Upstream { server_id: sender, session }.send(
                     local,
                     context,
-                    FollowerMessage::BaseChunkWritten { sequences },
+                    FollowerMessage::BaseChunkWritten { sequences, is_cpu_saturated: context.server.is_cpu_saturated },
                 );
             }
             JobTag::LearnerCheckpoint { session, is_complete } if session == self.upstream.session => {

@@ -36,6 +36,8 @@ pub struct ServerState {
     environment: ServerEnvironment,
     pub counters: Counters,
     pub peers: PeerMonitor,
+    /// Only the status of rebuilds depends on it.
+    pub is_cpu_saturated: bool,
     activity: Activity,
     pub(crate) memory: MemoryAccount,
     pub(crate) operator_limit: OperatorLimit,
@@ -74,6 +76,7 @@ impl ServerState {
             environment,
             counters: Counters::default(),
             peers: PeerMonitor::new(failure_timeout, timeouts.tick_interval, tervol_protocol::PING_INTERVAL),
+            is_cpu_saturated: false,
             activity: Activity::default(),
             memory: MemoryAccount::default(),
             operator_limit: OperatorLimit::default(),

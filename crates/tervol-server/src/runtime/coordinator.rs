@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::host_monitor::start_host_monitor;
 use super::nic_speed::start_nic_monitor;
 use super::write_gate::WriteGate;
 use super::{MIN_SHARD_MEMORY_BYTES, RuntimeError, ShardEvent, ShardRequest, ShardThread};
@@ -145,6 +146,11 @@ pub async fn run_server(
     }
     let (write_gate, stored_shard_count) = (shards.write_gate.clone(), shards.directory.count_shards()?);
     let admission = write_gate.open_after_admission(network.wait_for_leader(), stored_shard_count, &mut metrics);
+    let disk_quotas = shards.options.disk_quotas.clone();
+    if let Err(error) = start_host_monitor(shards.resources.clone(), data_directory.into(), disk_quotas) {
+        tracing::warn!(%error, "cannot start the thread that reads the CPU times and the disk's limits");
+    }
+    tervol_storage::start_prefaulting();
     let open_all_shards = async {
         // A directory that cannot be opened gets no new files.
         shards.open_shards(&mut network, stored_shard_count).await?;

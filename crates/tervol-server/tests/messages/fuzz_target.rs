@@ -16,6 +16,7 @@ fn run_disk(core: &mut ShardCore, disk: &mut MemoryDisk, queue: &DiskQueue, now:
 
 fn start_server(disk: &mut MemoryDisk, now: Timestamp) -> (ShardCore, DiskQueue) {
     let options = ServerOptions {
+        disk_quotas: Vec::new(),
         name: SERVER_NAMES[0].into(),
         address: String::new(),
         host: String::new(),

@@ -271,7 +271,10 @@ impl<'a> Generator<'a> {
                 copied_watermarks: self.generate_watermarks(),
                 is_suspect: self.choose_flag(),
             },
-            10 => FollowerMessage::BaseChunkWritten { sequences: self.choose_below(4)..self.choose_below(8) },
+            10 => FollowerMessage::BaseChunkWritten {
+                sequences: self.choose_below(4)..self.choose_below(8),
+                is_cpu_saturated: false,
+            },
             11 | 12 => FollowerMessage::Digest {
                 lsn: self.choose_lsn(),
                 digest: self.choose_flag().then(Digest::default),

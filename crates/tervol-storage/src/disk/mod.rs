@@ -22,14 +22,15 @@ use tervol_protocol::ReplicaId;
 
 pub(crate) use buffer::{allocate_buffer, allocate_zeroed_buffer};
 pub(crate) use buffer_pool::PooledBuffer;
+pub use buffer_pool::start_prefaulting;
 pub use data_directory::DataDirectory;
 pub(crate) use directory::Directory;
 pub use directory::create_durable_directory;
 pub use file_disk::FileDisk;
 #[cfg(feature = "test-util")]
 pub use memory_disk::MemoryDisk;
-pub use queue::DiskQueue;
-pub(crate) use queue::{Direction, DiskProgress};
+pub(crate) use queue::DiskProgress;
+pub use queue::{Direction, DiskQueue};
 
 use crate::file_name::FileName;
 

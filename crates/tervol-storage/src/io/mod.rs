@@ -20,7 +20,7 @@ use futures::future::join_all;
 pub(crate) use self::duty_cycle::DutyCycleTimer;
 pub(crate) use self::open_files::OpenFiles;
 pub(crate) use self::punching::HolePuncher;
-pub use self::quota::DiskQuotas;
+pub use self::quota::{DiskQuota, DiskQuotas, QuotaUnit};
 pub(crate) use self::scheduler::{IoClass, create_device_window};
 pub(crate) use self::throttle::Throttle;
 use crate::disk::{Direction, DiskOperation, DiskQueue, PAGE_SIZE, PooledBuffer};

@@ -1,7 +1,9 @@
-//! Keeps bulk I/O below a disk's throughput quota, such as that of a control group or a cloud volume.
+//! Keeps bulk I/O below a disk's quotas, such as those of a control group or a cloud volume.
 //!
-//! Such a disk is fast until its quota is used up, and then stalls every request, so the size of a transfer protects no guest.
-//! The quota is used up at the end of each stall, so the throughput between two of them is the quota.
+//! Such a disk is fast until a quota is used up, and then stalls every request, so the size of a transfer protects no guest.
+//! See `journal/disk-and-cpu-limits.md`.
+
+mod estimator;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -9,97 +11,129 @@ use std::time::Duration;
 use tervol_flow::Pacer;
 use tervol_protocol::Timestamp;
 
+use self::estimator::QuotaEstimator;
 use crate::disk::Direction;
 
-/// A bulk transfer has stalled if it takes this long, and `STALL_FACTOR` times the median.
-const MIN_STALL_DURATION: Duration = Duration::from_millis(3);
-const STALL_FACTOR: u32 = 8;
-const MEDIAN_STEP: f64 = 1.05;
-/// Linux refills a quota every 100 ms.
-const SAMPLE_DURATIONS: std::ops::Range<Duration> = Duration::from_millis(80)..Duration::from_millis(450);
-/// The share of the quota that all transfers together use.
-const QUOTA_SHARE: f64 = 0.85;
-/// A quota is measured again after this long. That takes two stalls, and bounds the harm of a wrong one.
-const QUOTA_LIFETIME: Duration = Duration::from_secs(15);
-/// This many samples with stalls despite the limit show another cause, such as a busy machine.
-const MAX_REFUTATION_COUNT: u32 = 2;
+/// The share of a quota that all transfers together use. The remainder covers the file system's metadata and guests' bursts.
+const TOTAL_SHARE: f64 = 0.92;
+/// The share of a quota that bulk transfers get even if guests use all of it.
+const MIN_BULK_SHARE: f64 = 0.1;
 const BURST_DURATION: Duration = Duration::from_millis(10);
-/// Guests that take the whole quota delay a bulk transfer by at most this.
-const MAX_DELAY: Duration = Duration::from_millis(20);
+/// After a burst of the guests, bulk transfers keep to their minimum share for at most this long.
+const MAX_DEBT_DURATION: Duration = Duration::from_millis(200);
 
-/// The quotas of one disk, by `Direction`. All its stores share them.
-#[derive(Clone, Default)]
-pub struct DiskQuotas(Arc<[Mutex<Quota>; 2]>);
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum QuotaUnit {
+    Bytes,
+    Requests,
+}
 
-impl DiskQuotas {
-    pub(super) fn lock_quota(&self, direction: Direction) -> MutexGuard<'_, Quota> {
-        self.0[direction as usize].lock().expect("no thread panics while it updates a quota")
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DiskQuota {
+    /// `None` if reads and writes share the quota.
+    pub direction: Option<Direction>,
+    pub unit: QuotaUnit,
+    /// Units per second. It is positive.
+    pub rate: u64,
+}
+
+impl DiskQuota {
+    fn covers_direction(&self, direction: Direction) -> bool {
+        self.direction.is_none_or(|own_direction| own_direction == direction)
     }
 }
 
-/// The transfers since the end of a stall.
+struct QuotaPacer {
+    quota: DiskQuota,
+    all_transfers: Pacer,
+    bulk_transfers: Pacer,
+}
+
+impl QuotaPacer {
+    fn new(quota: DiskQuota) -> Self {
+        Self { quota, all_transfers: Pacer::new(BURST_DURATION), bulk_transfers: Pacer::new(Duration::ZERO) }
+    }
+
+    fn get_bulk_start_time(&self) -> Timestamp {
+        self.all_transfers.get_ready_time().min(self.bulk_transfers.get_ready_time())
+    }
+
+    fn charge_transfer(&mut self, now: Timestamp, transfer: Transfer, is_bulk: bool) {
+        let cost =
+            if self.quota.unit == QuotaUnit::Bytes { transfer.byte_count } else { transfer.request_count } as u64;
+        self.all_transfers.limit_ready_time(now + MAX_DEBT_DURATION);
+        self.all_transfers.charge_cost(now, cost, TOTAL_SHARE * self.quota.rate as f64);
+        if is_bulk {
+            self.bulk_transfers.limit_ready_time(now);
+            self.bulk_transfers.charge_cost(now, cost, MIN_BULK_SHARE * self.quota.rate as f64);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Transfer {
+    pub direction: Direction,
+    pub byte_count: usize,
+    pub request_count: usize,
+}
+
 #[derive(Default)]
-struct Sample {
-    start_time: Timestamp,
-    byte_count: usize,
-    bulk_duration: Duration,
+struct QuotaState {
+    known_pacers: Vec<QuotaPacer>,
+    /// By `Direction`. They get no latencies if a known quota limits the bytes of their direction.
+    estimators: [QuotaEstimator; 2],
 }
 
-struct Limit {
-    bytes_per_second: f64,
-    expiry_time: Timestamp,
-    refutation_count: u32,
-    pacer: Pacer,
+impl QuotaState {
+    fn iter_pacers(&mut self, now: Timestamp, direction: Direction) -> impl Iterator<Item = &mut QuotaPacer> {
+        let known_pacers = self.known_pacers.iter_mut().filter(move |pacer| pacer.quota.covers_direction(direction));
+        known_pacers.chain(self.estimators[direction as usize].find_pacer(now))
+    }
+
+    fn charge_transfer(&mut self, now: Timestamp, transfer: Transfer, is_bulk: bool) {
+        self.estimators[transfer.direction as usize].record_bytes(transfer.byte_count);
+        self.iter_pacers(now, transfer.direction).for_each(|pacer| pacer.charge_transfer(now, transfer, is_bulk));
+    }
 }
 
-#[derive(Default)]
-pub(super) struct Quota {
-    median_latency: Option<Duration>,
-    sample: Option<Sample>,
-    limit: Option<Limit>,
-}
+/// The quotas of one disk. All its stores share them.
+#[derive(Clone, Default)]
+pub struct DiskQuotas(Arc<Mutex<QuotaState>>);
 
-impl Quota {
-    /// Counts a transfer of any class. Returns when it may start if it is a bulk transfer.
-    pub fn reserve_transfer(&mut self, now: Timestamp, byte_count: usize) -> Timestamp {
-        self.sample.iter_mut().for_each(|sample| sample.byte_count += byte_count);
-        self.limit.take_if(|limit| now >= limit.expiry_time);
-        let Some(limit) = self.limit.as_mut().filter(|limit| limit.refutation_count < MAX_REFUTATION_COUNT) else {
-            return now;
-        };
-        limit.pacer.limit_ready_time(now + MAX_DELAY);
-        let start_time = limit.pacer.get_ready_time();
-        limit.pacer.charge_cost(now, byte_count as u64, limit.bytes_per_second);
-        start_time
+impl DiskQuotas {
+    fn lock_state(&self) -> MutexGuard<'_, QuotaState> {
+        self.0.lock().expect("no thread panics while it updates a quota")
+    }
+
+    /// Replaces the earlier ones and the estimates.
+    pub fn set_known_quotas(&self, quotas: &[DiskQuota]) {
+        let known_pacers = quotas.iter().copied().map(QuotaPacer::new).collect();
+        *self.lock_state() = QuotaState { known_pacers, ..QuotaState::default() };
+    }
+
+    /// Counts a transfer that does not wait.
+    pub(super) fn record_transfer(&self, now: Timestamp, transfer: Transfer) {
+        self.lock_state().charge_transfer(now, transfer, false);
+    }
+
+    /// Counts `transfer` if it may start. Otherwise returns when to ask again.
+    pub(super) fn request_bulk_transfer(&self, now: Timestamp, transfer: Transfer) -> Result<(), Timestamp> {
+        let mut state = self.lock_state();
+        let start_time = state.iter_pacers(now, transfer.direction).map(|pacer| pacer.get_bulk_start_time()).max();
+        if let Some(start_time) = start_time.filter(|start_time| *start_time > now) {
+            return Err(start_time);
+        }
+        state.charge_transfer(now, transfer, true);
+        Ok(())
     }
 
     /// The transfer has completed `now`.
-    pub fn record_bulk_latency(&mut self, now: Timestamp, latency: Duration) {
-        let median = self.median_latency.unwrap_or(latency).max(MIN_STALL_DURATION / STALL_FACTOR);
-        self.median_latency = Some(median.mul_f64(if latency > median { MEDIAN_STEP } else { 1.0 / MEDIAN_STEP }));
-        self.sample.iter_mut().for_each(|sample| sample.bulk_duration += latency);
-        let is_sample_short =
-            self.sample.as_ref().is_some_and(|sample| now - sample.start_time < SAMPLE_DURATIONS.start);
-        if latency < STALL_FACTOR * median || is_sample_short {
-            return;
-        }
-        let Some(sample) = self.sample.replace(Sample { start_time: now, ..Sample::default() }) else { return };
-        let duration = now - sample.start_time;
-        if duration >= SAMPLE_DURATIONS.end {
-            return;
-        }
-        match &mut self.limit {
-            Some(limit) => limit.refutation_count += 1,
-            // The throughput was the demand.
-            None if sample.bulk_duration < duration / 4 || sample.byte_count == 0 => {}
-            None => {
-                self.limit = Some(Limit {
-                    bytes_per_second: QUOTA_SHARE * sample.byte_count as f64 / duration.as_secs_f64(),
-                    expiry_time: now + QUOTA_LIFETIME,
-                    refutation_count: 0,
-                    pacer: Pacer::new(BURST_DURATION),
-                })
-            }
+    pub(super) fn record_bulk_latency(&self, now: Timestamp, direction: Direction, latency: Duration) {
+        let mut state = self.lock_state();
+        let is_known =
+            |QuotaPacer { quota, .. }: &QuotaPacer| quota.unit == QuotaUnit::Bytes && quota.covers_direction(direction);
+        if !state.known_pacers.iter().any(is_known) {
+            state.estimators[direction as usize].record_bulk_latency(now, latency);
         }
     }
 }
@@ -109,18 +143,23 @@ mod tests {
     use super::*;
 
     const TRANSFER_BYTES: usize = 250_000;
+    const BULK_READ: Transfer = Transfer { direction: Direction::Read, byte_count: TRANSFER_BYTES, request_count: 1 };
     const SERVICE_TIME: Duration = Duration::from_micros(250);
     const PERIOD_MS: u64 = 100;
 
     /// Returns the MB/s of a minute of transfers, and the share of the time in stalls. `is_stalled` receives the bytes and the
     /// milliseconds of the current period, and a stall lasts until the next one.
-    fn run_transfers(is_stalled: impl Fn(usize, u64) -> bool) -> (f64, f64) {
-        let mut quota = Quota::default();
+    fn run_transfers(known_quotas: &[DiskQuota], is_stalled: impl Fn(usize, u64) -> bool) -> (f64, f64) {
+        let quotas = DiskQuotas::default();
+        quotas.set_known_quotas(known_quotas);
         let mut now = Timestamp::default();
         let mut period_bytes = [0; 602];
         let mut stall_duration = Duration::ZERO;
         while now.0.as_secs() < 60 {
-            let start_time = quota.reserve_transfer(now, TRANSFER_BYTES).max(now);
+            while let Err(retry_time) = quotas.request_bulk_transfer(now, BULK_READ) {
+                now = retry_time;
+            }
+            let start_time = now;
             let milliseconds = start_time.0.as_millis() as u64;
             let mut period = milliseconds / PERIOD_MS;
             now = start_time;
@@ -131,7 +170,7 @@ mod tests {
             }
             period_bytes[period as usize] += TRANSFER_BYTES;
             now = now + SERVICE_TIME;
-            quota.record_bulk_latency(now, now - start_time);
+            quotas.record_bulk_latency(now, Direction::Read, now - start_time);
         }
         (period_bytes.iter().sum::<usize>() as f64 / 60e6, stall_duration.div_duration_f64(now.0))
     }
@@ -139,15 +178,48 @@ mod tests {
     #[test]
     fn stay_below_a_quota() {
         for quota_mb in [30, 200, 800] {
-            let (rate_mb, stall_share) = run_transfers(|period_bytes, _| period_bytes >= quota_mb * 100_000);
+            let (rate_mb, stall_share) = run_transfers(&[], |period_bytes, _| period_bytes >= quota_mb * 100_000);
             assert!(rate_mb > 0.8 * quota_mb as f64, "quota_mb={quota_mb} rate_mb={rate_mb}");
             assert!(stall_share < 0.015, "quota_mb={quota_mb} stall_share={stall_share}");
         }
     }
 
     #[test]
+    fn never_stall_on_a_known_quota() {
+        for quota_mb in [30, 200, 800] {
+            let quota = DiskQuota {
+                direction: Some(Direction::Read),
+                unit: QuotaUnit::Bytes,
+                rate: quota_mb as u64 * 1_000_000,
+            };
+            let (rate_mb, stall_share) = run_transfers(&[quota], |period_bytes, _| period_bytes >= quota_mb * 100_000);
+            assert!(rate_mb > 0.9 * quota_mb as f64, "quota_mb={quota_mb} rate_mb={rate_mb}");
+            assert_eq!(stall_share, 0.0, "quota_mb={quota_mb}");
+        }
+    }
+
+    #[test]
+    fn give_bulk_reads_what_guest_writes_leave_or_the_minimum_share() {
+        for (direction, write_interval_ms, expected_rate) in
+            [(None, 5, 260), (None, 1, 50), (Some(Direction::Read), 1, 460), (Some(Direction::Write), 1, 1000)]
+        {
+            let quotas = DiskQuotas::default();
+            quotas.set_known_quotas(&[DiskQuota { direction, unit: QuotaUnit::Requests, rate: 500 }]);
+            let is_read_started = |milliseconds: &u64| {
+                let now = Timestamp(Duration::from_millis(*milliseconds));
+                if milliseconds.is_multiple_of(write_interval_ms) {
+                    quotas.record_transfer(now, Transfer { direction: Direction::Write, ..BULK_READ });
+                }
+                quotas.request_bulk_transfer(now, BULK_READ).is_ok()
+            };
+            let rate = (0..10_000).filter(is_read_started).count() / 10;
+            assert!(rate.abs_diff(expected_rate) <= 2, "rate={rate} expected_rate={expected_rate}");
+        }
+    }
+
+    #[test]
     fn keep_the_rate_on_a_machine_that_pauses() {
-        let (rate_mb, _) = run_transfers(|_, milliseconds| milliseconds >= 80);
+        let (rate_mb, _) = run_transfers(&[], |_, milliseconds| milliseconds >= 80);
         assert!(rate_mb > 780.0, "rate_mb={rate_mb}");
     }
 }

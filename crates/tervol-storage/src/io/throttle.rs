@@ -7,7 +7,7 @@ use std::time::Duration;
 use tervol_protocol::Timestamp;
 
 use super::pacer::WritebackPacer;
-use super::quota::DiskQuotas;
+use super::quota::{DiskQuotas, Transfer};
 use super::scheduler::{IoClass, IoScheduler, Permit};
 use crate::disk::{Direction, DiskQueue, PAGE_SIZE};
 use crate::file_name::FileName;
@@ -98,7 +98,8 @@ impl Throttle {
     /// The write has completed now.
     pub fn record_wal_write(&self, byte_count: usize) {
         self.pacer.borrow_mut().record_wal_write(self.runtime.get_time(), byte_count);
-        self.quotas.borrow().lock_quota(Direction::Write).reserve_transfer(self.runtime.get_time(), byte_count);
+        let transfer = Transfer { direction: Direction::Write, byte_count, request_count: 1 };
+        self.quotas.borrow().record_transfer(self.runtime.get_time(), transfer);
     }
 
     pub(super) fn get_scheduler(&self) -> &IoScheduler {
@@ -140,7 +141,7 @@ impl Throttle {
         if class == IoClass::Bulk && !self.is_foreground_idle() {
             let now = self.runtime.get_time();
             self.scheduler.record_bulk_transfer(direction, queued_bytes, now - start_time);
-            self.quotas.borrow().lock_quota(direction).record_bulk_latency(now, now - start_time);
+            self.quotas.borrow().record_bulk_latency(now, direction, now - start_time);
         }
         if class != IoClass::Guest {
             // With the permit, because its release starts the next transfer.
@@ -161,32 +162,35 @@ impl Throttle {
             .scheduler
             .acquire_permit(queue_class, direction, file.get_replica_id(), transfer_bytes, request_count)
             .await;
+        let transfer = Transfer { direction, byte_count: transfer_bytes, request_count };
+        // Even if writeback waits for the transfer: exceeding a quota would not make it faster.
+        if class == IoClass::Bulk && self.is_pacing_enabled.get() && !self.is_foreground_idle() {
+            self.wait_for_pacer(|now| self.quotas.borrow().request_bulk_transfer(now, transfer).err()).await;
+            return permit;
+        }
         let now = self.runtime.get_time();
-        let quota_time = self.quotas.borrow().lock_quota(direction).reserve_transfer(now, transfer_bytes);
+        self.quotas.borrow().record_transfer(now, transfer);
         if class != IoClass::Bulk && direction == Direction::Write {
             self.pacer.borrow_mut().record_write(now, transfer_bytes);
         }
         if class == IoClass::Writeback {
-            let start_time = self.pacer.borrow_mut().reserve_writeback(now, transfer_bytes as u64, self.is_paced());
-            self.wait_until_time(start_time).await;
-        } else if class == IoClass::Bulk && self.is_paced() {
-            self.wait_until_time(quota_time).await;
+            let start_time =
+                self.pacer.borrow_mut().reserve_writeback(now, transfer_bytes as u64, self.is_writeback_paced());
+            self.wait_for_pacer(|now| (now < start_time).then_some(start_time)).await;
         }
         permit
     }
 
-    /// Writeback waits for earlier bulk transfers of its blocks, so pacing them would let the WAL fill up.
-    fn is_paced(&self) -> bool {
+    fn is_writeback_paced(&self) -> bool {
         self.is_pacing_enabled.get() && !self.is_foreground_idle() && !(self.is_writeback_urgent)()
     }
 
-    async fn wait_until_time(&self, start_time: Timestamp) {
+    /// Waits until `find_retry_time`, which receives the current time, returns `None`.
+    async fn wait_for_pacer(&self, find_retry_time: impl Fn(Timestamp) -> Option<Timestamp>) {
         let is_due = || {
-            let is_due = self.runtime.get_time() >= start_time;
-            if !is_due {
-                self.pacer_deadline.update(|deadline| Some(deadline.unwrap_or(start_time).min(start_time)));
-            }
-            is_due
+            let retry_time = find_retry_time(self.runtime.get_time());
+            self.pacer_deadline.update(|deadline| deadline.into_iter().chain(retry_time).min());
+            retry_time.is_none()
         };
         self.pacer_signal.wait_until(is_due).await;
     }

@@ -80,7 +80,10 @@ impl Runtime {
     }
 
     pub fn set_time(&self, now: Timestamp) {
-        self.now.set(now);
+        let elapsed = now - self.now.replace(now);
+        if self.steps.has_waiter() {
+            self.steps.wait_duration.update(|duration| duration + elapsed);
+        }
     }
 
     /// Wakes the callers of [`Self::wait_until`], at most once per `TICK_INTERVAL`.

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 
@@ -9,6 +10,8 @@ use futures::channel::oneshot;
 #[derive(Default)]
 pub(crate) struct StepQueue {
     is_enabled: Cell<bool>,
+    /// The total time with a waiter.
+    pub wait_duration: Cell<Duration>,
     /// At most one per unfinished transfer, computation or task.
     waiters: RefCell<VecDeque<oneshot::Sender<()>>>,
 }

@@ -1,5 +1,7 @@
 //! The part of the public interface by which the stores of one server share its disk and its memory.
 
+use std::time::Duration;
+
 use tervol_protocol::Timestamp;
 
 use super::Store;
@@ -12,6 +14,8 @@ use crate::space::SpaceLoad;
 /// What one store, or several together, take from the server's resources.
 #[derive(Clone, Copy, Default)]
 pub struct StoreLoad {
+    /// The total time during which a background step was ready.
+    pub step_wait_duration: Duration,
     memory: MemoryLoad,
     summary_bytes: usize,
     space: SpaceLoad,
@@ -22,6 +26,7 @@ pub struct StoreLoad {
 impl StoreLoad {
     pub fn add_load(self, other: Self) -> Self {
         Self {
+            step_wait_duration: self.step_wait_duration + other.step_wait_duration,
             memory: self.memory.add_load(other.memory),
             summary_bytes: self.summary_bytes + other.summary_bytes,
             space: self.space.add_load(other.space),
@@ -38,8 +43,9 @@ impl Store {
     }
 
     pub fn get_load(&self) -> StoreLoad {
-        let StoreContext { io, memory, map_budget, space, throttle, .. } = &self.engine.context;
+        let StoreContext { io, memory, map_budget, runtime, space, throttle, .. } = &self.engine.context;
         StoreLoad {
+            step_wait_duration: runtime.steps.wait_duration.get(),
             memory: memory.get_load(),
             summary_bytes: map_budget.get_summary_bytes(),
             space: space.get_budget().get_load(),

@@ -62,6 +62,10 @@ pub struct ServerConfig {
     pub redirect_threshold: Option<ByteSize>,
     /// Bound on the hedged reads that do not help, as a share of all reads. Zero disables hedging.
     pub hedged_read_percent: Option<u64>,
+    /// The disk's quota of bytes per second, for reads and writes together. Rebuilds keep the total below it.
+    pub disk_bandwidth: Option<ByteSize>,
+    /// The same for requests per second.
+    pub disk_iops: Option<u64>,
     /// Threads that each have their own replicas, WAL and connections. Defaults to a quarter of the cores, at most 4.
     pub shard_count: Option<usize>,
     /// New volumes use a further shard only when each one before it has this many replicas.

@@ -113,6 +113,7 @@ impl Simulation {
         (0..self.servers[server].disks.len()).for_each(|shard| self.observe_recovered_records(server, shard));
         let name = Address::Server(server).to_string();
         let options = ServerOptions {
+            disk_quotas: Vec::new(),
             address: format!("{name}:7000"),
             host: name.clone(),
             rack: name.clone(),

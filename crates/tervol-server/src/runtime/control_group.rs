@@ -1,0 +1,85 @@
+//! Reads the disk quotas that the process's control groups impose.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use tervol_storage::Direction::{self, Read, Write};
+use tervol_storage::DiskQuota;
+use tervol_storage::QuotaUnit::{self, Bytes, Requests};
+
+/// The file of version 1 and the key in the `io.max` of version 2, for each kind of quota.
+const QUOTA_NAMES: [(&str, &str, Direction, QuotaUnit); 4] = [
+    ("blkio.throttle.read_bps_device", "rbps=", Read, Bytes),
+    ("blkio.throttle.write_bps_device", "wbps=", Write, Bytes),
+    ("blkio.throttle.read_iops_device", "riops=", Read, Requests),
+    ("blkio.throttle.write_iops_device", "wiops=", Write, Requests),
+];
+
+/// Returns the quotas of the disk that holds `directory`. An unreadable file counts as no quota.
+pub(super) fn read_disk_quotas(directory: &Path) -> Vec<DiskQuota> {
+    let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    find_disk(directory).map_or_else(Vec::new, |disk| read_quotas(Path::new("/sys/fs/cgroup"), &memberships, &disk))
+}
+
+/// Returns `MAJOR:MINOR`. Quotas apply to whole disks, not to partitions.
+fn find_disk(directory: &Path) -> Option<String> {
+    let device = fs::metadata(directory).ok()?.dev();
+    let device = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+    let path = Path::new("/sys/dev/block").join(&device);
+    if path.join("partition").exists() {
+        Some(fs::read_to_string(path.join("../dev")).ok()?.trim().into())
+    } else {
+        Some(device)
+    }
+}
+
+/// `memberships` is the content of `/proc/PID/cgroup`. Includes the groups' ancestors: in a container, the mount point is its group.
+fn read_quotas(mount_point: &Path, memberships: &str, disk: &str) -> Vec<DiskQuota> {
+    let read_quota = |(file_name, key, direction, unit)| {
+        let groups = memberships.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
+            ("", group) => Some((mount_point.to_owned(), group, "io.max", key)),
+            ("blkio", group) => Some((mount_point.join("blkio"), group, file_name, "")),
+            _ => None,
+        });
+        let rates = groups.flat_map(|(root, group, file_name, key)| {
+            let read_rate =
+                move |group| parse_rate(&fs::read_to_string(root.join(group).join(file_name)).ok()?, disk, key);
+            Path::new(group).ancestors().filter_map(read_rate)
+        });
+        Some(DiskQuota { direction: Some(direction), unit, rate: rates.min()? })
+    };
+    QUOTA_NAMES.into_iter().filter_map(read_quota).collect()
+}
+
+fn parse_rate(rules: &str, disk: &str, key: &str) -> Option<u64> {
+    let rule = rules.lines().find_map(|line| line.strip_prefix(disk)?.strip_prefix(' '))?;
+    rule.split(' ').find_map(|field| field.strip_prefix(key)?.parse().ok()).filter(|rate| *rate > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_the_lowest_quotas_of_both_versions() {
+        let root = tempfile::tempdir().unwrap();
+        for (path, rules) in [
+            ("pod/io.max", "8:16 rbps=100 wbps=max riops=max wiops=0\n"),
+            ("pod/server/io.max", "8:1 rbps=1 wbps=1\n8:16 rbps=200 wbps=max riops=30 wiops=\u{e9}\n"),
+            ("blkio/blkio.throttle.write_bps_device", "8:160 1\n8:16 400\n"),
+        ] {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, rules).unwrap();
+        }
+        let create_quota = |direction, unit, rate| DiskQuota { direction: Some(direction), unit, rate };
+        for (memberships, expected) in [
+            ("0::/pod/server\n", vec![create_quota(Read, Bytes, 100), create_quota(Read, Requests, 30)]),
+            ("8:cpu:/pod\n7:blkio:/docker/1f\n0::/\n", vec![create_quota(Write, Bytes, 400)]),
+            ("0::/other\n:\n\n", vec![]),
+        ] {
+            assert_eq!(read_quotas(root.path(), memberships, "8:16"), expected, "memberships={memberships:?}");
+        }
+    }
+}
