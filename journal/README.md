@@ -35,6 +35,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [No reset without a common epoch](epoch-history.md)
 - [The server's event loop](event-loop.md)
 - [Background work beside guests](background-work.md)
+- [Rebuilds that disks or processors limit](disk-and-cpu-limits.md)
 - [Failure detection](failure-detection.md)
 - [Limits and fair sharing](fair-sharing.md)
 - [Fault tests on real processes](fault-tests.md)

@@ -17,7 +17,7 @@ static BASE_THREADS: Mutex<Vec<Handle>> = Mutex::new(Vec::new());
 /// Returns `None` if the connection should stay on the node's thread. Only base lanes share a thread.
 pub(super) fn select_thread(lane: Lane) -> Option<Handle> {
     let (threads, name, max_count) = match lane {
-        Lane::Base => (&BASE_THREADS, "tervol-base", MAX_BASE_THREAD_COUNT.min(*CORE_COUNT / 2)),
+        Lane::Base => (&BASE_THREADS, "tervol-base", (*CORE_COUNT / 2).clamp(1, MAX_BASE_THREAD_COUNT)),
         _ => (&FOREGROUND_THREADS, "tervol-transfer", MAX_FOREGROUND_THREAD_COUNT.min(*CORE_COUNT - 1)),
     };
     let mut threads = threads.lock().expect("no holder of the lock panics");
