@@ -1,6 +1,7 @@
 //! The latency, throughput and CPU cost of the data path, for any builds in turn. Every read is checked.
 
 mod closed_loop;
+mod volume_condition;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
+use self::volume_condition::VolumeCondition;
 use self::workload::{Layout, Workload};
 use crate::compare::report::{compute_median, format_runs};
 use crate::figures::Figures;
@@ -37,6 +39,9 @@ pub struct DataPathArguments {
     /// Total size of each cluster's volumes, which are prefilled. Each volume has at least 16 MiB
     #[arg(long, default_value = "1GiB")]
     size: ByteSize,
+    /// The state of the volumes before the workloads [default: cached, and written sequentially]
+    #[arg(long, value_delimiter = ',')]
+    conditions: Vec<VolumeCondition>,
     /// Take a snapshot of each volume before each workload
     #[arg(long)]
     snapshots: bool,
@@ -95,6 +100,9 @@ fn measure_cluster(
     let create_volume = |index| cluster.create_volume(&format!("volume-{index}"), size_bytes);
     let mut volumes: Vec<_> = (0..volume_count).map(create_volume).collect::<Result<_>>()?;
     map_in_parallel(&volumes, CheckedVolume::fill)?;
+    for condition in &arguments.conditions {
+        volumes.iter().try_for_each(|volume| condition.prepare_volume(&cluster, volume))?;
+    }
     // Placement cannot know which volumes will be busy.
     volumes.shuffle(&mut SmallRng::seed_from_u64(seed));
     let pids: Vec<_> = cluster.list_nodes()?.iter().filter_map(|node| node.pid).collect();
@@ -114,13 +122,16 @@ fn measure_cluster(
 }
 
 fn apply_settings(cluster: &LocalCluster, arguments: &DataPathArguments) -> Result<()> {
-    if arguments.setting.is_empty() && arguments.gateway_setting.is_empty() {
+    let server_settings: toml::Table =
+        arguments.conditions.iter().flat_map(|condition| condition.build_server_settings(arguments.size.0)).collect();
+    if arguments.setting.is_empty() && arguments.gateway_setting.is_empty() && server_settings.is_empty() {
         return Ok(());
     }
     cluster.stop_all_nodes()?;
     for node in cluster.list_nodes()?.iter().filter(|node| node.role != "controller") {
-        let gateway_settings = arguments.gateway_setting.iter().filter(|_| node.role == "gateway");
-        for (key, value) in arguments.setting.iter().chain(gateway_settings).flatten() {
+        let role_settings =
+            if node.role == "gateway" { &arguments.gateway_setting } else { std::slice::from_ref(&server_settings) };
+        for (key, value) in arguments.setting.iter().chain(role_settings).flatten() {
             cluster.set_config_value(&node.name, key, value.clone())?;
         }
     }
