@@ -80,14 +80,13 @@ impl ReplicaEffects<'_> {
         create_output: fn(Value) -> JobOutput,
     ) {
         let key = self.key;
-        self.effects.jobs.spawn(async move {
-            match future.await {
-                Ok(value) => Some((key, tag, create_output(value))),
-                Err(ReadError::Damaged { blocks }) => Some((key, tag, JobOutput::Damaged(blocks))),
-                Err(ReadError::UnknownSnapshot { .. }) => Some((key, tag, JobOutput::UnknownSnapshot)),
-                Err(ReadError::Deleted) => None,
-            }
-        });
+        // An async block would have room for `future` twice.
+        self.effects.jobs.spawn(futures::FutureExt::map(future, move |result| match result {
+            Ok(value) => Some((key, tag, create_output(value))),
+            Err(ReadError::Damaged { blocks }) => Some((key, tag, JobOutput::Damaged(blocks))),
+            Err(ReadError::UnknownSnapshot { .. }) => Some((key, tag, JobOutput::UnknownSnapshot)),
+            Err(ReadError::Deleted) => None,
+        }));
     }
 }
 

@@ -44,15 +44,17 @@ impl<Output: 'static> TaskSet<Output> {
 
     /// Runs the woken tasks until one finishes.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.flag.0.store(false, Ordering::Relaxed);
         // Even an idle `FuturesUnordered` registers the waker, which takes two atomic operations.
-        if self.tasks.len() == 1 {
+        if !self.is_runnable() {
             return None;
         }
-        match self.tasks.poll_next_unpin(&mut Context::from_waker(&self.waker)) {
-            Poll::Ready(output) => output,
-            Poll::Pending => None,
-        }
+        self.flag.0.store(false, Ordering::Relaxed);
+        let Poll::Ready(output) = self.tasks.poll_next_unpin(&mut Context::from_waker(&self.waker)) else {
+            return None;
+        };
+        // Further tasks may be ready.
+        self.waker.wake_by_ref();
+        output
     }
 }
 

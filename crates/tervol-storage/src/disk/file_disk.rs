@@ -24,6 +24,8 @@ const MIN_OFFLOAD_CORE_COUNT: usize = 8;
 /// The event loop answers these reads before it takes more, so that their receiver works in parallel with it.
 const MAX_READ_COMPLETION_COUNT: usize = 16;
 const MAX_READ_COMPLETION_BYTES: usize = 256 << 10;
+/// Covers a block, or the table page of a full region.
+const MAX_PREFETCH_BYTES: usize = 6 << 10;
 
 /// Must be created and used inside a tokio runtime.
 ///
@@ -100,7 +102,8 @@ impl FileDisk {
 
     /// Starts all requests of `queue`.
     pub fn submit_requests(&mut self, queue: &DiskQueue) {
-        let offloads_reads = self.read_ring.as_ref().is_some_and(|ring| {
+        // Without `RWF_NOWAIT`, the kernel thread would only pass each read to a worker.
+        let offloads_reads = self.read_ring.as_ref().filter(|_| self.directory.supports_nowait()).is_some_and(|ring| {
             ring.count_reads() + self.ring.as_ref().map_or(0, Ring::count_reads) >= MIN_DEEP_READ_COUNT
                 || queue.count_queued_reads() >= MIN_OFFLOADED_READ_COUNT
         });
@@ -167,6 +170,8 @@ impl FileDisk {
                     if let Ok(DiskOutput::Data(data)) = &completion.result {
                         read_count += 1;
                         read_bytes += data.len();
+                        // No cache of this core has the data, and the checksum is its first use.
+                        tervol_protocol::prefetch_bytes(&data[..data.len().min(MAX_PREFETCH_BYTES)]);
                     }
                     self.complete_request(queue, completion);
                     completion_count += 1;

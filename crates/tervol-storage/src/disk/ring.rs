@@ -18,12 +18,19 @@ use super::{DiskCompletion, DiskOperation, DiskOutput, DiskRequest, PooledBuffer
 const ENTRY_COUNT: u32 = 1024;
 /// The kernel rounds it up to a scheduler tick.
 const KERNEL_THREAD_IDLE_MS: u32 = 1;
+/// Where each read blocks a kernel worker, reads are chained only as far as this many workers stay busy.
+const MIN_CHAIN_COUNT: usize = 8;
+const MAX_CHAIN_LENGTH: usize = 8;
+/// A longer read takes more time than the wake-up of a worker.
+const MAX_CHAINED_READ_BYTES: usize = 32 << 10;
 
 pub(super) struct Ring {
     ring: AsyncFd<IoUring>,
     /// Not keyed by `DiskRequest::id`: it is unique only within one queue, and a collision would free a buffer in use.
     requests: Slab<RingRequest>,
     read_count: usize,
+    /// Reads for kernel workers that are not yet in the submission queue. One wake-up serves a whole chain of them.
+    unchained_reads: Vec<squeue::Entry>,
 }
 
 /// Owns what the kernel uses until the completion.
@@ -55,7 +62,7 @@ impl Ring {
     fn register(ring: IoUring) -> io::Result<Self> {
         // SAFETY: an `IoUring` owns its descriptor and never replaces it.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
-        Ok(Self { ring, requests: Slab::new(), read_count: 0 })
+        Ok(Self { ring, requests: Slab::new(), read_count: 0, unchained_reads: Vec::new() })
     }
 
     /// Counts the reads in flight.
@@ -94,8 +101,10 @@ impl Ring {
         // then sleeps. A hung disk would stop the event loop.
         let entry = if directory.supports_nowait() && !uses_worker { entry } else { entry.flags(squeue::Flags::ASYNC) };
         let entry = entry.user_data(self.requests.vacant_key() as u64);
+        if read_buffer.is_some() && length <= MAX_CHAINED_READ_BYTES && !uses_worker && !directory.supports_nowait() {
+            self.unchained_reads.push(entry);
         // SAFETY: `requests` keeps the buffer and the file alive until the completion; `drop` leaks them.
-        if unsafe { self.ring.get_mut().submission().push(&entry) }.is_err() {
+        } else if unsafe { self.ring.get_mut().submission().push(&entry) }.is_err() {
             // A kernel thread frees its entries only after a whole batch.
             return Some(request);
         }
@@ -106,6 +115,17 @@ impl Ring {
 
     pub fn submit_requests(&mut self) {
         let ring = self.ring.get_mut();
+        for chain in self.unchained_reads.chunks((self.read_count / MIN_CHAIN_COUNT).clamp(1, MAX_CHAIN_LENGTH)) {
+            for (position, entry) in chain.iter().enumerate() {
+                // A hard link continues after a failed or short read.
+                let flags =
+                    if position + 1 < chain.len() { squeue::Flags::IO_HARDLINK } else { squeue::Flags::empty() };
+                // SAFETY: as in `push_request`.
+                unsafe { ring.submission().push(&entry.clone().flags(flags)) }
+                    .expect("without a kernel thread, the queue has an entry for each request");
+            }
+        }
+        self.unchained_reads.clear();
         if !ring.submission().is_empty()
             && let Err(error) = ring.submit()
         {
@@ -164,6 +184,33 @@ mod tests {
     use crate::FileName;
     use crate::disk::{PAGE_SIZE, allocate_zeroed_buffer};
 
+    /// The file is on tmpfs, which lacks `RWF_NOWAIT`. Every second read is past its end.
+    #[tokio::test]
+    async fn continue_a_chain_after_a_short_read() {
+        let Ok(mut ring) = Ring::open() else { return eprintln!("skipped: io_uring is forbidden") };
+        let path = tempfile::tempdir_in("/dev/shm").unwrap();
+        let file = FileName::Wal;
+        let content = Vec::from_iter((0..64).flat_map(|page| [page; PAGE_SIZE]));
+        std::fs::write(path.path().join(file.to_string()), content).unwrap();
+        let directory = Directory::open(path.path(), true).unwrap();
+        directory.execute(DiskOperation::Open { file, should_create: false }).unwrap();
+        for id in 0..64 {
+            let offset = (id + id % 2 * 64) * PAGE_SIZE as u64;
+            let operation = DiskOperation::Read { file, offset, length: PAGE_SIZE };
+            assert!(ring.push_request(&directory, DiskRequest { id, operation }, false).is_none());
+        }
+        ring.submit_requests();
+        while ring.count_reads() > 0 {
+            match ring.take_completion() {
+                Some(Ok(DiskCompletion { id, result })) => {
+                    assert!(matches!(result, Ok(DiskOutput::Data(data)) if *data == [id as u8; PAGE_SIZE]), "id={id}")
+                }
+                Some(Err(request)) => assert_eq!(request.id % 2, 1),
+                None => drop(ring.ring.get_mut().submit_and_wait(1)),
+            }
+        }
+    }
+
     #[tokio::test]
     async fn keep_the_buffers_of_requests_with_equal_ids() {
         let Ok(mut ring) = Ring::open() else { return eprintln!("skipped: io_uring is forbidden") };
@@ -178,6 +225,7 @@ mod tests {
             assert!(ring.push_request(&directory, DiskRequest { id: 7, operation }, false).is_none());
         }
         assert_eq!(ring.requests.len(), 2);
+        ring.submit_requests();
         while ring.ring.get_mut().completion().len() < 2 {
             ring.ring.get_mut().submit_and_wait(2).unwrap();
         }

@@ -14,8 +14,12 @@ use crate::geometry::{
     intersect_region,
 };
 use crate::io::IoClass;
+use crate::map::RegionEntry;
 use crate::space::CompactionPlan;
 use crate::table::{ALL_INDEXES, BlockEntry, BlockKind, LiveVersions, StoredChecksum};
+
+/// If a region has changed since a snapshot, a longer read probably has a block outside the home.
+const MAX_UNCERTAIN_GUESS_BLOCK_COUNT: u64 = 4;
 
 /// Fails with the span of `damaged_blocks` in the first region that has any.
 pub(crate) fn check_damage(damaged_blocks: impl IntoIterator<Item = u64>) -> Result<(), ReadError> {
@@ -89,7 +93,12 @@ impl View {
     async fn load_uncached_blocks(&self, stamps: &StampSet, blocks: &Range<u64>) -> (Vec<BlockEntry>, LoadedBlocks) {
         let region = get_region(blocks.start);
         self.own.load_groups(&self.reader, &[region]).await;
-        let home = Some(self.own.get_region(region).0).filter(|entry| stamps.contains(entry.home_stamp));
+        let is_guess_likely = |entry: &RegionEntry| {
+            blocks.end - blocks.start <= MAX_UNCERTAIN_GUESS_BLOCK_COUNT
+                || self.catalog.find_layer(entry.home_stamp) == self.catalog.find_layer(entry.page_stamp)
+        };
+        let home = Some(self.own.get_region(region).0)
+            .filter(|entry| stamps.contains(entry.home_stamp) && is_guess_likely(entry));
         let guess_entries =
             |home: Extent| get_indexes(blocks).map(move |index| BlockEntry::new_data(home.get_address(index)));
         let guesses: Vec<_> = home.and_then(|entry| entry.get_home()).into_iter().flat_map(guess_entries).collect();

@@ -9,9 +9,9 @@ use futures::future::join_all;
 
 use super::BlockReader;
 use super::view::{CachePolicy, PageBuffers};
-use crate::disk::PAGE_BYTES;
+use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::file_name::FileName;
-use crate::geometry::{Region, get_regions};
+use crate::geometry::{REGION_BLOCK_COUNT, Region, get_regions};
 use crate::index::IndexFile;
 use crate::io::IoClass;
 use crate::map::{
@@ -36,6 +36,8 @@ pub(crate) struct FileView {
     guard: ReaderGuard,
     /// Ascending by `GroupView::index`.
     groups: Vec<GroupView>,
+    /// Replaces `groups` in the view of one resident region, so that a guest's read allocates nothing for it.
+    only_region: Option<(Region, RegionEntry, Option<Arc<VersionSet>>)>,
     index_generation: u64,
 }
 
@@ -60,10 +62,14 @@ impl FileView {
             };
             GroupView { index, content: Some(content).into(), source: None }
         };
-        replica.read_state(|state| Self {
-            guard,
-            groups: state.map.iter_groups(indexes).map(capture_group).collect(),
-            index_generation: state.index_extent.generation,
+        replica.read_state(|state| {
+            let only_region = state.map.find_region(regions.start).filter(|_| regions.len() == 1);
+            let only_region = only_region.map(|(entry, deltas)| (regions.start, entry, deltas.cloned()));
+            let groups = match only_region {
+                Some(_) => Vec::new(),
+                None => state.map.iter_groups(indexes).map(capture_group).collect(),
+            };
+            Self { guard, groups, only_region, index_generation: state.index_extent.generation }
         })
     }
 
@@ -91,6 +97,9 @@ impl FileView {
 
     /// Returns the directory entry and the deltas of `region`. Unless its group is loaded, the page counts as lost.
     pub fn get_region(&self, region: Region) -> (RegionEntry, Option<&Arc<VersionSet>>) {
+        if let Some((_, entry, deltas)) = self.only_region.as_ref().filter(|(only_region, ..)| *only_region == region) {
+            return (*entry, deltas.as_ref());
+        }
         match self.find_group(get_group(region)).map(|group| group.content.get()) {
             None => Default::default(),
             Some(Some(Some(content))) => (content.get_entry(region), content.get_deltas(region)),
@@ -167,35 +176,60 @@ impl FileView {
             }
             let pages = self.get_pages(**region);
             let frame = buffers.find_pages(pages.start.into()..pages.end.into()).unwrap_or_default();
-            if frame.is_empty() {
-                content.page = TablePage::Unreadable;
-            }
-            let cache_key = self.get_replica().cache_key;
-            let (indexes, is_cached) = match policy {
-                CachePolicy::UseForBlocks { first_index, end_index }
-                    if !reader.page_cache.record_miss(cache_key, pages.start) =>
-                {
-                    (first_index..end_index, false)
-                }
-                CachePolicy::Use | CachePolicy::UseForBlocks { .. } => (ALL_INDEXES, true),
-                CachePolicy::Peek | CachePolicy::Refresh => (ALL_INDEXES, false),
-            };
-            let RegionEntry { page_stamp, page_checksum, .. } = self.get_region(**region).0;
-            let key = get_page_key(reader.disk_id, self.get_replica().id, **region, pages.start);
-            let body = key.parse_current_body(&frame, page_checksum).ok();
-            let page = body.and_then(|(version, body)| VersionSet::decode_blocks(version, body, &indexes));
-            // An entry of format version 1 has only the stamp to identify its page.
-            match page.filter(|(_, max_stamp)| *max_stamp == page_stamp).map(|(page, _)| Arc::new(page)) {
-                Some(page) => {
-                    if is_cached {
-                        reader.page_cache.insert_page(cache_key, pages.start, page.clone());
-                    }
-                    content.page = TablePage::Loaded(page);
-                }
-                // A repair must see the damage too, or the page would never be rewritten.
-                None => drop(reader.page_cache.remove_page(cache_key, pages.start)),
-            }
+            content.page = self.decode_page(reader, **region, &frame, policy);
         }
         contents
+    }
+
+    /// Like [`Self::load_regions`] for one region that a guest waits for.
+    pub async fn load_guest_region(&self, reader: &BlockReader, region: Region, policy: CachePolicy) -> StoredRegion {
+        let pages = self.get_pages(region);
+        if self.only_region.is_none() || !(1..=REGION_BLOCK_COUNT).contains(&pages.len()) {
+            return Box::pin(self.load_regions(reader, &[region], IoClass::Guest, policy)).await.remove(0);
+        }
+        let mut content = self.find_region(reader, region, policy);
+        if content.is_page_lost() {
+            let file = FileName::Table { replica_id: self.get_replica().id };
+            let locate_page = |page| (file, page * PAGE_BYTES);
+            let (length, pages) = (pages.len() * PAGE_SIZE, u64::from(pages.start)..u64::from(pages.end));
+            content.page = match reader.io.read_file(IoClass::Guest, file, pages.start * PAGE_BYTES, length).await {
+                Some(frame) => self.decode_page(reader, region, &frame, policy),
+                None => {
+                    let buffers =
+                        Box::pin(PageBuffers::read_separately(reader, pages.clone(), IoClass::Guest, locate_page))
+                            .await;
+                    self.decode_page(reader, region, &buffers.find_pages(pages).unwrap_or_default(), policy)
+                }
+            };
+        }
+        content
+    }
+
+    /// Also updates the cache. `frame` is empty if it is unreadable.
+    fn decode_page(&self, reader: &BlockReader, region: Region, frame: &[u8], policy: CachePolicy) -> TablePage {
+        let RegionEntry { page_stamp, page_checksum, first_page, .. } = self.get_region(region).0;
+        let cache_key = self.get_replica().cache_key;
+        let (indexes, is_cached) = match policy {
+            CachePolicy::UseForBlocks { first_index, end_index }
+                if !reader.page_cache.record_miss(cache_key, first_page) =>
+            {
+                (first_index..end_index, false)
+            }
+            CachePolicy::Use | CachePolicy::UseForBlocks { .. } => (ALL_INDEXES, true),
+            CachePolicy::Peek | CachePolicy::Refresh => (ALL_INDEXES, false),
+        };
+        let key = get_page_key(reader.disk_id, self.get_replica().id, region, first_page);
+        let body = key.parse_current_body(frame, page_checksum).ok();
+        let page = body.and_then(|(version, body)| VersionSet::decode_blocks(version, body, &indexes));
+        // An entry of format version 1 has only the stamp to identify its page.
+        let Some(page) = page.filter(|(_, max_stamp)| *max_stamp == page_stamp).map(|(page, _)| Arc::new(page)) else {
+            // A repair must see the damage too, or the page would never be rewritten.
+            reader.page_cache.remove_page(cache_key, first_page);
+            return if frame.is_empty() { TablePage::Unreadable } else { TablePage::Lost };
+        };
+        if is_cached {
+            reader.page_cache.insert_page(cache_key, first_page, page.clone());
+        }
+        TablePage::Loaded(page)
     }
 }

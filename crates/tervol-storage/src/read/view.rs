@@ -61,15 +61,27 @@ impl PageBuffers {
             async move { (range, reader.io.read_file(class, file, offset, length).await) }
         };
         let mut buffers = join_all(coalesce_pages(pages, MAX_READ_GAP, max_length).into_iter().map(&read_range)).await;
-        // One bad sector fails a whole read. Reporting its other pages as damaged would repair the wrong blocks.
         let failed_reads = buffers.extract_if(.., |(range, buffer)| buffer.is_none() && range.end - range.start > 1);
         let failed_pages: Vec<_> = failed_reads.flat_map(|(range, _)| range).collect();
         if !failed_pages.is_empty() {
-            // The kernel would merge concurrent reads of adjacent pages again.
-            for page in failed_pages {
-                buffers.push(Box::pin(read_range(page..page + 1)).await);
-            }
+            buffers.extend(Box::pin(Self::read_separately(reader, failed_pages, class, &locate_page)).await.0);
             buffers.sort_unstable_by_key(|(range, _)| range.start);
+        }
+        Self(buffers)
+    }
+
+    /// One bad sector fails a whole read. Reporting its other pages as damaged would repair the wrong blocks.
+    pub async fn read_separately(
+        reader: &BlockReader,
+        pages: impl IntoIterator<Item = u64>,
+        class: IoClass,
+        locate_page: impl Fn(u64) -> (FileName, u64),
+    ) -> Self {
+        let mut buffers = Vec::new();
+        // The kernel would merge concurrent reads of adjacent pages again.
+        for page in pages {
+            let (file, offset) = locate_page(page);
+            buffers.push((page..page + 1, reader.io.read_file(class, file, offset, PAGE_SIZE).await));
         }
         Self(buffers)
     }
@@ -220,7 +232,11 @@ impl View {
     }
 
     pub async fn load_region(&self, region: Region, class: IoClass, policy: CachePolicy) -> RegionContent {
-        self.load_regions(&[region], class, policy).await.pop().expect("each region has a content")
+        if class == IoClass::Guest && self.sources.is_empty() {
+            let own = self.own.load_guest_region(&self.reader, region, policy).await;
+            return RegionContent { own, sources: Vec::new() };
+        }
+        Box::pin(self.load_regions(&[region], class, policy)).await.pop().expect("each region has a content")
     }
 
     pub fn find_dirty_data(&self, entry: &BlockEntry) -> Option<Bytes> {
@@ -234,7 +250,20 @@ impl View {
     }
 
     pub async fn load_blocks(&self, entries: &[BlockEntry], class: IoClass) -> LoadedBlocks {
-        self.load_scattered_blocks(entries, class).await.gather_blocks(entries)
+        if let [entry] = entries
+            && entry.has_data()
+        {
+            let (file, offset) = self.locate_data(entry.depth, entry.address);
+            let data = match self.find_dirty_data(entry) {
+                None => self.reader.io.read_file(class, file, offset, BLOCK_SIZE).await,
+                // A slice would keep the whole payload of its write in memory.
+                Some(data) => Some(Bytes::copy_from_slice(&data)),
+            };
+            let unreadable_positions = Vec::from_iter(data.is_none().then_some(0));
+            return LoadedBlocks { data: data.unwrap_or(Bytes::from_static(&[0; BLOCK_SIZE])), unreadable_positions };
+        }
+        // Boxed, so that the future of a read of one block stays small.
+        Box::pin(self.load_scattered_blocks(entries, class)).await.gather_blocks(entries)
     }
 
     /// Leaves the copying to the caller, so that bulk work can do it outside the event loop.

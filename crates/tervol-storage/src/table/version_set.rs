@@ -188,25 +188,23 @@ impl VersionSet {
 
     /// Also returns the highest stamp of all data versions.
     fn decode_current(body: &[u8], indexes: &Range<usize>) -> Option<(Self, Lsn)> {
-        let mut input = postcard::Deserializer::from_bytes(body);
-        let version_count = usize::deserialize(&mut input).ok()?;
+        let (version_count, mut input) = postcard::take_from_bytes::<usize>(body).ok()?;
         let mut data_versions = Vec::with_capacity(version_count.min(body.len()) * indexes.len() / REGION_BLOCK_COUNT);
         let (mut stamp, mut max_stamp, mut address) = (Lsn(0), Lsn(0), 0u64);
         let (mut previous_index, mut skipped_bytes) = (0, 0);
         for _ in 0..version_count {
-            let (index, flags, stamp_difference, address_difference) = EncodedVersion::deserialize(&mut input).ok()?;
+            let (index, flags, stamp_difference, address_difference) = take_version(&mut input)?;
             stamp.0 = stamp.0.wrapping_add_signed(stamp_difference);
             address = address.wrapping_add_signed(address_difference);
             max_stamp = max_stamp.max(stamp);
-            let checksum = match flags & !LOGGED_FLAG {
-                _ if index < std::mem::replace(&mut previous_index, index) => return None,
-                0 => StoredChecksum::default(),
-                CRC_ONLY_FLAG => StoredChecksum::CrcOnly([0; 4]),
-                _ => return None,
-            };
+            if index < std::mem::replace(&mut previous_index, index) || flags > LOGGED_FLAG | CRC_ONLY_FLAG {
+                return None;
+            }
+            let is_crc_only = flags & CRC_ONLY_FLAG != 0;
             if usize::from(index) < indexes.start {
-                skipped_bytes += checksum.as_bytes().len();
+                skipped_bytes += if is_crc_only { size_of::<u32>() } else { size_of::<BlockChecksum>() };
             } else if usize::from(index) < indexes.end {
+                let checksum = if is_crc_only { StoredChecksum::CrcOnly([0; 4]) } else { StoredChecksum::default() };
                 data_versions.push(DataVersion {
                     stamp,
                     address,
@@ -216,8 +214,8 @@ impl VersionSet {
                 });
             }
         }
-        let (tombstones, lost_lsn) = Deserialize::deserialize(&mut input).ok()?;
-        let mut checksums = input.finalize().ok()?.get(skipped_bytes..)?;
+        let ((tombstones, lost_lsn), checksums) = postcard::take_from_bytes(input).ok()?;
+        let mut checksums = checksums.get(skipped_bytes..)?;
         for version in &mut data_versions {
             match &mut version.checksum {
                 StoredChecksum::Full(BlockChecksum(bytes)) => *bytes = *checksums.first_chunk()?,
@@ -229,6 +227,59 @@ impl VersionSet {
     }
 }
 
+/// Equals postcard's decoder, which takes most of the time of a cache miss.
+#[inline(always)]
+fn take_version(input: &mut &[u8]) -> Option<EncodedVersion> {
+    if let &[index, flags, stamp @ ..0x80, address @ ..0x80, ref rest @ ..] = *input {
+        *input = rest;
+        return Some((index, flags, decode_zigzag(stamp.into()), decode_zigzag(address.into())));
+    }
+    let (&[index, flags], rest) = input.split_first_chunk()?;
+    *input = rest;
+    Some((index, flags, take_difference(input)?, take_difference(input)?))
+}
+
+/// Has no branch on the length of the varint, which is unpredictable after random writes.
+#[inline(always)]
+fn take_difference(input: &mut &[u8]) -> Option<i64> {
+    let word = input.first_chunk().map_or(u64::MAX, |bytes| u64::from_le_bytes(*bytes));
+    let stop_bits = !word & 0x8080_8080_8080_8080;
+    if stop_bits == 0 {
+        let (difference, rest) = postcard::take_from_bytes(input).ok()?;
+        *input = rest;
+        return Some(difference);
+    }
+    *input = &input[stop_bits.trailing_zeros() as usize / 8 + 1..];
+    let bits = word & (stop_bits ^ (stop_bits - 1));
+    let bits = (bits & 0x007f_007f_007f_007f) | ((bits & 0x7f00_7f00_7f00_7f00) >> 1);
+    let bits = (bits & 0x0000_3fff_0000_3fff) | ((bits & 0x3fff_0000_3fff_0000) >> 2);
+    Some(decode_zigzag((bits & 0x0fff_ffff) | (bits >> 32 << 28)))
+}
+
+fn decode_zigzag(value: u64) -> i64 {
+    (value >> 1).cast_signed() ^ -(value & 1).cast_signed()
+}
+
 pub(crate) fn get_page_key(disk_id: DiskId, replica_id: ReplicaId, region: Region, first_page: u32) -> FrameKey {
     FrameKey { magic: *b"TVTB", salt: [disk_id.0, replica_id.0, region.into(), first_page.into()] }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn decode_any_bytes_like_postcard() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for _ in 0..50_000 {
+            let (length, probability) = (random.random_range(0..30), random.random());
+            let generate_byte = |_| random.random_range(0..0x80) | u8::from(random.random_bool(probability)) << 7;
+            let bytes: Vec<u8> = (0..length).map(generate_byte).collect();
+            let mut input = &bytes[..];
+            let actual = take_version(&mut input).map(|version| (version, input));
+            assert_eq!(actual, postcard::take_from_bytes(&bytes).ok(), "bytes={bytes:?}");
+        }
+    }
 }
