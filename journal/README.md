@@ -86,6 +86,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Server shards](server-shards.md)
 - [Performance after the move to shards](sharded-performance.md)
 - [Sharing the image of many clones](shared-images.md)
+- [Mass starts](mass-starts.md)
 - [The cost of a seed](simulator-speed.md)
 - [The simulator and what it found](simulator.md)
 - [One writer, lasting fences, and success that is true](single-writer.md)

@@ -41,7 +41,7 @@ An ancestor without versions leaves the chain. One that keeps a single block or 
 
 ## Spreading
 
-A clone must start at once, so it starts where the image is, and ordinary moves spread it. The limit of 16 clones per server is a judgment, a third of a
+A clone starts where the image is, and ordinary moves spread it. Later, the image was [copied ahead of its clones](mass-starts.md). The limit of 16 clones per server is a judgment, a third of a
 typical server's replicas, and was not measured against other values.
 
 Wrong at first: learners counted toward a server's crowding. A new server then looked crowded as soon as its first clone was promoted, moved that

@@ -101,6 +101,8 @@ pub(crate) struct Timeouts {
     pub snapshot_interval: Duration,
     /// How long a clone awaits the copy of its image while that has no session and is not queued.
     pub idle_image_copy: Duration,
+    /// How long after the start of a copy of an image new clones wait for it, instead of crowding its servers.
+    pub image_spread: Duration,
     /// How often a clone checks the copy that it awaits.
     pub image_poll_interval: Duration,
 }
@@ -171,6 +173,7 @@ impl Timeouts {
             seal_report_period: failure_timeout * 10,
             snapshot_interval: failure_timeout * 600,
             idle_image_copy: failure_timeout * 10,
+            image_spread: failure_timeout * 10,
             image_poll_interval: failure_timeout / 10,
         }
     }

@@ -12,6 +12,8 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
+use tervol_api::client::ApiClient;
+use tervol_transport::Credentials;
 
 use crate::network::Network;
 use crate::process::{locate_binary, run_command, wait_until};
@@ -97,6 +99,14 @@ impl LocalCluster {
     /// The `--directory` of `tervol cluster up`.
     pub fn get_cluster_directory(&self) -> PathBuf {
         self.root_directory.join("cluster")
+    }
+
+    /// Moves the calling thread into the cluster's network namespace.
+    pub fn create_api_client(&self) -> Result<ApiClient> {
+        let controllers = self.list_nodes()?.into_iter().filter(|node| node.role == "controller");
+        let credentials = Credentials::load(&self.get_cluster_directory().join("credentials/admin.pem"))?;
+        self.network.enter_namespace()?;
+        Ok(ApiClient::new(&credentials, controllers.map(|node| format!("{}:7101", node.ip)).collect())?)
     }
 
     pub fn get_network(&self) -> &Network {

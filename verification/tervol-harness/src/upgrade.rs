@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
-use tervol_api::client::ApiClient;
 use tervol_api::{ClusterStatus, UpgradeStatus};
-use tervol_transport::Credentials;
 use tokio::task::JoinSet;
 
 use crate::cluster::{STEP_TIMEOUT, check_exit};
@@ -171,9 +169,7 @@ impl Upgrade<'_> {
 /// Commits changes until each controller has stored its whole state, which the old release must then read.
 fn force_raft_snapshots(cluster: &LocalCluster) -> Result<()> {
     let controllers = Vec::from_iter(cluster.list_nodes()?.into_iter().filter(|node| node.role == "controller"));
-    let credentials = Credentials::load(&cluster.get_cluster_directory().join("credentials/admin.pem"))?;
-    cluster.get_network().enter_namespace()?;
-    let client = ApiClient::new(&credentials, controllers.iter().map(|node| format!("{}:7101", node.ip)).collect())?;
+    let client = cluster.create_api_client()?;
     let add_grant = |index: usize| {
         let client = client.clone();
         async move { client.add_grant(&format!("unused-{index}"), "unused*").await }

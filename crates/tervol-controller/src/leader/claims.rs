@@ -33,7 +33,7 @@ impl VolumeClaims {
 /// Returns what a replica of the volume needs on `server_id`.
 pub(super) fn compute_demand(view: &VolumeView, server_id: ServerId) -> Demand {
     let replica = view.record.find_replica(server_id).map(|replica_id| view.record.replicas[&replica_id]);
-    let image = Image::find_inheritable(view.state, view.record);
+    let image = Image::find_inheritable(view.state, view.servers, view.record);
     let copy_bytes = if image.is_some_and(|image| image.is_shared_on(server_id, view.record)) {
         // Once the learner has inherited the image, the ledger counts it as held.
         let learner = view.servers.get_observation(server_id).space.find_replica(view.config.volume_id);

@@ -144,10 +144,13 @@ impl FailoverPolicy {
         {
             let monitor = &view.servers.monitor;
             let node_id = NodeId::Server(primary.server_id);
-            if monitor.get_state(node_id) >= PeerState::Late {
+            // Where all members wait for a processor, a short silence is no sign of a fault.
+            let is_contended = iter_backups()
+                .all(|backup| view.servers.performance.has_processor_contention(view.now, backup.server_id));
+            if !is_contended && monitor.get_state(node_id) >= PeerState::Late {
                 return Some(ElectionCause::Unresponsive);
             }
-            if test.is_path_cut(monitor.get_late_timeout(view.now, node_id)) {
+            if !is_contended && test.is_path_cut(monitor.get_late_timeout(view.now, node_id)) {
                 return Some(ElectionCause::PathCut);
             }
             // Backups that have just come back may have shared the stall, which then ends on the primary too.

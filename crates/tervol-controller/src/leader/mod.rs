@@ -15,6 +15,7 @@ mod failover;
 mod gateways;
 mod handover;
 mod hosts;
+mod image_index;
 mod image_wait;
 mod images;
 mod ledger;
@@ -40,6 +41,7 @@ mod slow_replicas;
 mod snapshot_groups;
 mod snapshots;
 mod space_status;
+mod spreading;
 mod status;
 mod summary;
 mod telemetry;
@@ -183,6 +185,8 @@ impl Leader {
     pub fn handle_applied(&mut self, now: Timestamp, state: &ClusterState, command: &Command, applied: Applied) {
         self.gate.record_state_change(state);
         self.witnesses.record_command(command);
+        applied.changes.iter().for_each(|change| self.servers.images.update_volume(now, state, change.volume_id));
+        self.volumes.mark_volumes_dirty(images::find_next_spreading_clone(state, &self.servers, command));
         if applied.is_resumed {
             self.gate.remove_lock();
         }

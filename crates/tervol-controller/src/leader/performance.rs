@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tervol_protocol::{DelayCause, PerformanceReport, ServerId, Timestamp, TrafficLoad, VolumeId};
 
-use self::comparison::{Measurements, have_disk_queues, is_disk_cause};
+use self::comparison::{Measurements, is_disk_cause};
 use self::evidence::{SlowReport, SlowServers};
 use self::link_tests::LinkTests;
 use crate::{ClusterState, SlowDelay};
@@ -23,12 +23,16 @@ const COMPARED_RATE_DIVISOR: u64 = 4;
 const BUSY_FACTOR: u64 = 2;
 /// In bytes per second. Less is no reason to prefer another server.
 const MIN_BUSY_RATE: u64 = 1 << 20;
+/// A server whose timers are this late on average waits for its processor.
+const MIN_CONTENTION_DELAY: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 struct ServerPerformance {
     measurements: Measurements,
     /// `None` once the report has expired.
     reported_at: Option<Timestamp>,
+    /// The last report with at least `MIN_CONTENTION_DELAY`.
+    contended_at: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -57,6 +61,9 @@ impl PerformanceTable {
         let server = self.servers.entry(server_id).or_default();
         server.measurements.record_report(report.clone());
         server.reported_at = Some(now);
+        if report.delays[DelayCause::Processor].is_some_and(|delay| delay.mean >= MIN_CONTENTION_DELAY) {
+            server.contended_at = Some(now);
+        }
         if let Some(rate) = report.tested_link_rate {
             self.link_tests.record_result(server_id, rate);
         }
@@ -84,7 +91,7 @@ impl PerformanceTable {
         let is_overloaded_disk = |delay: SlowDelay| {
             is_disk_cause(delay.cause)
                 && (!measurements.has_known_headroom(&peers, delay.cause)
-                    || is_guest_throttled && (have_disk_queues(&peers, delay) || !is_outperformed(delay)))
+                    || is_guest_throttled && !is_outperformed(delay))
         };
         let delay = delay.filter(|delay| self.slow_servers.is_suspected(server_id) || !is_overloaded_disk(*delay));
         let Some(delay) = delay else {
@@ -130,6 +137,17 @@ impl PerformanceTable {
 
     pub fn is_slow(&self, server_id: ServerId) -> bool {
         self.slow_servers.find_cause(server_id).is_some()
+    }
+
+    pub fn has_processor_contention(&self, now: Timestamp, server_id: ServerId) -> bool {
+        let contended_at = self.servers.get(&server_id).and_then(|server| server.contended_at);
+        contended_at.is_some_and(|time| now - time <= REPORT_LIFETIME)
+    }
+
+    /// Returns whether both servers have traffic, and requests take at least as long on `server_id`.
+    pub fn has_delays_as_long(&self, server_id: ServerId, other_id: ServerId) -> bool {
+        let measurements = self.find_measurements(server_id).zip(self.find_measurements(other_id));
+        measurements.is_some_and(|(server, other)| server.sum_delays() >= other.sum_delays())
     }
 
     /// Returns whether the server carries much more guest traffic than the mean.

@@ -124,7 +124,7 @@ pub(super) fn choose_server(
     servers: &ServerTable,
     request: &PlacementRequest,
 ) -> Result<ServerId, String> {
-    let image_servers = request.image.iter().flat_map(|image| image.sample_servers());
+    let image_servers = request.image.iter().flat_map(|image| image.list_servers());
     let mut best = image_servers.filter_map(|server_id| compute_cost(state, servers, request, server_id).ok()).min();
     let mut sample_count = 0;
     let mut rejections = Rejections::default();

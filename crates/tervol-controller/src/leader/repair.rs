@@ -354,7 +354,7 @@ pub(super) fn find_replacement_server(
     let request = PlacementRequest {
         size_bytes: view.config.size_bytes,
         compute_demand: &|server_id| compute_demand(view, server_id),
-        image: Image::find_inheritable(view.state, view.record),
+        image: Image::find_inheritable(view.state, view.servers, view.record),
         is_replacement: true,
         occupied_servers: &occupied_servers,
         retained_servers,

@@ -10,6 +10,7 @@ use tervol_protocol::{
     ServerId, Timestamp, VolumeId, VolumeReport,
 };
 
+use super::image_index::ImageIndex;
 use super::ledger::SpaceAccount;
 use super::outbox::Outbox;
 use super::performance::PerformanceTable;
@@ -122,6 +123,7 @@ pub(super) struct ServerTable {
     /// Sorted by key.
     observations: IndexMap<ServerId, ServerObservation, FxBuildHasher>,
     pub performance: PerformanceTable,
+    pub images: ImageIndex,
     pub settled_racks: super::racks::SettledRacks,
     /// The value at the last sweep.
     free_bytes_per_replica: u64,
@@ -151,6 +153,7 @@ impl ServerTable {
             next_outage_record_at: now + timeouts.failure,
             observations,
             performance: PerformanceTable::new(now, state),
+            images: ImageIndex::new(now, state),
             settled_racks: Default::default(),
             free_bytes_per_replica: 0,
             mass_outage_at: None,

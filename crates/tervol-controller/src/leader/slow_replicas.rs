@@ -33,8 +33,12 @@ impl SlowReplicaPolicy {
     pub fn find_election_cause(&mut self, view: &VolumeView) -> Option<ElectionCause> {
         let primary = view.config.find_primary_location()?;
         let cause = view.servers.performance.slow_servers.find_cause(primary.server_id)?;
-        let has_successor = iter_candidates(view).any(|backup| !view.is_slow(backup));
-        if !has_successor || count_prompt_members(view) < 2 || !view.has_passed(self.next_election_at) {
+        if count_prompt_members(view) < 2 || !view.has_passed(self.next_election_at) {
+            return None;
+        }
+        let is_as_busy = |server_id| view.servers.performance.has_delays_as_long(server_id, primary.server_id);
+        if iter_candidates(view).all(|backup| view.is_slow(backup) || is_as_busy(backup.server_id)) {
+            view.has_passed(view.now + view.timeouts.retry_interval);
             return None;
         }
         if view.now - self.next_election_at > BACKOFF_RESET_DELAY {

@@ -116,7 +116,7 @@ impl GroupGoal {
                 validate_volume_names(names.values())?;
                 let name = &members[0].1.name;
                 let goals =
-                    names.into_iter().map(|(source, clone)| (clone, CloneGoal::new(state, source, name.clone())));
+                    names.into_iter().map(|(source, clone)| (clone, CloneGoal::new(cluster, source, name.clone())));
                 Ok((Self::Clones { goals: goals.collect(), token }, name.clone()))
             }
         }

@@ -10,8 +10,9 @@ use super::admin::Step;
 use super::images::Image;
 use super::ledger::Demand;
 use super::outbox::Outbox;
-use super::placement::{PlacementRequest, Rejection, Rejections, check_server};
+use super::placement::{PlacementRequest, Rejection, Rejections, check_server, mix_bits};
 use super::servers::Resource;
+use super::spreading::{count_pending_replicas, is_spreading_awaited};
 use super::view::{ClusterView, VolumeView};
 use crate::state::{CloneCommand, SnapshotCommand, SnapshotCommandKind, SnapshotRecord};
 use crate::{ClusterState, Command, VolumeRecord};
@@ -76,22 +77,25 @@ pub(super) struct CloneGoal {
     pub snapshot_name: String,
     /// The origin at the time of the request. An error matters only if no earlier attempt has created the clone.
     origin: Result<CloneOrigin, ApiError>,
+    request_time: Timestamp,
 }
 
 impl CloneGoal {
-    pub fn new(state: &ClusterState, source_name: String, snapshot_name: String) -> Self {
-        let source =
-            state.find_volume(&source_name).ok_or_else(|| ApiError::UnknownVolume { name: source_name.clone() });
+    pub fn new(cluster: ClusterView, source_name: String, snapshot_name: String) -> Self {
+        let source = cluster
+            .state
+            .find_volume(&source_name)
+            .ok_or_else(|| ApiError::UnknownVolume { name: source_name.clone() });
         let origin = source.and_then(|source| {
             Ok(CloneOrigin { volume_id: source.config.volume_id, snapshot_id: source.get_snapshot(&snapshot_name)?.id })
         });
-        Self { source_name, snapshot_name, origin }
+        Self { source_name, snapshot_name, origin, request_time: cluster.now }
     }
 }
 
 /// Returns the servers of a new clone of `source`, and how many of the first ones have `image` and become members. An
 /// absent server of the source fills up the three, because it probably has the image when it returns.
-fn choose_clone_servers(source: &VolumeView, image: Image) -> Result<(Vec<ServerId>, usize), Rejections> {
+fn choose_clone_servers(source: &VolumeView, image: Image, seed: u64) -> Result<(Vec<ServerId>, usize), Rejections> {
     let config = source.config;
     let is_in_sync = |replica_id| config.find_member(replica_id).is_some_and(|member| source.is_in_sync(member));
     let absent_locations = config.iter_locations().filter(|location| !is_in_sync(location.replica_id));
@@ -103,13 +107,16 @@ fn choose_clone_servers(source: &VolumeView, image: Image) -> Result<(Vec<Server
         };
         check_server(source.state, source.servers, &request, server_id)
     };
-    let mut holder_ids = image.sample_servers();
+    let mut holder_ids = image.list_servers();
     holder_ids.retain(|server_id| !absent_ids.contains(server_id) && image.is_held_by(*server_id));
     let mut chosen_ids = Vec::new();
     for _ in 0..REPLICA_COUNT {
-        let candidates = holder_ids.iter().filter_map(|id| Some((check_candidate(&chosen_ids, *id).ok()?, *id)));
+        let candidates = holder_ids.iter().filter_map(|&id| {
+            let clone_count = image.count_clones(id) + count_pending_replicas(source, id);
+            Some((check_candidate(&chosen_ids, id).ok()?, clone_count, mix_bits(id.0 ^ seed), id))
+        });
         let best = candidates.min();
-        chosen_ids.extend(best.map(|(_, server_id)| server_id));
+        chosen_ids.extend(best.map(|(.., server_id)| server_id));
     }
     let member_count = chosen_ids.len();
     if member_count < 2 {
@@ -212,8 +219,9 @@ pub(super) fn place_clone(cluster: ClusterView, goal: &CloneGoal, name: &str, to
         return Err(ApiError::PlacementImpossible { name: name.into(), reason });
     }
     let view = cluster.build_view(source);
-    let image = Image::new(cluster.state, origin.volume_id, origin.snapshot_id);
-    let (servers, member_count) = match choose_clone_servers(&view, image) {
+    let image = Image::new(cluster.state, cluster.servers, origin.volume_id, origin.snapshot_id);
+    let (servers, member_count) = match choose_clone_servers(&view, image, token) {
+        Ok((servers, _)) if is_spreading_awaited(&view, image, &servers, goal.request_time) => return Ok(Step::Wait),
         Ok(placement) => placement,
         Err(_) if view.count_in_sync() < 2 => return Ok(Step::Wait),
         Err(rejections) => {

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 mod handoffs;
-mod retries;
+pub mod retries;
 
 use tervol_api::{ApiError, CreateVolumeRequest, RebuildLimits, VerifyResult};
 use tervol_controller::{AdminReply, AdminRequest};

@@ -153,6 +153,33 @@ fn suspect_a_throttling_disk_only_while_its_peers_have_no_queue() {
 }
 
 #[test]
+fn suspect_no_server_while_its_peers_have_queues_for_any_resource() {
+    for cause in [DelayCause::DiskRead, DelayCause::Processor] {
+        for (initial_delay_milliseconds, is_suspected) in [(1, false), (10, true)] {
+            let (mut fixture, [primary, ..]) = Fixture::with_volume(4);
+            let measure = |delay_milliseconds, rate| Measurement { cause, delay_milliseconds, rate };
+            send_reports(&mut fixture, 1, |_| measure(initial_delay_milliseconds, 8 * RATE));
+            send_reports(&mut fixture, 10, |id| measure(if id == primary { 80 } else { 10 }, RATE));
+            assert_eq!(get_details(&fixture, primary).status.is_slow, is_suspected, "cause={cause}");
+        }
+    }
+}
+
+#[test]
+fn move_the_primary_of_a_flagged_server_only_to_a_faster_one() {
+    let (mut fixture, [_, backup, _]) = Fixture::with_volume(3);
+    fixture.is_seal_automatic = true;
+    report_burst(&mut fixture);
+    report_slow_servers(&mut fixture, 35, &[backup]);
+    send_reports(&mut fixture, 5, |_| SLOW);
+    crate::admin::retries::start_handover_election(&mut fixture, backup, 1);
+    send_reports(&mut fixture, 5, |_| SLOW);
+    assert_eq!(fixture.find_primary(), Some(backup));
+    report_slow_servers(&mut fixture, 2, &[backup]);
+    assert_ne!(fixture.find_primary(), Some(backup));
+}
+
+#[test]
 fn cap_the_share_of_slow_servers() {
     let mut fixture = Fixture::new(40);
     (0..80).for_each(|index| drop(fixture.create_volume(&format!("volume-{index}")).unwrap()));

@@ -42,7 +42,10 @@ impl Connection {
     /// Returns the segments since the previous call.
     pub fn take_segment_counts(&mut self) -> SegmentCounts {
         let info = get_tcp_info(self.transfer.get_socket());
-        let total = SegmentCounts { sent_count: info.tcpi_data_segs_out, retransmitted_count: info.tcpi_total_retrans };
+        // A peer that lacks CPU time acknowledges late. It reports the resulting retransmissions as duplicates (DSACK).
+        let lost_count = info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups);
+        let retransmitted_count = lost_count.max(self.reported_segments.retransmitted_count);
+        let total = SegmentCounts { sent_count: info.tcpi_data_segs_out, retransmitted_count };
         let previous = std::mem::replace(&mut self.reported_segments, total);
         SegmentCounts {
             sent_count: total.sent_count.wrapping_sub(previous.sent_count),

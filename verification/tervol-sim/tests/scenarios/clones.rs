@@ -13,6 +13,8 @@ define_tests!(
     rebuild_siblings_of_a_stuck_clone,
     share_image_of_grandparent,
     spread_clones_over_all_servers,
+    spread_image_ahead_of_its_clones,
+    create_clones_while_copies_of_the_image_fail,
     flatten_clone_across_a_power_loss,
     release_overwritten_image,
 );
@@ -134,6 +136,38 @@ fn spread_clones_over_all_servers(seed: u64) -> Outcome {
         let received_bytes = simulation.get_server_counters(server).base_lane_bytes_received;
         assert!(received_bytes < 2 * IMAGE_BYTES, "seed={seed} server={server} received_bytes={received_bytes}");
     }
+    simulation.finish().map(drop)
+}
+
+fn spread_image_ahead_of_its_clones(seed: u64) -> Outcome {
+    let (mut simulation, _) = start_clones(SimulationConfig { server_count: 15, ..SimulationConfig::new(seed) }, 0)?;
+    let clones = (0..60).map(|_| simulation.clone_volume(0, "image")).collect::<Outcome<Vec<_>>>()?;
+    let count_clones =
+        |server| clones.iter().filter(|clone| simulation.list_members(**clone).contains(&server)).count();
+    // The share is 15. A server whose copy ends last gets only one replica of each further clone.
+    let clone_counts: Vec<_> = (0..15).map(count_clones).filter(|count| *count > 0).collect();
+    assert!(
+        clone_counts.len() == 12 && clone_counts.iter().all(|count| *count <= 20),
+        "seed={seed} clone_counts={clone_counts:?}"
+    );
+    let event_counts =
+        ["controller.move_started", "controller.election_started"].map(|name| simulation.get_count(name));
+    assert_eq!(event_counts, [9, 0], "seed={seed}");
+    simulation.check_history()
+}
+
+/// All clones together wait for the copies once. A target then fails.
+fn create_clones_while_copies_of_the_image_fail(seed: u64) -> Outcome {
+    let (mut simulation, servers) =
+        start_clones(SimulationConfig { server_count: 6, ..SimulationConfig::new(seed) }, 0)?;
+    let rule = simulation.add_rule(RuleAction::Drop, |envelope| envelope.get_kind() == MessageKind::BaseChunk);
+    let start_time = simulation.get_time();
+    (0..20).try_for_each(|_| simulation.clone_volume(0, "image").map(drop))?;
+    let duration = simulation.get_time() - start_time;
+    assert!((9..13).contains(&duration.as_secs()), "seed={seed} duration={duration:?}");
+    let target = (0..6).find(|server| !servers.contains(server)).expect("three servers lack the source");
+    simulation.restart_server(target, CrashKind::PowerLoss);
+    simulation.disable_rule(rule);
     simulation.finish().map(drop)
 }
 

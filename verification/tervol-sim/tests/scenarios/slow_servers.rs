@@ -13,6 +13,7 @@ define_tests!(
     replace_a_slow_learner,
     change_nothing_when_all_servers_are_slow,
     keep_a_slow_backup_without_a_spare,
+    keep_a_late_primary_while_all_members_wait_for_processors,
     back_off_when_every_primary_is_slow
 );
 
@@ -123,6 +124,19 @@ fn change_nothing_when_all_servers_are_slow(seed: u64) -> Outcome {
     let events = simulation.get_cluster_state().get_events();
     assert_eq!(events.iter().find(|event| event.detail.contains("cause=")), None);
     assert_eq!(simulation.get_volume_config(0).members, expected);
+    simulation.finish().map(drop)
+}
+
+fn keep_a_late_primary_while_all_members_wait_for_processors(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, ..]) = start_loaded_cluster(seed, 3)?;
+    (0..3).for_each(|server| simulation.slow_server(server, Slowdown::Processor));
+    for (pause_duration, expected_election_count) in [(SECOND * 7 / 10, 0), (3 * SECOND, 1)] {
+        simulation.run_steady_load(client, 2 * LIGHT_REQUEST_INTERVAL, 2 * SECOND)?;
+        simulation.pause_node(tervol_sim::Address::Server(a));
+        simulation.run_steady_load(client, 2 * LIGHT_REQUEST_INTERVAL, pause_duration)?;
+        simulation.resume_node(tervol_sim::Address::Server(a));
+        assert_eq!(simulation.get_count("controller.election_started"), expected_election_count, "seed={seed}");
+    }
     simulation.finish().map(drop)
 }
 

@@ -138,7 +138,7 @@ impl Leader {
             }
             AdminRequest::CloneVolume { source_name, request: CloneRequest { name, snapshot, idempotency_token } } => {
                 validate_name(&name)?;
-                let content = InitialContent::Clone(CloneGoal::new(state, source_name, snapshot));
+                let content = InitialContent::Clone(CloneGoal::new(cluster, source_name, snapshot));
                 (Goal::Create { content, token: idempotency_token.unwrap_or(request_id) }, name)
             }
             AdminRequest::ChangeSnapshots { name, kind, request } => {

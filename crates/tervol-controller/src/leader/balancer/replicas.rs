@@ -196,7 +196,7 @@ fn build_move(
     let request = PlacementRequest {
         size_bytes: target.added_size_bytes + view.config.size_bytes,
         compute_demand: &|_| Demand { copy_bytes: target.added_bytes + copy_bytes, ..Demand::default() },
-        image: Image::find_inheritable(view.state, view.record),
+        image: Image::find_inheritable(view.state, view.servers, view.record),
         is_replacement: false,
         occupied_servers: &occupied_servers,
         retained_servers: &retained_servers,

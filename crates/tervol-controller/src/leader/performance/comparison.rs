@@ -2,6 +2,7 @@
 //!
 //! A delay is slow if it is several times both the peers' current delay and a delay at which the server or a peer has
 //! carried the same load. The first excludes a cluster that is busy everywhere, the second a server that is only busier.
+//! The excess must also outweigh the peers' own queues, for whatever resource: among busy servers, delays differ by chance.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,8 +23,8 @@ const MIN_TOTAL_EXCESS_DELAY: Duration = Duration::from_millis(25);
 const BASE_LANE_WEIGHT: u64 = 8;
 /// Loads that differ by less than this fraction count as equal.
 const RATE_TOLERANCE_DIVISOR: u64 = 16;
-/// A store keeps 10 ms of work in its device, so at this delay requests also wait in the store.
-const QUEUED_DISK_DELAY: Duration = Duration::from_millis(25);
+/// A server that adds this multiple of its peers' whole delay is slow however busy they are.
+const MAX_QUEUE_LENGTH: f64 = 16.0;
 const LOAD_LEVELS_PER_DOUBLING: u8 = 4;
 
 /// A server's last report, and the least delay that it has reported at each level of load.
@@ -57,13 +58,27 @@ impl Measurements {
         self.report = report;
     }
 
+    pub fn sum_delays(&self) -> Duration {
+        self.report.delays.values().flatten().map(|delay| delay.mean).sum()
+    }
+
+    /// Returns the time that a request waits, as a multiple of the time that it takes without any queue.
+    fn estimate_queue_length(&self) -> f64 {
+        let measured_delays = self.min_delays.iter().filter(|(cause, _)| self.report.delays[*cause].is_some());
+        let service_time: Duration = measured_delays.filter_map(|(_, delays)| delays.values().min()).sum();
+        (self.sum_delays() - service_time).div_duration_f64(service_time.max(MIN_EXCESS_DELAY))
+    }
+
     /// Returns the slow delay that best explains the last report, if any is slow.
     pub fn find_slow_delay(&self, peers: &[&Self]) -> Option<SlowDelay> {
         let peer_delays = EnumMap::from_fn(|cause: DelayCause| {
             find_upper_median(peers.iter().filter_map(|peer| Some(peer.report.delays[cause]?.mean)))
         });
+        let mut queue_lengths: Vec<_> = peers.iter().map(|peer| peer.estimate_queue_length()).collect();
+        queue_lengths.sort_by(f64::total_cmp);
+        let queue_length = queue_lengths.get(peers.len() / 2)?.clamp(1.0, MAX_QUEUE_LENGTH);
         // Less would not double the latency of a request.
-        let min_excess = peer_delays.values().flatten().sum::<Duration>().max(MIN_EXCESS_DELAY);
+        let min_excess = peer_delays.values().flatten().sum::<Duration>().max(MIN_EXCESS_DELAY).mul_f64(queue_length);
         let comparisons = self.report.delays.into_iter().filter_map(|(cause, delay)| {
             Some(SlowDelay { cause, delay: delay?.mean, peer_delay: peer_delays[cause]? })
         });
@@ -72,7 +87,7 @@ impl Measurements {
             let sample_count = self.report.delays[cause].map_or(0, |delay| delay.sample_count);
             (excess > min_excess || cause == DelayCause::PacketLoss && excess > MAX_TOLERATED_LOSS_DELAY)
                 && excess.saturating_mul(sample_count) > MIN_TOTAL_EXCESS_DELAY
-                && delay / SLOWNESS_FACTOR.max(compute_disk_inflation(peers, cause) / SLOWNESS_FACTOR) > peer_delay
+                && delay / SLOWNESS_FACTOR > peer_delay
                 && self.find_attainable_delay(peers, cause).is_some_and(|min_delay| delay / SLOWNESS_FACTOR > min_delay)
         };
         // A late process lengthens every other delay, and a loss lengthens the round trip.
@@ -109,21 +124,6 @@ impl Measurements {
         let propagation_delay = self.min_delays[cause].values().min().filter(|_| cause == DelayCause::Link);
         Some(min_delay.max(propagation_delay.copied().unwrap_or_default()))
     }
-}
-
-/// Returns whether requests typically queue at the disks of `peers`. Their rate then shows no spare capacity.
-pub(super) fn have_disk_queues(peers: &[&Measurements], slow: SlowDelay) -> bool {
-    slow.peer_delay > QUEUED_DISK_DELAY && compute_disk_inflation(peers, slow.cause) > 1
-}
-
-/// Returns the factor by which the disk delays of the peers typically exceed their own lowest. Among saturated disks, the lengths
-/// of the queues say little about their speeds.
-fn compute_disk_inflation(peers: &[&Measurements], cause: DelayCause) -> u32 {
-    let factors = peers.iter().filter(|_| is_disk_cause(cause)).filter_map(|peer| {
-        let min_delay = peer.min_delays[cause].values().min()?;
-        Some(peer.report.delays[cause]?.mean.div_duration_f64(*min_delay) as u32)
-    });
-    find_upper_median(factors).unwrap_or(1)
 }
 
 fn find_upper_median<Value: Copy + Ord>(values: impl Iterator<Item = Value>) -> Option<Value> {

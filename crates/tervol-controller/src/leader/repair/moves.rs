@@ -6,15 +6,13 @@ use super::{
     MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, build_session_end,
     is_kept_for_operator, is_learner_usable,
 };
-use crate::leader::claims::compute_demand;
 use crate::leader::handover::find_required_target;
 use crate::leader::hosts::is_same_host;
-use crate::leader::images::Image;
-use crate::leader::placement::{PlacementRequest, check_server, choose_server, count_rack_peers};
 use crate::leader::servers::Resource;
+use crate::leader::spreading::choose_spreading_move;
 use crate::leader::view::VolumeView;
 use crate::{Command, MoveCause};
-use tervol_api::{ServerMode, SpaceLevel};
+use tervol_api::ServerMode;
 
 impl Repair {
     /// Decides for a volume that has at least three in-sync replicas.
@@ -28,7 +26,11 @@ impl Repair {
                 Some((member, cause)) => self.start_move(view, member, cause),
                 None => {
                     *self = Self::default();
-                    crate::leader::racks::separate_racks(view).or_else(|| spread_clone(view))
+                    crate::leader::racks::separate_racks(view).or_else(|| {
+                        let (member, server_id) = choose_spreading_move(view)?;
+                        let command = build_move(view, member, server_id, MoveCause::Crowded);
+                        Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
+                    })
                 }
             },
         }
@@ -161,35 +163,6 @@ impl Repair {
         self.placement_error = None;
         server_id.filter(|server_id| !view.servers.performance.is_slow(*server_id))
     }
-}
-
-/// Moves a member of a clone away from a server that has too many of its siblings.
-fn spread_clone(view: &VolumeView) -> Option<RepairStep> {
-    let config = view.config;
-    let is_movable =
-        view.record.is_settled() && view.iter_voters().all(|voter| view.get_mode(voter).allows_primaries());
-    let image = Image::find_inheritable(view.state, view.record).filter(|_| is_movable)?;
-    let member = image.find_crowded_member(view.record)?;
-    let occupied_servers: Vec<_> = config.iter_locations().map(|location| location.server_id).collect();
-    let retained_servers: Vec<_> = occupied_servers.iter().copied().filter(|id| *id != member.server_id).collect();
-    let request = PlacementRequest {
-        compute_demand: &|server_id| compute_demand(view, server_id),
-        image: Some(image),
-        retained_servers: &retained_servers,
-        ..PlacementRequest::for_new_volume(config.size_bytes, &occupied_servers, config.revision.0)
-    };
-    let server_id = choose_server(view.state, view.servers, &request).ok()?;
-    let penalties = check_server(view.state, view.servers, &request, server_id).ok()?;
-    let pending_count = view.servers.get_observation(server_id).get_reserved_count(Resource::Replica);
-    if penalties.space_level > SpaceLevel::Normal
-        || penalties.is_slow
-        || penalties.rack_peer_count > count_rack_peers(view.state, &retained_servers, member.server_id)
-        || !image.is_move_useful(member.server_id, server_id, pending_count as usize)
-    {
-        return None;
-    }
-    let command = build_move(view, member, server_id, MoveCause::Crowded);
-    Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
 }
 
 pub(super) fn is_flagged(view: &VolumeView, location: &ReplicaLocation) -> bool {

@@ -12,8 +12,8 @@ use crate::leader::view::VolumeView;
 impl VolumeReconciler {
     /// Returns the copies from which the candidate could inherit its image once they are complete, in their order.
     pub fn list_image_copies(&self, view: &VolumeView, candidate: &Candidate) -> Vec<ImageCopy> {
-        let image =
-            Image::find_inheritable(view.state, view.record).filter(|image| !image.is_held_by(candidate.target));
+        let image = Image::find_inheritable(view.state, view.servers, view.record)
+            .filter(|image| !image.is_held_by(candidate.target));
         let learners =
             image.iter().flat_map(|image| image.list_earlier_learners(candidate.target, Some(candidate.replica_id)));
         let observe_copy = |(record, replica_id): (&VolumeRecord, ReplicaId)| {

@@ -11,7 +11,7 @@ fn build_handover(fixture: &Fixture, target: ServerId, token: u64) -> AdminReque
     AdminRequest::SetPrimary { name: "db".into(), server }.with_token(Some(token))
 }
 
-fn start_handover_election(fixture: &mut Fixture, target: ServerId, token: u64) {
+pub fn start_handover_election(fixture: &mut Fixture, target: ServerId, token: u64) {
     fixture.submit(build_handover(fixture, target, token)).unwrap();
     assert!(fixture.core.poll_admin_reply().is_none());
     let VolumeConfig { volume_id, epoch, .. } = fixture.get_config();
