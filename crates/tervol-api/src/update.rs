@@ -27,6 +27,9 @@ pub struct AttachRequest {
     /// request lifts the fence of `gateway`.
     #[serde(default)]
     pub is_token_only: bool,
+    /// Whether to return a required token that `gateway` already has, instead of ending it. It needs `is_token_only`, without force.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_token: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -259,6 +259,8 @@ pub struct VolumeQuery {
     pub health: Option<Health>,
     /// The volumes whose names contain this text, ignoring case.
     pub search: Option<String>,
+    /// The volumes that have a snapshot of this name.
+    pub snapshot: Option<String>,
     /// The volumes whose names are greater than this one.
     pub after: String,
     /// 100 by default, and at most 1,000.
@@ -267,6 +269,6 @@ pub struct VolumeQuery {
 
 impl Default for VolumeQuery {
     fn default() -> Self {
-        Self { server: None, health: None, search: None, after: String::new(), limit: 100 }
+        Self { server: None, health: None, search: None, snapshot: None, after: String::new(), limit: 100 }
     }
 }

@@ -2,6 +2,7 @@
 
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
+use tervol_protocol::ExportName;
 
 use super::{ApiClient, ClientError, format_volume_path};
 use crate::{
@@ -78,6 +79,16 @@ impl ApiClient {
     pub async fn detach_volume(&self, name: &str, is_forced: bool) -> UpdateResult {
         self.update_volume(Method::DELETE, name, "/attachment", |request| request.query(&[("is_forced", is_forced)]))
             .await
+    }
+
+    /// Has no effect if another gateway holds the volume, or if it has a later token than the one in `volume`.
+    pub async fn detach_gateway(&self, volume: &VolumeStatus, gateway: &str, is_forced: bool) -> UpdateResult {
+        let token = volume.token.as_ref().and_then(|token| token.export_name.parse::<ExportName>().ok()?.find_token());
+        let ids = [("volume_id", Some(volume.volume_id.0)), ("token_id", token.map(|token| token.revision.0))];
+        self.send_with_token(Method::DELETE, &format_volume_path(&volume.name, "/attachment")?, |request| {
+            request.query(&ids).query(&[("gateway", gateway)]).query(&[("is_forced", is_forced)])
+        })
+        .await
     }
 
     pub async fn start_handoff(&self, name: &str, gateway: &str) -> UpdateResult {

@@ -12,7 +12,7 @@ impl StatusReader<'_> {
     pub fn search_volumes(&self, query: &VolumeQuery) -> Result<(VolumePage, usize), ApiError> {
         let mut records: Vec<&VolumeRecord> = match &query.server {
             None if let Some(tenant) = self.tenant => self.state.iter_tenant_volumes(tenant).collect(),
-            None if query.search.is_none() && query.health.is_none() => {
+            None if query.search.is_none() && query.health.is_none() && query.snapshot.is_none() => {
                 return Ok((self.list_volumes(&query.after, query.limit), self.state.count_live_volumes()));
             }
             None => self.state.iter_volumes_after("").collect(),
@@ -25,6 +25,9 @@ impl StatusReader<'_> {
         records.retain(|record| self.tenant.is_none_or(|tenant| record.is_owned_by(tenant)));
         if let Some(substring) = query.search.as_ref().map(|text| text.trim().to_ascii_lowercase()) {
             records.retain(|record| record.config.name.to_ascii_lowercase().contains(&substring));
+        }
+        if let Some(name) = &query.snapshot {
+            records.retain(|record| record.registry.snapshots.iter().any(|snapshot| snapshot.name == *name));
         }
         if let Some(expected) = query.health {
             let healths = self.collect_indexed_healths();

@@ -77,7 +77,9 @@ impl ClusterState {
     /// A mistyped gateway name would otherwise lock the guest out of its volume, and with force fence it.
     pub(crate) fn validate_gateway(&self, name: &str, update: &VolumeUpdate) -> Result<(), ApiError> {
         match update {
-            VolumeUpdate::Attach { gateway, .. } | VolumeUpdate::SetHandoff { gateway: Some(gateway) }
+            VolumeUpdate::Attach { gateway, .. }
+            | VolumeUpdate::EnsureToken { gateway }
+            | VolumeUpdate::SetHandoff { gateway: Some(gateway) }
                 if !self.is_granted(GatewayId::from_name(gateway), name) =>
             {
                 Err(ApiError::NotGranted { name: name.into(), gateway: gateway.clone() })

@@ -73,6 +73,22 @@ pub enum VolumeUpdate {
     /// Has the effect of the destination's first write.
     #[n(12)]
     CompleteHandoff,
+    /// `Attach` with `is_token_only` and without force, but it has no effect if `gateway` has a required token.
+    #[n(21)]
+    EnsureToken {
+        #[n(0)]
+        gateway: String,
+    },
+    /// `Detach`, but it has no effect if another gateway holds the volume, or if its token is not `token_id`.
+    #[n(22)]
+    DetachGateway {
+        #[n(0)]
+        gateway: String,
+        #[n(1)]
+        token_id: Option<u64>,
+        #[n(2)]
+        is_forced: bool,
+    },
 }
 
 impl VolumeRecord {
@@ -98,6 +114,11 @@ impl VolumeRecord {
     pub(super) fn is_held_by_other(&self, gateway_id: GatewayId) -> bool {
         self.config.attachment.is_some_and(|holder| holder.gateway_id != gateway_id)
             || self.find_reserved_id().is_some_and(|reserved_id| reserved_id != gateway_id)
+    }
+
+    fn has_other_writer(&self, gateway: &str, token_id: Option<u64>) -> bool {
+        self.is_held_by_other(GatewayId::from_name(gateway))
+            || self.config.writer.token.is_some_and(|issued| Some(issued.token.revision.0) != token_id)
     }
 
     fn can_source_resume(&self) -> bool {
@@ -143,6 +164,16 @@ impl VolumeRecord {
                 }
                 if is_token_only && !config.writer.processes.is_empty() && !is_forced {
                     return Err(ApiError::VolumeInUse { name });
+                }
+            }
+            VolumeUpdate::EnsureToken { ref gateway } => {
+                let gateway = gateway.clone();
+                self.validate_update(&VolumeUpdate::Attach { gateway, is_forced: false, is_token_only: true })?;
+            }
+            VolumeUpdate::DetachGateway { ref gateway, token_id, is_forced } => {
+                identify_gateway(gateway)?;
+                if !self.has_other_writer(gateway, token_id) {
+                    self.validate_update(&VolumeUpdate::Detach { is_forced })?;
                 }
             }
             VolumeUpdate::CompleteHandoff => {
@@ -249,7 +280,17 @@ impl Transaction<'_> {
                 self.complete_handoff(&mut record);
                 return self.publish_with_fences(record);
             }
-            VolumeUpdate::Detach { is_forced } => {
+            VolumeUpdate::EnsureToken { gateway } => {
+                if record.config.writer.is_token_required() {
+                    return self.publish_volume(record);
+                }
+                self.reserve_volume(&mut record, gateway, false, true);
+                (EventKind::Attached, format!("reserved for gateway={gateway} keeps_token=true"))
+            }
+            VolumeUpdate::DetachGateway { gateway, token_id, .. } if record.has_other_writer(gateway, *token_id) => {
+                return self.publish_volume(record);
+            }
+            VolumeUpdate::Detach { is_forced } | VolumeUpdate::DetachGateway { is_forced, .. } => {
                 record.revoke_gateways(None);
                 (EventKind::Detached, format!("by the operator, is_forced={is_forced}"))
             }

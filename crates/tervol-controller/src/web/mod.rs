@@ -73,6 +73,7 @@ impl Page {
                 (VolumePage { volumes, next_after: Some(String::new()) }, reader.count_degraded_volumes())
             }
             None => reader.search_volumes(&VolumeQuery {
+                snapshot: None,
                 server: query.server.clone(),
                 health: query.health,
                 search: query.search.clone(),

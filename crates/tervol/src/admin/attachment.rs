@@ -63,7 +63,12 @@ impl AttachmentCommand {
             Self::Attach { name, gateway, force, token_only, format } => {
                 let gateway = gateway.map_or_else(|| client.get_default_gateway().map(str::to_owned), Ok)?;
                 format.check_gateway(client, &gateway)?;
-                let request = AttachRequest { gateway: gateway.clone(), is_forced: force, is_token_only: token_only };
+                let request = AttachRequest {
+                    gateway: gateway.clone(),
+                    is_forced: force,
+                    is_token_only: token_only,
+                    keeps_token: false,
+                };
                 let export_name = get_export_name(api.attach_volume(&name, &request).await?.token)?;
                 eprintln!("Attached {name} to {gateway}");
                 format.print_uri_or_name(client, &export_name, &gateway)

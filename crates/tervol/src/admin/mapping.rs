@@ -130,7 +130,7 @@ async fn map_volume(client: &Client, driver: &Driver, name: &str, gateway: &str,
             attachment.describe_gateway()
         );
     }
-    let request = AttachRequest { gateway: gateway.into(), is_forced, is_token_only: true };
+    let request = AttachRequest { gateway: gateway.into(), is_forced, is_token_only: true, keeps_token: false };
     let export_name = super::attachment::get_export_name(client.api.attach_volume(name, &request).await?.token)?;
     let result = Device::map_export(driver, &client.format_volume_uri(&export_name, Some(gateway))?);
     if result.is_err() {
@@ -167,14 +167,13 @@ async fn unmap_device(client: &Client, driver: &Driver, device: &Device, is_forc
 async fn detach_token(client: &Client, name: &str, export_name: &str) -> Result<()> {
     let start_time = Instant::now();
     loop {
-        let token = match client.api.get_volume(name).await {
-            Err(ClientError::Api(ApiError::UnknownVolume { .. })) => None,
-            result => result?.token,
+        let volume = match client.api.get_volume(name).await {
+            Err(ClientError::Api(ApiError::UnknownVolume { .. })) => return Ok(()),
+            result => result?,
         };
-        if token.is_none_or(|token| token.export_name != export_name) {
-            return Ok(());
-        }
-        match client.api.detach_volume(name, false).await {
+        let Some(token) = volume.token.as_ref().filter(|token| token.export_name == export_name) else { return Ok(()) };
+        let gateway = token.gateway.as_deref().context("the controllers have lost the grants of its gateway")?;
+        match client.api.detach_gateway(&volume, gateway, false).await {
             Err(ClientError::Api(ApiError::VolumeInUse { .. })) if start_time.elapsed() < RELEASE_TIMEOUT => {
                 tokio::time::sleep(POLL_INTERVAL).await
             }

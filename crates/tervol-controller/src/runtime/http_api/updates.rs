@@ -23,6 +23,10 @@ struct DetachQuery {
     /// Whether to fence a gateway that has clients or is gone.
     #[serde(default)]
     is_forced: bool,
+    /// Makes the request conditional: it has no effect if another gateway holds the volume, or if it has a token other than `token_id`.
+    gateway: Option<String>,
+    /// The last number of the token's export name. It needs `gateway`.
+    token_id: Option<u64>,
     /// If the volume has another ID, it counts as unknown. A retry then cannot reach a later volume of that name.
     volume_id: Option<u64>,
     /// Repeating a request with the same token has no effect.
@@ -69,6 +73,7 @@ async fn update_volume(
         update,
         VolumeUpdate::Attach { is_forced: true, .. }
             | VolumeUpdate::Detach { is_forced: true }
+            | VolumeUpdate::DetachGateway { is_forced: true, .. }
             | VolumeUpdate::CompleteHandoff
     );
     let request = build_update_request(&name, update, token);
@@ -209,10 +214,13 @@ async fn attach_volume(
     Query(query): Query<TokenQuery>,
     Json(request): Json<AttachRequest>,
 ) -> ApiResult {
-    let update = VolumeUpdate::Attach {
-        gateway: request.gateway,
-        is_forced: request.is_forced,
-        is_token_only: request.is_token_only,
+    let AttachRequest { gateway, is_forced, is_token_only, keeps_token } = request;
+    let update = match keeps_token {
+        false => VolumeUpdate::Attach { gateway, is_forced, is_token_only },
+        true if is_token_only && !is_forced => VolumeUpdate::EnsureToken { gateway },
+        true => Err(ApiError::MalformedRequest {
+            reason: "keeps_token needs is_token_only, and excludes is_forced".into(),
+        })?,
     };
     update_volume(context, name, update, query).await
 }
@@ -222,9 +230,13 @@ async fn attach_volume(
     delete, path = "/v1/volumes/{name}/attachment", params(DetachQuery), responses((status = OK, body = VolumeStatus))
 )]
 async fn detach_volume(context: SharedContext, name: Path<String>, Query(query): Query<DetachQuery>) -> ApiResult {
-    let update = VolumeUpdate::Detach { is_forced: query.is_forced };
-    let query = TokenQuery { volume_id: query.volume_id, idempotency_token: query.idempotency_token };
-    update_volume(context, name, update, query).await
+    let DetachQuery { is_forced, gateway, token_id, volume_id, idempotency_token } = query;
+    let update = match gateway {
+        Some(gateway) => VolumeUpdate::DetachGateway { gateway, token_id, is_forced },
+        None if token_id.is_none() => VolumeUpdate::Detach { is_forced },
+        None => Err(ApiError::MalformedRequest { reason: "token_id needs gateway".into() })?,
+    };
+    update_volume(context, name, update, TokenQuery { volume_id, idempotency_token }).await
 }
 
 /// Lets a second gateway read a volume, and take it over with its first write. Issues its `handoff_token`.

@@ -284,3 +284,33 @@ fn accept_cancellations_despite_fenced_source_of_previous_handoff() {
         assert_eq!(update_volume(&mut fixture, VolumeUpdate::CancelHandoff), Ok(()));
     }
 }
+
+#[test]
+fn keep_current_token_through_late_conditional_updates() {
+    let fixture = &mut create_fixture();
+    let find_token_id = |fixture: &Fixture| fixture.get_config().writer.token.map(|issued| issued.token.revision.0);
+    let ensure_token = |fixture: &mut Fixture, index| {
+        update_volume(fixture, VolumeUpdate::EnsureToken { gateway: format_gateway_name(index) })?;
+        Ok(find_token_id(fixture))
+    };
+    let detach_gateway = |fixture: &mut Fixture, index, token_id| {
+        let gateway = format_gateway_name(index);
+        update_volume(fixture, VolumeUpdate::DetachGateway { gateway, token_id, is_forced: true }).unwrap();
+        find_token_id(fixture)
+    };
+    let mut ended_tokens = vec![(1, None), (2, None)];
+    for index in [1, 2, 1, 1] {
+        let token_id = ensure_token(fixture, index).unwrap();
+        assert_eq!(ensure_token(fixture, index), Ok(token_id));
+        assert_eq!(ensure_token(fixture, 3), Err(ApiError::AttachedElsewhere { name: "db".into() }));
+        for (old_index, old_token_id) in &ended_tokens {
+            assert_ne!(*old_token_id, token_id);
+            assert_eq!(detach_gateway(fixture, *old_index, *old_token_id), token_id);
+        }
+        assert_eq!(detach_gateway(fixture, index, token_id), None);
+        ended_tokens.push((index, token_id));
+    }
+    let attachment = attach_gateway(fixture, 3).unwrap();
+    detach_gateway(fixture, 1, None);
+    assert_eq!(fixture.get_config().attachment, Some(attachment));
+}
