@@ -95,6 +95,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Snapshots above the store](snapshots.md)
 - [Snapshot groups](snapshot-groups.md)
 - [Block devices](block-devices.md)
+- [The CSI driver](csi-driver.md)
 - [The ledger of space](space-ledger.md)
 - [Review against specifications](specification-review.md)
 - [Tenants](tenants.md)

@@ -249,6 +249,24 @@ All are new, and on the page backups.
 | BK5 | `verify` names a damaged or missing object and its backups; a `restore` that needs it fails and deletes its volumes |
 | BK6 | Commands may run concurrently. `prune` skips a backup that is incomplete or being restored with write access, and nothing expires while backups fail |
 
+## Block devices and Kubernetes
+
+All are new.
+
+| ID | Promise | Page |
+|---|---|---|
+| BD1 | A mapped device's requests wait through a gateway's crash or restart, and unanswered ones are resent within 2 s of the reconnection | block-devices |
+| BD2 | I/O continues while the mapper is down, and a device grows online | block-devices |
+| BD3 | After `map --force`, the earlier device never writes again; `unmap` is refused while a device is in use, and writes its cached data | block-devices |
+| CS1 | Once a volume has moved, every write of the old pod fails, even if it still runs; a late or repeated call for the old node does not affect the new one | kubernetes, api |
+| CS2 | Every call can be repeated, also after the driver was killed in it | kubernetes |
+| CS3 | Only a volume without any data is formatted | kubernetes |
+| CS4 | A pod's I/O survives a server's failure, a restart of the gateway or the driver, and an expansion | kubernetes |
+| CS5 | A node that returns removes the devices of moved volumes | kubernetes |
+| CS6 | The driver touches only volumes with its prefix, and deletes a volume only after its snapshots | kubernetes |
+| EN1 | With dm-crypt under the servers no disk, and with LUKS no server, holds a guest's plain data | encryption |
+| EN2 | `blockdev-mirror` moves a running guest's disk to a volume | volumes |
+
 ## Operations
 
 | ID | Promise | Page |

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +20,9 @@ const RESEND_INTERVAL_MILLISECONDS: u32 = 2000;
 /// udev opens a device for a moment after each change.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Keeps this process from assigning an index between another thread's check and its use of that index.
+static INDEX_LOCK: Mutex<()> = Mutex::new(());
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Device {
     index: u32,
@@ -28,10 +32,20 @@ pub struct Device {
 impl Device {
     /// `uri` must have a token or IDs, because another process reconnects with it.
     pub fn map_export(driver: &Driver, uri: &str) -> Result<Self> {
+        Self::map_export_excluding(driver, uri, &[])
+    }
+
+    /// The device gets none of `excluded_names`, which are names like `nbd0`.
+    pub fn map_export_excluding(driver: &Driver, uri: &str, excluded_names: &[String]) -> Result<Self> {
         let client = NbdClient::connect(uri)?;
         let (socket, backend) = (client.get_socket(), format_backend(uri));
         let flags = client.get_flags_without_flush();
-        let index = driver.connect_device(&backend, socket.as_fd(), client.get_size_bytes(), flags)?;
+        let _lock = INDEX_LOCK.lock();
+        let is_free = |name: String| !excluded_names.contains(&name) && !is_device_connected(&name);
+        // The driver's own choice is better, because it cannot race with another process.
+        let needs_index = excluded_names.iter().any(|name| name.starts_with("nbd"));
+        let index = (0..).find(|index| is_free(format!("nbd{index}"))).filter(|_| needs_index);
+        let index = driver.connect_device(index, &backend, socket.as_fd(), client.get_size_bytes(), flags)?;
         let device = Self { index, uri: uri.into() };
         device.finish_setup().inspect_err(|_| _ = driver.disconnect_device(index))?;
         Ok(device)
@@ -62,6 +76,10 @@ impl Device {
         Self::find_device(self.index).as_ref() == Some(self)
     }
 
+    pub fn get_name(&self) -> String {
+        format!("nbd{}", self.index)
+    }
+
     pub fn get_path(&self) -> PathBuf {
         format!("/dev/nbd{}", self.index).into()
     }
@@ -85,6 +103,7 @@ impl Device {
     /// Unless `is_forced`, refuses a device that is mounted or open, and first writes its cached data.
     pub fn unmap_export(&self, driver: &Driver, is_forced: bool) -> Result<()> {
         let _claim = if is_forced { None } else { Some(self.claim_and_flush()?) };
+        let _lock = INDEX_LOCK.lock();
         if self.is_mapped() { driver.disconnect_device(self.index) } else { Ok(()) }
     }
 
@@ -102,6 +121,11 @@ impl Device {
         file.sync_all().with_context(|| format!("cannot write the cached data of {path:?}"))?;
         Ok(file)
     }
+}
+
+/// Also true for a device that another NBD client has connected.
+pub fn is_device_connected(name: &str) -> bool {
+    fs::exists(format!("/sys/block/{name}/pid")).unwrap_or(false)
 }
 
 /// An exclusive open fails only for other exclusive users, such as a file system.

@@ -7,6 +7,6 @@ mod device;
 mod mapper;
 mod netlink;
 
-pub use self::device::Device;
-pub use self::mapper::{is_mapper_running, run_mapper};
+pub use self::device::{Device, is_device_connected};
+pub use self::mapper::{EndedTokenPolicy, is_mapper_running, is_token_ended, run_mapper};
 pub use self::netlink::Driver;

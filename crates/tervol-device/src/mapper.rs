@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail};
 use neli::consts::socket::Msg;
 use rustix::io::Errno;
 use tervol_nbd::client::ClientError;
+use tervol_protocol::{AttachError, ExportName};
 
 use crate::{Device, Driver};
 
@@ -17,6 +18,15 @@ const LOCK_PATH: &str = "/run/tervol-mapper.lock";
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Longer, because a gateway asks the controllers before it refuses.
 const REFUSAL_RETRY_INTERVAL: Duration = Duration::from_secs(3);
+
+/// What happens to the requests of a disconnected device once its gateway has answered that its token has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum EndedTokenPolicy {
+    /// They wait for an operator, who may have started the gateway with the wrong credentials.
+    Wait,
+    /// They fail, so that an orchestrator can stop the processes that wait for them.
+    Fail,
+}
 
 struct Reconnection {
     next_attempt_time: Instant,
@@ -34,7 +44,7 @@ pub fn is_mapper_running() -> Result<bool> {
 }
 
 /// Blocks until an error. Refreshes all devices at the start and after each failure, because announcements can be lost.
-pub fn run_mapper() -> Result<()> {
+pub fn run_mapper(policy: EndedTokenPolicy) -> Result<()> {
     let driver = Driver::open()?;
     let lock_file = open_lock_file()?;
     lock_file.lock_shared()?;
@@ -64,7 +74,7 @@ pub fn run_mapper() -> Result<()> {
         thread::scope(|scope| {
             for (device, reconnection) in &mut reconnections {
                 if reconnection.next_attempt_time <= Instant::now() {
-                    scope.spawn(|| reconnection.make_attempt(&driver, device));
+                    scope.spawn(|| reconnection.make_attempt(&driver, device, policy));
                 }
             }
         });
@@ -73,7 +83,7 @@ pub fn run_mapper() -> Result<()> {
 }
 
 impl Reconnection {
-    fn make_attempt(&mut self, driver: &Driver, device: &Device) {
+    fn make_attempt(&mut self, driver: &Driver, device: &Device, policy: EndedTokenPolicy) {
         let Err(error) = device.refresh_connection(driver) else {
             if self.success_count == 0 {
                 tracing::info!(device = ?device.get_path(), export = device.get_export_name(), "connected");
@@ -81,6 +91,10 @@ impl Reconnection {
             self.success_count += 1;
             return;
         };
+        if policy == EndedTokenPolicy::Fail && is_token_ended(&error) && device.unmap_export(driver, true).is_ok() {
+            self.success_count = u32::MAX;
+            return tracing::warn!(device = ?device.get_path(), %error, "disconnected; the device's requests fail");
+        }
         if !matches!(error.downcast_ref(), Some(ClientError::Connect { .. })) {
             self.next_attempt_time = Instant::now() + REFUSAL_RETRY_INTERVAL;
         }
@@ -90,4 +104,11 @@ impl Reconnection {
             self.logged_error = error;
         }
     }
+}
+
+/// NBD has no reply type for this refusal, so only its message identifies it.
+pub fn is_token_ended(error: &anyhow::Error) -> bool {
+    let Some(ClientError::ExportRefused { export, message, .. }) = error.downcast_ref() else { return false };
+    let format_refusal = |name: ExportName| AttachError::TokenEnded { name: name.volume }.to_string();
+    export.parse().is_ok_and(|name| message.contains(&format_refusal(name)))
 }

@@ -76,7 +76,14 @@ impl Driver {
     }
 
     /// Returns the index of the new device.
-    pub(crate) fn connect_device(&self, backend: &str, socket: BorrowedFd, size_bytes: u64, flags: u16) -> Result<u32> {
+    pub(crate) fn connect_device(
+        &self,
+        index: Option<u32>,
+        backend: &str,
+        socket: BorrowedFd,
+        size_bytes: u64,
+        flags: u16,
+    ) -> Result<u32> {
         let attributes = [
             build_attribute(ATTR_BACKEND_IDENTIFIER, backend)?,
             build_attribute(ATTR_SIZE_BYTES, size_bytes)?,
@@ -87,7 +94,9 @@ impl Driver {
             build_attribute(ATTR_DEAD_CONN_TIMEOUT, RECONNECTION_TIMEOUT_SECONDS)?,
             build_socket_list(socket)?,
         ];
-        self.send_command(CMD_CONNECT, attributes)?.context("the driver's reply has no device index")
+        let index = index.map(|index| build_attribute(ATTR_INDEX, index)).transpose()?;
+        self.send_command(CMD_CONNECT, attributes.into_iter().chain(index))?
+            .context("the driver's reply has no device index")
     }
 
     /// The driver refuses it if `index` now has another `backend`.

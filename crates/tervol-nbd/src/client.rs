@@ -34,6 +34,12 @@ pub enum ClientError {
     Io(#[from] io::Error),
 }
 
+impl ClientError {
+    pub fn is_unknown_export(&self) -> bool {
+        matches!(self, Self::ExportRefused { reply_type: REP_ERR_UNKNOWN, .. })
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub enum Command<'a> {
     Read { offset: u64, length: u32 },

@@ -85,7 +85,8 @@ async fn execute_command(Arguments { config, command }: Arguments) -> Result<()>
     match command {
         Command::Completions { shell } => command_tree::print_completions(shell),
         Command::AdoptFiles(command) => command.run_command(config),
-        Command::Mapper => logging::start_logging().and_then(|_log_guard| tervol_device::run_mapper()),
+        Command::Mapper => logging::start_logging()
+            .and_then(|_log_guard| tervol_device::run_mapper(tervol_device::EndedTokenPolicy::Wait)),
         Command::Demo => demo::run_demo().await,
         Command::Cluster(command) => command.run_command().await,
         Command::Admin(command) => command.run_command(&load_client()?).await,

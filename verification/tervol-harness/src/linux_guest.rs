@@ -24,7 +24,7 @@ pub struct LinuxGuest {
 }
 
 impl LinuxGuest {
-    /// Returns when the guest accepts commands. `disk` is an NBD URI.
+    /// Returns when the guest accepts commands. `disk` is an NBD URI or a path.
     pub fn boot(disk: &str, extra_arguments: &[&str]) -> Result<Self> {
         let mut guest = Self::spawn(disk, extra_arguments)?;
         guest.read_output().context("the guest did not boot")?;
@@ -41,11 +41,18 @@ impl LinuxGuest {
 
     /// Boots without a disk, but with `tervol` and `programs` of this machine. `TERVOL_CONFIG` is `/tmp/cluster/client.toml`.
     pub fn boot_with_programs(programs: &[&str]) -> Result<Self> {
+        let binary = locate_binary()?.display().to_string();
+        Self::boot_with_arguments(&[programs, &[&format!("tervol={binary}")]].concat(), &[])
+    }
+
+    /// Each of `programs` is a name on `PATH`, a path, or `NAME=PATH`. `extra_arguments` are QEMU's.
+    pub fn boot_with_arguments(programs: &[&str], extra_arguments: &[&str]) -> Result<Self> {
         let (image_directory, initramfs) = (build_image()?, tempfile::NamedTempFile::new()?);
         fs::copy(image_directory.join("initramfs"), &initramfs)?;
         let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("guest/add-programs");
-        run_command(Command::new(script).arg(initramfs.path()).arg(locate_binary()?).args(programs))?;
-        let arguments = ["-m", "3072", "-smp", "4", "-cpu", "Westmere"].map(String::from);
+        run_command(Command::new(script).arg(initramfs.path()).args(programs))?;
+        let arguments = ["-m", "3072", "-smp", "4", "-cpu", "Westmere"].iter().chain(extra_arguments);
+        let arguments = Vec::from_iter(arguments.map(ToString::to_string));
         let mut guest = Self::spawn_emulator(&image_directory, initramfs.path(), &arguments)?;
         guest.read_output().context("the guest did not boot")?;
         // Kernel messages would appear in the output of commands.
@@ -94,12 +101,13 @@ impl LinuxGuest {
 fn list_disk_arguments(disk: &str) -> Vec<String> {
     let disk = disk.replace(',', ",,");
     // By default, QEMU pauses the guest at some write errors, which would hide them from its log.
-    let options = "format=raw,node-name=disk,if=virtio,cache=none,discard=unmap,werror=report,file.reconnect-delay=120";
-    vec!["-drive".into(), format!("file={disk},{options}")]
+    let options = "format=raw,node-name=disk,if=virtio,cache=none,discard=unmap,werror=report";
+    let nbd_options = if disk.starts_with("nbd") { ",file.reconnect-delay=120" } else { "" };
+    vec!["-drive".into(), format!("file={disk},{options}{nbd_options}")]
 }
 
-/// Returns the directory of the kernel and the initramfs.
-fn build_image() -> Result<PathBuf> {
+/// Returns the directory of the kernel and the initramfs. The first call downloads packages.
+pub fn build_image() -> Result<PathBuf> {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("guest/build-image");
     let directory = std::env::current_exe()?.with_file_name("linux-guest");
     fs::create_dir_all(&directory)?;

@@ -1,6 +1,7 @@
 //! The programs that users run on a volume, each through the death of the primary and the rebuild that follows.
 
 mod block_devices;
+mod encryption;
 mod failover;
 mod linux_guest;
 mod migration;

@@ -21,7 +21,7 @@ const DESTINATION: &str = "gateway-2";
 pub struct Monitor(BufReader<UnixStream>);
 
 impl Monitor {
-    fn execute_command(&mut self, command: &str, arguments: Value) -> Result<Value> {
+    pub fn execute_command(&mut self, command: &str, arguments: Value) -> Result<Value> {
         writeln!(self.0.get_mut(), "{}", json!({"execute": command, "arguments": arguments}))?;
         for line in (&mut self.0).lines() {
             let mut reply: Value = serde_json::from_str(&line?)?;

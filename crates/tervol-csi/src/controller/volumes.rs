@@ -1,0 +1,210 @@
+//! The creation, expansion and deletion of volumes.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+
+use bpfman_csi::v1::*;
+use tervol_api::VolumeStatus;
+use tonic::{Result, Status};
+
+use super::snapshots::get_snapshot;
+use super::{ControllerService, convert_error, ignore_not_found};
+use crate::names::{self, format_clone_snapshot_name, is_clone_snapshot};
+use crate::validation::{
+    check_parameter_names, parse_capability, parse_capacity_range, report_missing_field, require_field,
+};
+
+const DEFAULT_SIZE_BYTES: u64 = 1 << 30;
+const ENCRYPTION_PARAMETER: &str = "encryption";
+
+#[derive(Clone, Copy)]
+struct Source<'a> {
+    volume_id: &'a str,
+    /// `None` for the volume's current content.
+    snapshot_name: Option<&'a str>,
+}
+
+/// Returns whether `parameters` select encryption.
+fn parse_parameters(parameters: &HashMap<String, String>) -> Result<bool> {
+    check_parameter_names(parameters, &[ENCRYPTION_PARAMETER])?;
+    match parameters.get(ENCRYPTION_PARAMETER).map(String::as_str) {
+        None | Some("none") => Ok(false),
+        Some("luks") => Ok(true),
+        Some(value) => {
+            Err(Status::invalid_argument(format!("{ENCRYPTION_PARAMETER}={value:?} is neither luks nor none")))
+        }
+    }
+}
+
+fn find_unsupported_capability(capabilities: &[VolumeCapability]) -> Result<Option<String>> {
+    capabilities.first().ok_or_else(|| report_missing_field("volume_capabilities"))?;
+    capabilities
+        .iter()
+        .find_map(|capability| parse_capability(Some(capability)).map(Result::err).transpose())
+        .transpose()
+}
+
+fn parse_source<'a>(service: &ControllerService, source: &'a VolumeContentSource) -> Result<Source<'a>> {
+    match source.r#type.as_ref().ok_or_else(|| report_missing_field("volume_content_source.type"))? {
+        volume_content_source::Type::Volume(source) => Ok(Source { volume_id: &source.volume_id, snapshot_name: None }),
+        volume_content_source::Type::Snapshot(volume_content_source::SnapshotSource { snapshot_id }) => {
+            require_field("snapshot_id", snapshot_id)?;
+            let (volume_id, name) = (service.prefix.split_snapshot_id(snapshot_id))
+                .ok_or_else(|| Status::not_found(format!("snapshot_id={snapshot_id:?} does not exist")))?;
+            Ok(Source { volume_id, snapshot_name: Some(name) })
+        }
+    }
+}
+
+/// A parent that has been deleted since matches any source.
+fn has_source(volume: &VolumeStatus, source: Option<Source>) -> bool {
+    let (Some(parent), Some(source)) = (&volume.parent, source) else {
+        return volume.parent.is_none() && source.is_none();
+    };
+    let clone_snapshot_name = format_clone_snapshot_name(&volume.name);
+    parent.volume.as_ref().is_none_or(|name| name == source.volume_id)
+        && parent.snapshot.as_ref().is_none_or(|name| name == source.snapshot_name.unwrap_or(&clone_snapshot_name))
+}
+
+pub async fn create_volume(service: ControllerService, request: CreateVolumeRequest) -> Result<CreateVolumeResponse> {
+    require_field("name", &request.name)?;
+    if let Some(reason) = find_unsupported_capability(&request.volume_capabilities)? {
+        return Err(Status::invalid_argument(reason));
+    }
+    check_parameter_names(&request.mutable_parameters, &[])?;
+    let is_encrypted = parse_parameters(&request.parameters)?;
+    let sizes = parse_capacity_range(request.capacity_range.as_ref())?;
+    let source = request.volume_content_source.as_ref().map(|source| parse_source(&service, source)).transpose()?;
+    let volume_id = service.prefix.format_volume_id(&request.name, is_encrypted);
+    let report_conflict =
+        |difference: &str| Status::already_exists(format!("name={:?} exists with {difference}", request.name));
+    let other_id = service.prefix.format_volume_id(&request.name, !is_encrypted);
+    if ignore_not_found(service.get_volume(&other_id).await)?.is_some() {
+        return Err(report_conflict("another encryption parameter"));
+    }
+    let volume = match (ignore_not_found(service.get_volume(&volume_id).await)?, source) {
+        (Some(volume), _) if !has_source(&volume, source) => return Err(report_conflict("another source")),
+        // An interrupted call can leave a clone at the size of its source.
+        (Some(volume), _)
+            if volume.size_bytes > *sizes.end() || source.is_none() && volume.size_bytes < *sizes.start() =>
+        {
+            return Err(report_conflict(&format!("size_bytes={}", volume.size_bytes)));
+        }
+        // The source must stay until the clone has started.
+        (Some(volume), Some(_)) if volume.primary.is_none() => {
+            return Err(Status::unavailable(format!("volume_id={volume_id:?} has no primary yet")));
+        }
+        (Some(volume), _) => volume,
+        (None, Some(source)) => create_clone(&service, &volume_id, source, &sizes).await?,
+        (None, None) => {
+            let is_size_required = request.capacity_range.is_some_and(|range| range.required_bytes > 0);
+            let size_bytes = if is_size_required { *sizes.start() } else { DEFAULT_SIZE_BYTES.min(*sizes.end()) };
+            service.api.create_volume(&volume_id, size_bytes).await.map_err(convert_error)?
+        }
+    };
+    if let Some(Source { volume_id: source_id, snapshot_name: None }) = source {
+        let result = service.api.delete_snapshot(source_id, &format_clone_snapshot_name(&volume_id)).await;
+        ignore_not_found(result.map_err(convert_error))?;
+    }
+    let capacity_bytes = grow_volume(&service, &volume, &sizes).await?;
+    let content_source = request.volume_content_source;
+    Ok(CreateVolumeResponse {
+        volume: Some(Volume { volume_id, capacity_bytes, content_source, ..Default::default() }),
+    })
+}
+
+async fn create_clone(
+    service: &ControllerService,
+    volume_id: &str,
+    source: Source<'_>,
+    sizes: &RangeInclusive<u64>,
+) -> Result<VolumeStatus> {
+    let source_id = source.volume_id;
+    let source_bytes = match source.snapshot_name {
+        Some(name) => get_snapshot(service, source_id, name).await?.size_bytes,
+        None => service.get_volume(source_id).await?.size_bytes,
+    };
+    if names::is_encrypted(source_id) != names::is_encrypted(volume_id) {
+        return Err(Status::invalid_argument(format!("the source {source_id:?} has another encryption parameter")));
+    }
+    if source_bytes > *sizes.end() {
+        return Err(Status::out_of_range(format!(
+            "the source's size_bytes={source_bytes} exceeds limit_bytes={}",
+            sizes.end()
+        )));
+    }
+    let snapshot_name = source.snapshot_name.map_or_else(|| format_clone_snapshot_name(volume_id), String::from);
+    if source.snapshot_name.is_none()
+        && ignore_not_found(get_snapshot(service, source_id, &snapshot_name).await)?.is_none()
+    {
+        service.api.create_snapshot(source_id, &snapshot_name).await.map_err(convert_error)?;
+    }
+    service.api.clone_volume(source_id, &snapshot_name, volume_id).await.map_err(convert_error)
+}
+
+/// Returns the new size.
+async fn grow_volume(service: &ControllerService, volume: &VolumeStatus, sizes: &RangeInclusive<u64>) -> Result<i64> {
+    let size_bytes = volume.pending_size_bytes.unwrap_or(volume.size_bytes).max(*sizes.start());
+    if size_bytes > *sizes.end() {
+        return Err(Status::out_of_range(format!(
+            "size_bytes={size_bytes} cannot shrink to limit_bytes={}",
+            sizes.end()
+        )));
+    }
+    if size_bytes > volume.size_bytes {
+        service.api.resize_volume(&volume.name, size_bytes).await.map_err(convert_error)?;
+    }
+    Ok(size_bytes as i64)
+}
+
+pub async fn expand_volume(
+    service: ControllerService,
+    request: ControllerExpandVolumeRequest,
+) -> Result<ControllerExpandVolumeResponse> {
+    let range = request.capacity_range.ok_or_else(|| report_missing_field("capacity_range"))?;
+    let sizes = parse_capacity_range(Some(&range))?;
+    if request.volume_capability.is_some() {
+        parse_capability(request.volume_capability.as_ref())?.map_err(Status::invalid_argument)?;
+    }
+    let capacity_bytes = grow_volume(&service, &service.get_volume(&request.volume_id).await?, &sizes).await?;
+    // A raw device also needs the node, because NBD announces no new size.
+    Ok(ControllerExpandVolumeResponse { capacity_bytes, node_expansion_required: true })
+}
+
+pub async fn delete_volume(service: ControllerService, request: DeleteVolumeRequest) -> Result<DeleteVolumeResponse> {
+    let deletion = async {
+        let name = service.get_volume(&request.volume_id).await?.name;
+        let snapshots = service.api.list_snapshots(&name).await.map_err(convert_error)?;
+        // An abandoned `CreateVolume` leaves its snapshot, which the orchestrator does not know.
+        if snapshots.iter().all(|snapshot| is_clone_snapshot(&snapshot.name)) {
+            for snapshot in snapshots {
+                ignore_not_found(service.api.delete_snapshot(&name, &snapshot.name).await.map_err(convert_error))?;
+            }
+        }
+        service.api.delete_volume(&name, false, false).await.map_err(convert_error)
+    };
+    ignore_not_found(deletion.await).map(|_| DeleteVolumeResponse {})
+}
+
+pub async fn validate_capabilities(
+    service: &ControllerService,
+    request: ValidateVolumeCapabilitiesRequest,
+) -> Result<ValidateVolumeCapabilitiesResponse> {
+    let ValidateVolumeCapabilitiesRequest { volume_id, volume_context, volume_capabilities, parameters, .. } = request;
+    let refusal = find_unsupported_capability(&volume_capabilities)?.or(match parse_parameters(&parameters) {
+        Ok(is_encrypted) if parameters.is_empty() || is_encrypted == names::is_encrypted(&volume_id) => None,
+        Ok(_) => Some(format!("volume_id={volume_id:?} has another encryption parameter")),
+        Err(status) => Some(status.message().into()),
+    });
+    service.get_volume(&volume_id).await?;
+    let confirmed = validate_volume_capabilities_response::Confirmed {
+        volume_context,
+        volume_capabilities,
+        parameters,
+        ..Default::default()
+    };
+    Ok(ValidateVolumeCapabilitiesResponse {
+        confirmed: refusal.is_none().then_some(confirmed),
+        message: refusal.unwrap_or_default(),
+    })
+}

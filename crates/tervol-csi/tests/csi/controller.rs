@@ -1,0 +1,276 @@
+//! The controller service, checked against the results and error codes of the specification.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use bpfman_csi::v1::volume_capability::access_mode::Mode;
+use bpfman_csi::v1::*;
+use tervol_harness::process::run_command;
+use tervol_nbd::client::NbdClient;
+use tonic::Code;
+
+use crate::fixture::*;
+
+/// Returns the NBD URI.
+async fn publish_export(fixture: &mut Fixture, volume_id: &str, node_id: &str) -> Result<String> {
+    let context = fixture.publish_volume(volume_id, node_id).await?;
+    Ok(tervol_nbd::format_export_uri(get_gateway_socket(&fixture.cluster, node_id)?.as_ref(), &context["exportName"]))
+}
+
+async fn open_volume(fixture: &mut Fixture, volume_id: &str) -> Result<NbdClient> {
+    Ok(NbdClient::connect(&publish_export(fixture, volume_id, "gateway-1").await?)?)
+}
+
+#[tokio::test]
+async fn create_expand_and_delete_volumes() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    let request = build_create_request("db", MIB + 1, "none", None);
+    let volume = fixture.create_volume(request.clone()).await?;
+    assert_eq!((&*volume.volume_id, volume.capacity_bytes), ("csi.db", MIB + 4096));
+    type Edit = fn(&mut CreateVolumeRequest);
+    fn set_range(request: &mut CreateVolumeRequest, required_bytes: i64, limit_bytes: i64) {
+        request.capacity_range = Some(CapacityRange { required_bytes, limit_bytes });
+    }
+    let cases: [(Edit, Code, &str); _] = [
+        (|request| request.name.clear(), Code::InvalidArgument, "name"),
+        (|request| request.volume_capabilities.clear(), Code::InvalidArgument, "volume_capabilities"),
+        (|request| request.volume_capabilities[0].access_mode = None, Code::InvalidArgument, "access_mode"),
+        (
+            |request| request.volume_capabilities.push(build_capability(RAW, Mode::MultiNodeMultiWriter)),
+            Code::InvalidArgument,
+            "MULTI_NODE",
+        ),
+        (
+            |request| request.volume_capabilities.push(build_capability("vfat", Mode::SingleNodeWriter)),
+            Code::InvalidArgument,
+            "vfat",
+        ),
+        (|request| request.parameters = [("encrypt".into(), "luks".into())].into(), Code::InvalidArgument, "unknown"),
+        (|request| request.parameters = [("encryption".into(), "yes".into())].into(), Code::InvalidArgument, "yes"),
+        (
+            |request| request.parameters = [("encryption".into(), "luks".into())].into(),
+            Code::AlreadyExists,
+            "encryption",
+        ),
+        (|request| set_range(request, 2 * MIB, 0), Code::AlreadyExists, "size_bytes"),
+        (|request| set_range(request, 0, MIB), Code::AlreadyExists, "size_bytes"),
+        (|request| set_range(request, -1, 0), Code::InvalidArgument, "negative"),
+        (|request| set_range(request, 4097, 8191), Code::OutOfRange, "multiple"),
+        (|request| set_range(request, i64::MAX, 0), Code::OutOfRange, "multiple"),
+    ];
+    for (edit_request, code, text) in cases {
+        let mut request = request.clone();
+        edit_request(&mut request);
+        assert_status(fixture.create_volume(request).await, code, text);
+    }
+    let request = CreateVolumeRequest { name: "ä/".repeat(42), capacity_range: None, ..request };
+    assert_eq!(fixture.create_volume(request).await?.capacity_bytes, 1024 * MIB);
+
+    assert_eq!(fixture.expand_volume("csi.db", 8 * MIB - 1).await?, 8 * MIB);
+    assert_eq!(fixture.expand_volume("csi.db", MIB).await?, 8 * MIB);
+    assert_eq!(fixture.cluster.get_volume_status("csi.db")?.size_bytes, 8 << 20);
+    assert_status(fixture.expand_volume("csi.db", i64::MAX).await, Code::OutOfRange, "required_bytes");
+
+    let mut validate_mode = async |volume_id: &str, mode| {
+        let volume_capabilities = vec![build_capability("xfs", mode)];
+        let request = ValidateVolumeCapabilitiesRequest {
+            volume_id: volume_id.into(),
+            volume_capabilities,
+            ..Default::default()
+        };
+        Ok(fixture.controller.validate_volume_capabilities(request).await?.into_inner().confirmed.is_some())
+    };
+    assert_status(validate_mode("csi.missing", Mode::SingleNodeWriter).await, Code::NotFound, "missing");
+    assert!(validate_mode("csi.db", Mode::SingleNodeMultiWriter).await?);
+    assert!(!validate_mode("csi.db", Mode::MultiNodeReaderOnly).await?);
+
+    fixture.cluster.create_volume("foreign", 1 << 20)?;
+    for volume_id in ["foreign", "csi.missing", "csi./../foreign"] {
+        assert_status(fixture.expand_volume(volume_id, 8 * MIB).await, Code::NotFound, volume_id);
+        assert_status(fixture.publish_volume(volume_id, "gateway-1").await, Code::NotFound, volume_id);
+        assert_status(fixture.create_snapshot(volume_id, "first").await, Code::NotFound, volume_id);
+        let request = build_create_request("clone", MIB, "none", Some(volume_id));
+        assert_status(fixture.create_volume(request).await, Code::NotFound, volume_id);
+        fixture.unpublish_volume(volume_id, "gateway-1").await?;
+        fixture.delete_volume(volume_id).await?;
+    }
+    assert_status(fixture.delete_volume("").await, Code::InvalidArgument, "volume_id");
+    fixture.delete_volume("csi.db").await?;
+    assert!(
+        fixture.cluster.get_volume_status("csi.db").is_err() && fixture.cluster.get_volume_status("foreign").is_ok()
+    );
+
+    fixture.cluster.run_tervol(&["tenant", "set", "csi", "--max-provisioned", "2GiB"])?;
+    let request = build_create_request("large", 2048 * MIB, "none", None);
+    assert_status(fixture.create_volume(request).await, Code::ResourceExhausted, "quota");
+
+    let error = run_command(&mut create_controller_command(&fixture.cluster)?).unwrap_err();
+    assert!(error.to_string().contains("another process serves it"), "error={error}");
+    fixture.cluster.close()
+}
+
+#[tokio::test]
+async fn fence_unreachable_node_but_never_its_successor() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", MIB, "none", None)).await?;
+    assert_status(fixture.publish_volume("csi.db", "").await, Code::InvalidArgument, "node_id");
+    for node_id in ["gateway-9", "a/b"] {
+        assert_status(fixture.publish_volume("csi.db", node_id).await, Code::NotFound, node_id);
+    }
+    let old_uri = publish_export(&mut fixture, "csi.db", "gateway-1").await?;
+    let mut old_client = NbdClient::connect(&old_uri)?;
+    fixture.restart_controller().await?;
+    assert_eq!(publish_export(&mut fixture, "csi.db", "gateway-1").await?, old_uri);
+    old_client.write_at(0, b"first")?;
+    assert_status(fixture.publish_volume("csi.db", "gateway-2").await, Code::FailedPrecondition, "gateway-1");
+    assert_status(fixture.delete_volume("csi.db").await, Code::FailedPrecondition, "attached");
+
+    // The gateway still reaches the servers, but the controllers cannot tell it that its token has ended.
+    fixture.cluster.partition_nodes(&["gateway-1"], &fixture.cluster.list_node_names("controller")?)?;
+    fixture.unpublish_volume("csi.db", "gateway-1").await?;
+    assert!(old_client.write_at(0, b"stale").is_err());
+    let mut client = NbdClient::connect(&publish_export(&mut fixture, "csi.db", "gateway-2").await?)?;
+    for node_id in ["gateway-1", "gateway-9", "a/b"] {
+        fixture.unpublish_volume("csi.db", node_id).await?;
+    }
+    client.write_at(5, b"second")?;
+    fixture.cluster.heal_partitions()?;
+
+    fixture.unpublish_volume("csi.db", "").await?;
+    assert!(client.write_at(0, b"stale").is_err());
+    assert_eq!(open_volume(&mut fixture, "csi.db").await?.read_at(0, 11)?, b"firstsecond");
+    assert!(NbdClient::connect(&old_uri).is_err() && old_client.write_at(0, b"stale").is_err());
+    fixture.cluster.close()
+}
+
+async fn list_snapshot_ids(
+    fixture: &mut Fixture,
+    mut request: ListSnapshotsRequest,
+) -> tonic::Result<Vec<Vec<String>>> {
+    let mut pages = Vec::new();
+    loop {
+        let page = fixture.controller.list_snapshots(request.clone()).await?.into_inner();
+        pages.push(page.entries.into_iter().map(|entry| entry.snapshot.unwrap().snapshot_id).collect());
+        if page.next_token.is_empty() {
+            return Ok(pages);
+        }
+        request.starting_token = page.next_token;
+    }
+}
+
+#[tokio::test]
+async fn create_list_clone_and_delete_snapshots() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", 2 * MIB, "none", None)).await?;
+    let mut client = open_volume(&mut fixture, "csi.db").await?;
+    client.write_at(0, b"old")?;
+    let snapshot = fixture.create_snapshot("csi.db", "b").await?;
+    assert_eq!((&*snapshot.snapshot_id, snapshot.size_bytes, snapshot.ready_to_use), ("csi.db@b", 2 * MIB, true));
+    client.write_at(0, b"new")?;
+    fixture.create_snapshot("csi.db", "a").await?;
+    for (name, source_id, expected) in [("restored", "csi.db@b", b"old"), ("clone", "csi.db", b"new")] {
+        let request = build_create_request(name, 4 * MIB, "none", Some(source_id));
+        let volume = fixture.create_volume(request.clone()).await?;
+        assert_eq!((volume.capacity_bytes, volume.content_source), (4 * MIB, request.volume_content_source));
+        let mut client = open_volume(&mut fixture, &volume.volume_id).await?;
+        assert_eq!((client.get_size_bytes(), client.read_at(0, 3)?), (4 << 20, expected.into()));
+    }
+    for (name, encryption, source_id, code) in [
+        ("restored", "none", Some("csi.db@a"), Code::AlreadyExists),
+        ("restored", "none", Some("csi.db"), Code::AlreadyExists),
+        ("restored", "none", None, Code::AlreadyExists),
+        ("db", "none", Some("csi.clone"), Code::AlreadyExists),
+        ("other", "luks", Some("csi.db"), Code::InvalidArgument),
+        ("other", "none", Some("csi.db@no-source"), Code::NotFound),
+    ] {
+        assert_status(
+            fixture.create_volume(build_create_request(name, MIB, encryption, source_id)).await,
+            code,
+            "source",
+        );
+    }
+    let mut request = build_create_request("other", MIB, "none", Some("csi.db@a"));
+    request.capacity_range = Some(CapacityRange { required_bytes: MIB, limit_bytes: MIB });
+    assert_status(fixture.create_volume(request).await, Code::OutOfRange, "limit_bytes");
+    assert_status(fixture.create_snapshot("csi.clone", "a").await, Code::AlreadyExists, "csi.db");
+    assert_status(fixture.create_snapshot("csi.clone", "").await, Code::InvalidArgument, "name");
+
+    fixture.create_snapshot("csi.clone", "c").await?;
+    fixture.cluster.run_tervol(&["snapshot", "create", "csi.db", "csi-clone.abandoned"])?;
+    let request = ListSnapshotsRequest { max_entries: 2, ..Default::default() };
+    assert_eq!(list_snapshot_ids(&mut fixture, request).await?, [&["csi.clone@c", "csi.db@a"][..], &["csi.db@b"]]);
+    for (volume_id, snapshot_id, expected) in [
+        ("csi.db", "", &["csi.db@a", "csi.db@b"][..]),
+        ("", "csi.db@b", &["csi.db@b"]),
+        ("csi.clone", "csi.db@b", &[]),
+        ("csi.missing", "", &[]),
+        ("", "invalid", &[]),
+    ] {
+        let request = ListSnapshotsRequest {
+            source_volume_id: volume_id.into(),
+            snapshot_id: snapshot_id.into(),
+            ..Default::default()
+        };
+        assert_eq!(list_snapshot_ids(&mut fixture, request).await?, [expected]);
+    }
+    let request = ListSnapshotsRequest { starting_token: "invalid".into(), ..Default::default() };
+    assert_status(list_snapshot_ids(&mut fixture, request).await, Code::Aborted, "starting_token");
+
+    fixture.unpublish_volume("csi.db", "gateway-1").await?;
+    assert_status(fixture.delete_volume("csi.db").await, Code::FailedPrecondition, "snapshot_count=3");
+    for snapshot_id in ["csi.db@a", "csi.db@b", "csi.missing@a", "invalid"] {
+        let request = DeleteSnapshotRequest { snapshot_id: snapshot_id.into(), ..Default::default() };
+        call_twice(async || fixture.controller.delete_snapshot(request.clone()).await).await?;
+    }
+    fixture.delete_volume("csi.db").await?;
+    assert_eq!(open_volume(&mut fixture, "csi.restored").await?.read_at(0, 3)?, b"old");
+    fixture.cluster.close()
+}
+
+#[tokio::test]
+async fn finish_calls_after_crashes_and_timeouts() -> Result<()> {
+    const CRASH_COUNT: u32 = 12;
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", MIB, "none", None)).await?;
+    open_volume(&mut fixture, "csi.db").await?.write_at(0, b"data")?;
+    let build_request = |name: &str| build_create_request(name, 2 * MIB, "none", Some("csi.db"));
+    let start_time = Instant::now();
+    fixture.create_volume(build_request("uninterrupted")).await?;
+    let call_duration = start_time.elapsed();
+    let finish_clone = async |fixture: &mut Fixture, request: CreateVolumeRequest| {
+        let volume = poll_until(async || match fixture.controller.create_volume(request.clone()).await {
+            Err(status) if [Code::Aborted, Code::Unavailable, Code::DeadlineExceeded].contains(&status.code()) => {
+                Err(status.into())
+            }
+            result => Ok(result),
+        });
+        let volume_id = volume.await??.into_inner().volume.unwrap().volume_id;
+        let mut client = open_volume(fixture, &volume_id).await?;
+        assert_eq!((client.get_size_bytes(), client.read_at(0, 4)?), (2 << 20, b"data".into()));
+        assert_eq!(fixture.cluster.run_tervol(&["snapshot", "list", "csi.db", "--json"])?.trim(), "[]");
+        anyhow::Ok(())
+    };
+    // A clone takes four requests. The crashes are spread over their duration.
+    for index in 0..CRASH_COUNT {
+        let request = build_request(&format!("clone-{index}"));
+        _ = tokio::time::timeout(
+            call_duration * index / CRASH_COUNT,
+            fixture.controller.create_volume(request.clone()),
+        )
+        .await;
+        fixture.restart_controller().await?;
+        finish_clone(&mut fixture, request).await?;
+    }
+
+    let controllers = fixture.cluster.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| fixture.cluster.kill_node(name))?;
+    let request = build_request("delayed");
+    let mut clients = [fixture.controller.clone(), fixture.controller.clone()];
+    let calls = clients.iter_mut().map(|client| Box::pin(client.create_volume(request.clone())));
+    let (first_result, _, mut other_calls) = futures::future::select_all(calls).await;
+    assert_status(first_result, Code::Aborted, "pending");
+    assert_status(other_calls.remove(0).await, Code::Unavailable, "no controller leader");
+    fixture.cluster.start_all_nodes()?;
+    finish_clone(&mut fixture, request).await?;
+    fixture.cluster.close()
+}

@@ -1,0 +1,250 @@
+//! A cluster with two gateways, the controller service, and virtual machines. The test's thread joins the cluster's network namespace.
+
+use std::collections::HashMap;
+use std::fmt::Debug;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bpfman_csi::v1::controller_client::ControllerClient;
+use bpfman_csi::v1::identity_client::IdentityClient;
+use bpfman_csi::v1::volume_capability::access_mode::Mode;
+use bpfman_csi::v1::volume_capability::{AccessMode, AccessType, BlockVolume, MountVolume};
+use bpfman_csi::v1::*;
+use tervol_harness::faults::{FaultCluster, FaultOptions};
+use tervol_harness::linux_guest::LinuxGuest;
+use tervol_harness::process::{ChildGuard, run_command};
+use tonic::Code;
+use tonic::transport::{Channel, Endpoint};
+
+pub const DRIVER_PATH: &str = env!("CARGO_BIN_EXE_tervol-csi");
+/// The driver and the programs that it runs.
+pub const DRIVER_PROGRAMS: &[&str] = &[
+    DRIVER_PATH,
+    "mount",
+    "umount",
+    "blockdev",
+    "blkdiscard",
+    "cryptsetup",
+    "mkfs.ext4",
+    "resize2fs",
+    "mkfs.xfs",
+    "xfs_growfs",
+];
+/// Emulation on a busy machine is slow. Only a step that hangs reaches it.
+pub const TIMEOUT: Duration = Duration::from_secs(600);
+pub const MIB: i64 = 1 << 20;
+/// In place of a file system's name.
+pub const RAW: &str = "raw";
+const CONTROLLER_PORT: u16 = 9000;
+/// Plus the gateway's number.
+const GATEWAY_BASE_PORT: u16 = 9010;
+
+pub struct Fixture {
+    pub controller: ControllerClient<Channel>,
+    controller_process: Option<ChildGuard>,
+    _relays: Vec<ChildGuard>,
+    pub cluster: FaultCluster,
+}
+
+impl Fixture {
+    pub async fn start() -> Result<Self> {
+        let cluster = FaultCluster::start(&FaultOptions { gateway_count: 2, ..FaultOptions::default() })?;
+        for arguments in [
+            "tenant set csi",
+            "credentials issue csi.driver --role tenant --authority cluster/credentials/authority.pem --output driver.pem",
+        ] {
+            run_command(
+                cluster.create_tervol_command().current_dir(cluster.get_scratch_directory()).args(arguments.split(' ')),
+            )?;
+        }
+        cluster.get_network().enter_namespace()?;
+        let mut sockets =
+            vec![(CONTROLLER_PORT, cluster.get_scratch_directory().join("csi.sock").display().to_string())];
+        for number in 1..=2 {
+            sockets.push((GATEWAY_BASE_PORT + number, get_gateway_socket(&cluster, &format!("gateway-{number}"))?));
+        }
+        let spawn_relay = |(port, path)| {
+            let addresses = [format!("TCP-LISTEN:{port},bind=127.0.0.1,fork,nodelay"), format!("UNIX-CONNECT:{path}")];
+            ChildGuard::spawn(Command::new("socat").args(["-lf", "/dev/null"]).args(addresses))
+        };
+        let _relays = sockets.into_iter().map(spawn_relay).collect::<Result<_>>()?;
+        let controller_process = Some(ChildGuard::spawn(&mut create_controller_command(&cluster)?)?);
+        Ok(Self {
+            controller: ControllerClient::new(connect_channel(CONTROLLER_PORT).await?),
+            controller_process,
+            _relays,
+            cluster,
+        })
+    }
+
+    /// The image comes first, because the namespace has no route to a package mirror.
+    pub async fn start_with_guest_image() -> Result<Self> {
+        tervol_harness::linux_guest::build_image()?;
+        Self::start().await
+    }
+
+    /// Sends SIGKILL.
+    pub async fn restart_controller(&mut self) -> Result<()> {
+        self.controller_process = None;
+        self.controller_process = Some(ChildGuard::spawn(&mut create_controller_command(&self.cluster)?)?);
+        self.controller = ControllerClient::new(connect_channel(CONTROLLER_PORT).await?);
+        Ok(())
+    }
+
+    /// Like the other calls of the fixture, it is sent twice and must have the same result.
+    pub async fn create_volume(&mut self, request: CreateVolumeRequest) -> tonic::Result<Volume> {
+        Ok(call_twice(async || self.controller.create_volume(request.clone()).await).await?.volume.unwrap())
+    }
+
+    pub async fn delete_volume(&mut self, volume_id: &str) -> tonic::Result<()> {
+        let request = DeleteVolumeRequest { volume_id: volume_id.into(), ..Default::default() };
+        call_twice(async || self.controller.delete_volume(request.clone()).await).await.map(drop)
+    }
+
+    pub async fn expand_volume(&mut self, volume_id: &str, required_bytes: i64) -> tonic::Result<i64> {
+        let capacity_range = Some(CapacityRange { required_bytes, limit_bytes: 0 });
+        let request =
+            ControllerExpandVolumeRequest { volume_id: volume_id.into(), capacity_range, ..Default::default() };
+        Ok(call_twice(async || self.controller.controller_expand_volume(request.clone()).await).await?.capacity_bytes)
+    }
+
+    pub async fn publish_volume(&mut self, volume_id: &str, node_id: &str) -> tonic::Result<HashMap<String, String>> {
+        let request = ControllerPublishVolumeRequest {
+            volume_id: volume_id.into(),
+            node_id: node_id.into(),
+            volume_capability: Some(build_capability(RAW, Mode::SingleNodeWriter)),
+            ..Default::default()
+        };
+        Ok(call_twice(async || self.controller.controller_publish_volume(request.clone()).await).await?.publish_context)
+    }
+
+    pub async fn unpublish_volume(&mut self, volume_id: &str, node_id: &str) -> tonic::Result<()> {
+        let request = ControllerUnpublishVolumeRequest {
+            volume_id: volume_id.into(),
+            node_id: node_id.into(),
+            ..Default::default()
+        };
+        call_twice(async || self.controller.controller_unpublish_volume(request.clone()).await).await.map(drop)
+    }
+
+    pub async fn create_snapshot(&mut self, volume_id: &str, name: &str) -> tonic::Result<Snapshot> {
+        let request =
+            CreateSnapshotRequest { source_volume_id: volume_id.into(), name: name.into(), ..Default::default() };
+        Ok(call_twice(async || self.controller.create_snapshot(request.clone()).await).await?.snapshot.unwrap())
+    }
+}
+
+fn read_client_config(cluster: &FaultCluster) -> Result<toml::Table> {
+    Ok(std::fs::read_to_string(cluster.get_cluster_directory().join("client.toml"))?.parse()?)
+}
+
+pub fn get_gateway_socket(cluster: &FaultCluster, gateway: &str) -> Result<String> {
+    let path: String = read_client_config(cluster)?["gateways"][gateway].clone().try_into()?;
+    Ok(cluster.get_cluster_directory().join(path).display().to_string())
+}
+
+pub fn format_controller_addresses(cluster: &FaultCluster) -> Result<String> {
+    Ok(read_client_config(cluster)?["controllers"].clone().try_into::<Vec<String>>()?.join(","))
+}
+
+pub fn create_controller_command(cluster: &FaultCluster) -> Result<Command> {
+    let mut command = Command::new(DRIVER_PATH);
+    command.args(["controller", "--endpoint=csi.sock", "--credentials=driver.pem", "--state-directory=."]);
+    command
+        .arg("--controllers")
+        .arg(format_controller_addresses(cluster)?)
+        .current_dir(cluster.get_scratch_directory());
+    Ok(command)
+}
+
+/// Boots a machine whose `/run/tervol/nbd.sock` is relayed to the gateway `number`. It reaches this namespace's 127.0.0.1 as 10.0.2.2.
+pub fn boot_node(
+    number: u16,
+    programs: &[&str],
+    network_options: &str,
+    extra_arguments: &[&str],
+) -> Result<LinuxGuest> {
+    let network =
+        ["-device", "virtio-net-pci,netdev=host,romfile=", "-netdev", &format!("user,id=host{network_options}")];
+    let mut guest =
+        LinuxGuest::boot_with_arguments(&[programs, &["socat"]].concat(), &[&network, extra_arguments].concat())?;
+    guest.run_command("ip address add 10.0.2.15/24 dev eth0; ip link set eth0 up; mkdir /run/tervol")?;
+    let port = GATEWAY_BASE_PORT + number;
+    guest.run_command(&format!(
+        "socat -b 262144 UNIX-LISTEN:/run/tervol/nbd.sock,fork TCP:10.0.2.2:{port},nodelay 2>/dev/null &"
+    ))?;
+    guest.run_command("until [ -S /run/tervol/nbd.sock ]; do sleep 0.1; done")?;
+    Ok(guest)
+}
+
+/// Returns when the driver behind `port` is ready.
+pub async fn connect_channel(port: u16) -> Result<Channel> {
+    poll_until(async || {
+        let channel = Endpoint::new(format!("http://127.0.0.1:{port}"))?.connect().await?;
+        IdentityClient::new(channel.clone()).probe(ProbeRequest {}).await?;
+        Ok(channel)
+    })
+    .await
+}
+
+/// Calls `check` until it succeeds. After `TIMEOUT`, returns its last error.
+pub async fn poll_until<T>(mut check: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match check().await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(Duration::from_millis(100)).await,
+            result => return result.with_context(|| format!("condition not met within timeout={TIMEOUT:?}")),
+        }
+    }
+}
+
+/// Checks that a call which has succeeded is idempotent.
+pub async fn call_twice<T: Debug + PartialEq>(
+    mut call: impl AsyncFnMut() -> tonic::Result<tonic::Response<T>>,
+) -> tonic::Result<T> {
+    let response = call().await?.into_inner();
+    assert_eq!(call().await.expect("the repetition of a call has failed").into_inner(), response);
+    Ok(response)
+}
+
+#[track_caller]
+pub fn assert_status(result: tonic::Result<impl Debug>, expected_code: Code, expected_text: &str) {
+    let is_expected =
+        |status: &tonic::Status| status.code() == expected_code && status.message().contains(expected_text);
+    assert!(
+        result.as_ref().is_err_and(is_expected),
+        "result={result:?}, expected {expected_code:?} with {expected_text:?}"
+    );
+}
+
+pub fn build_capability(file_system: &str, mode: Mode) -> VolumeCapability {
+    let access_type = match file_system {
+        RAW => AccessType::Block(BlockVolume {}),
+        _ => AccessType::Mount(MountVolume { fs_type: file_system.into(), ..Default::default() }),
+    };
+    VolumeCapability { access_type: Some(access_type), access_mode: Some(AccessMode { mode: mode.into() }) }
+}
+
+/// `source_id` is that of a volume or of a snapshot.
+pub fn build_create_request(
+    name: &str,
+    required_bytes: i64,
+    encryption: &str,
+    source_id: Option<&str>,
+) -> CreateVolumeRequest {
+    use volume_content_source::{SnapshotSource, Type, VolumeSource};
+    let build_source = |source_id: &str| match source_id.contains('@') {
+        true => Type::Snapshot(SnapshotSource { snapshot_id: source_id.into() }),
+        false => Type::Volume(VolumeSource { volume_id: source_id.into() }),
+    };
+    CreateVolumeRequest {
+        name: name.into(),
+        capacity_range: Some(CapacityRange { required_bytes, limit_bytes: 0 }),
+        volume_capabilities: vec![build_capability("", Mode::SingleNodeWriter)],
+        parameters: [("encryption".into(), encryption.into()), ("csi.storage.k8s.io/pv/name".into(), name.into())]
+            .into(),
+        volume_content_source: source_id.map(|source_id| VolumeContentSource { r#type: Some(build_source(source_id)) }),
+        ..Default::default()
+    }
+}

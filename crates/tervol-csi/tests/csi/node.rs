@@ -1,0 +1,314 @@
+//! The node service on a real kernel.
+
+use anyhow::Result;
+use bpfman_csi::v1::node_client::NodeClient;
+use bpfman_csi::v1::volume_capability::access_mode::Mode;
+use bpfman_csi::v1::*;
+use tervol_harness::Role;
+use tervol_harness::linux_guest::LinuxGuest;
+use tonic::Code;
+use tonic::transport::Channel;
+
+use crate::fixture::*;
+
+const NODE_PORT: u16 = 9001;
+
+struct Node {
+    client: NodeClient<Channel>,
+    guest: LinuxGuest,
+    fixture: Fixture,
+}
+
+/// Has the arguments of all calls for one volume.
+type NodeVolume = NodeStageVolumeRequest;
+
+async fn start_driver(guest: &mut LinuxGuest) -> Result<NodeClient<Channel>> {
+    guest.run_command("PATH=/tmp/bin:/bin tervol-csi node --endpoint unix:///run/csi.sock --gateway gateway-1 2>>/tmp/log & echo $! >/tmp/pid")?;
+    Ok(NodeClient::new(connect_channel(NODE_PORT).await?))
+}
+
+impl Node {
+    async fn start() -> Result<Self> {
+        let fixture = Fixture::start_with_guest_image().await?;
+        let forwarding = format!(",hostfwd=tcp:127.0.0.1:{NODE_PORT}-:{NODE_PORT}");
+        let mut guest = boot_node(1, &[DRIVER_PROGRAMS, &["fio", "e2fsck"]].concat(), &forwarding, &[])?;
+        guest.run_command(&format!(
+            "socat TCP-LISTEN:{NODE_PORT},fork,nodelay UNIX-CONNECT:/run/csi.sock 2>/dev/null &"
+        ))?;
+        // The mount table has neither the link nor a plain space.
+        guest.run_command("mkdir /tmp/bin '/tmp/all pods'; ln -s '/tmp/all pods' /pods")?;
+        Ok(Self { client: start_driver(&mut guest).await?, guest, fixture })
+    }
+
+    async fn restart_driver(&mut self) -> Result<()> {
+        self.guest.run_command("kill -9 $(cat /tmp/pid); while grep csi.sock /proc/net/unix; do sleep 0.1; done")?;
+        self.client = start_driver(&mut self.guest).await?;
+        Ok(())
+    }
+
+    async fn provision_volume(&mut self, request: CreateVolumeRequest, file_system: &str) -> Result<NodeVolume> {
+        let volume_id = self.fixture.create_volume(request).await?.volume_id;
+        let staging_target_path = format!("/pods/staging-{volume_id}");
+        self.guest.run_command(&format!("mkdir {staging_target_path}"))?;
+        Ok(NodeVolume {
+            publish_context: self.fixture.publish_volume(&volume_id, "gateway-1").await?,
+            volume_id,
+            staging_target_path,
+            volume_capability: Some(build_capability(file_system, Mode::SingleNodeMultiWriter)),
+            secrets: [("passphrase".into(), "first line\nsecond line".into())].into(),
+            ..Default::default()
+        })
+    }
+
+    async fn stage_volume(&mut self, volume: &NodeVolume) -> tonic::Result<()> {
+        call_twice(async || self.client.node_stage_volume(volume.clone()).await).await.map(drop)
+    }
+
+    async fn unstage_volume(&mut self, volume: &NodeVolume) -> tonic::Result<()> {
+        let NodeVolume { volume_id, staging_target_path, .. } = volume.clone();
+        let request = NodeUnstageVolumeRequest { volume_id, staging_target_path };
+        call_twice(async || self.client.node_unstage_volume(request.clone()).await).await.map(drop)
+    }
+
+    async fn publish_volume(&mut self, volume: &NodeVolume, path: &str, readonly: bool) -> tonic::Result<()> {
+        let NodeVolume { volume_id, staging_target_path, publish_context, volume_capability, .. } = volume.clone();
+        let request = NodePublishVolumeRequest {
+            volume_id,
+            staging_target_path,
+            publish_context,
+            volume_capability,
+            target_path: path.into(),
+            readonly,
+            ..Default::default()
+        };
+        call_twice(async || self.client.node_publish_volume(request.clone()).await).await.map(drop)
+    }
+
+    async fn unpublish_volume(&mut self, volume: &NodeVolume, path: &str) -> tonic::Result<()> {
+        let request = NodeUnpublishVolumeRequest { volume_id: volume.volume_id.clone(), target_path: path.into() };
+        call_twice(async || self.client.node_unpublish_volume(request.clone()).await).await.map(drop)
+    }
+
+    async fn mount_volume(&mut self, volume: &NodeVolume, path: &str) -> tonic::Result<()> {
+        self.stage_volume(volume).await?;
+        self.publish_volume(volume, path, false).await
+    }
+
+    async fn unmount_volume(&mut self, volume: &NodeVolume, path: &str) -> tonic::Result<()> {
+        self.unpublish_volume(volume, path).await?;
+        self.unstage_volume(volume).await
+    }
+
+    async fn expand_volume(&mut self, volume: &NodeVolume, path: &str, required_bytes: i64) -> tonic::Result<()> {
+        self.fixture.expand_volume(&volume.volume_id, required_bytes).await?;
+        let capacity_range = Some(CapacityRange { required_bytes, limit_bytes: 0 });
+        let request = NodeExpandVolumeRequest {
+            volume_id: volume.volume_id.clone(),
+            volume_path: path.into(),
+            capacity_range,
+            ..Default::default()
+        };
+        call_twice(async || self.client.node_expand_volume(request.clone()).await).await.map(drop)
+    }
+
+    async fn get_usage(&mut self, volume: &NodeVolume, path: &str) -> tonic::Result<Vec<VolumeUsage>> {
+        let request = NodeGetVolumeStatsRequest {
+            volume_id: volume.volume_id.clone(),
+            volume_path: path.into(),
+            ..Default::default()
+        };
+        Ok(self.client.node_get_volume_stats(request).await?.into_inner().usage)
+    }
+
+    /// Checks that no device, mount or file remains.
+    fn finish(mut self) -> Result<()> {
+        self.guest.run_command("rmdir /pods/staging-* '/tmp/all pods'; if ls /sys/block/nbd*/backend || ls /sys/block/dm-*; then exit 1; fi")?;
+        self.fixture.cluster.close()
+    }
+}
+
+fn replace_capability(volume: &NodeVolume, file_system: &str, mode: Mode) -> NodeVolume {
+    NodeVolume { volume_capability: Some(build_capability(file_system, mode)), ..volume.clone() }
+}
+
+#[tokio::test]
+async fn verify_encrypted_file_system_through_crashes_rebuild_and_expansion() -> Result<()> {
+    let mut node = Node::start().await?;
+    let volume = &node.provision_volume(build_create_request("db", 64 * MIB, "luks", None), "ext4").await?;
+    assert_status(
+        node.stage_volume(&NodeVolume { secrets: [].into(), ..volume.clone() }).await,
+        Code::InvalidArgument,
+        "passphrase",
+    );
+    node.mount_volume(volume, "/pods/a").await?;
+    node.guest.run_command("yes confidential | head -n 9999 >/pods/a/text")?;
+    let fio = "fio --name=load --directory=/pods/a --size=2M --rw=randwrite --bsrange=4k-64k --direct=1 --ioengine=libaio \
+        --iodepth=16 --fsync=32 --verify=crc32c --verify_fatal=1 --randrepeat=0 --output=/tmp/fio.log";
+    node.guest.run_command(&format!(
+        "(until [ -e /tmp/stop ]; do {fio} || cp /tmp/fio.log /tmp/failure; touch /tmp/round; done; touch /tmp/stopped) &"
+    ))?;
+    let wait_for_round = "rm -f /tmp/round; until [ -e /tmp/round ]; do sleep 0.1; done";
+    node.restart_driver().await?;
+    node.fixture.cluster.pause_node("gateway-1")?;
+    node.guest.run_command("until grep '[1-9]' /sys/block/nbd0/inflight; do sleep 0.1; done")?;
+    node.fixture.cluster.restart_node("gateway-1")?;
+    node.guest.run_command(wait_for_round)?;
+    let primary = node.fixture.cluster.find_server(&volume.volume_id, Role::Primary)?;
+    node.fixture.cluster.kill_node(&primary)?;
+    node.fixture.cluster.wait_until_replaced(&volume.volume_id, &primary, TIMEOUT)?;
+    node.expand_volume(volume, "/pods/a", 160 * MIB).await?;
+    assert!(node.get_usage(volume, "/pods/a").await?[0].total > 120 * MIB);
+    node.guest.run_command(wait_for_round)?;
+    node.guest.run_command("touch /tmp/stop; until [ -e /tmp/stopped ]; do sleep 0.1; done")?;
+    node.guest.run_command("if cat /tmp/failure || dmesg | grep -e 'I/O error' -e 'EXT4-fs error'; then exit 1; fi")?;
+    node.unmount_volume(volume, "/pods/a").await?;
+
+    let image_path = node.fixture.cluster.get_scratch_directory().join("image").display().to_string();
+    node.fixture.create_snapshot(&volume.volume_id, "final").await?;
+    node.fixture.cluster.run_tervol(&["volume", "export", "csi.db.luks@final", &image_path])?;
+    let image = std::fs::read(image_path)?;
+    assert!(image.starts_with(b"LUKS") && !image.windows(12).any(|bytes| bytes == b"confidential"));
+
+    let secrets = [("passphrase".into(), "first line".into())].into();
+    assert_status(node.stage_volume(&NodeVolume { secrets, ..volume.clone() }).await, Code::Internal, "passphrase");
+    node.stage_volume(&replace_capability(volume, "ext4", Mode::SingleNodeReaderOnly)).await?;
+    node.guest.run_command("e2fsck -fn /dev/dm-0; [ $(grep -c confidential /pods/staging-*/text) = 9999 ]")?;
+    node.unstage_volume(volume).await?;
+    node.finish()
+}
+
+#[tokio::test]
+async fn publish_clone_expand_and_fence_each_volume_mode() -> Result<()> {
+    let mut node = Node::start().await?;
+    node.guest.run_command("head -c 65536 /dev/urandom >/tmp/data")?;
+    for (file_system, other_file_system, file) in [("ext4", "xfs", "/file"), ("xfs", RAW, "/file"), (RAW, "ext4", "")] {
+        let format_write = |path: &str| format!("dd if=/tmp/data of={path}{file} bs=65536 conv=fsync");
+        let format_refused_write =
+            |path: &str| format!("if dd if=/dev/zero of={path}{file} bs=4096 count=1 conv=fsync; then exit 1; fi");
+        let format_check = |path: &str| format!("head -c 65536 {path}{file} | cmp /tmp/data");
+        let volume =
+            &node.provision_volume(build_create_request(file_system, 320 * MIB, "none", None), file_system).await?;
+        assert_status(node.publish_volume(volume, "/pods/a", false).await, Code::FailedPrecondition, "not staged");
+        node.mount_volume(volume, "/pods/a").await?;
+        node.guest.run_command(&format_write("/pods/a"))?;
+
+        let incompatible = &replace_capability(volume, other_file_system, Mode::SingleNodeMultiWriter);
+        assert_status(node.stage_volume(incompatible).await, Code::AlreadyExists, "capability");
+        assert_status(node.publish_volume(incompatible, "/pods/a", false).await, Code::AlreadyExists, "capability");
+        assert_status(
+            node.publish_volume(incompatible, "/pods/b", false).await,
+            Code::FailedPrecondition,
+            "capability",
+        );
+        assert_status(node.publish_volume(volume, "/pods/a", true).await, Code::AlreadyExists, "readonly");
+        assert_status(node.publish_volume(volume, "", false).await, Code::InvalidArgument, "target_path");
+        let exclusive = &replace_capability(volume, file_system, Mode::SingleNodeSingleWriter);
+        assert_status(
+            node.publish_volume(exclusive, "/pods/b", false).await,
+            Code::FailedPrecondition,
+            "already published",
+        );
+        let shared = &replace_capability(volume, file_system, Mode::MultiNodeMultiWriter);
+        assert_status(node.stage_volume(shared).await, Code::FailedPrecondition, "MULTI_NODE");
+        assert_status(node.unstage_volume(volume).await, Code::FailedPrecondition, "still mounted");
+        assert_status(node.get_usage(volume, "/proc").await, Code::NotFound, "/proc");
+        assert_status(node.expand_volume(volume, "/pods/b", MIB).await, Code::NotFound, "/pods/b");
+        node.publish_volume(volume, "/pods/b", false).await?;
+        node.guest.run_command(&format_check("/pods/b"))?;
+        node.unpublish_volume(volume, "/pods/b").await?;
+
+        let request = build_create_request(&format!("{file_system}-clone"), 640 * MIB, "none", Some(&volume.volume_id));
+        let clone = &node.provision_volume(request, file_system).await?;
+        node.stage_volume(clone).await?;
+        node.publish_volume(clone, "/pods/clone", true).await?;
+        node.guest.run_command(&format!("{}; {}", format_refused_write("/pods/clone"), format_check("/pods/clone")))?;
+        assert!(node.get_usage(clone, "/pods/clone").await?[0].total > 512 * MIB);
+        assert_status(node.unpublish_volume(clone, "/pods/a").await, Code::NotFound, "is not volume_id");
+        node.unmount_volume(clone, "/pods/clone").await?;
+        node.guest.run_command("if grep 1 /sys/block/nbd*/ro; then exit 1; fi")?;
+
+        node.expand_volume(volume, "/pods/a", 640 * MIB).await?;
+        let usage = node.get_usage(volume, "/pods/a").await?;
+        assert!(
+            usage[0].total > 512 * MIB && (file_system == RAW || usage[0].used >= 65536 && usage[1].used > 0),
+            "usage={usage:?}"
+        );
+
+        // The node returns from an outage with cached data and an ended token. Its requests must fail, not wait.
+        node.fixture.cluster.kill_node("gateway-1")?;
+        node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
+        node.fixture.cluster.start_node("gateway-1")?;
+        node.guest.run_command(&format_refused_write("/pods/a"))?;
+        assert_status(node.stage_volume(volume).await, Code::FailedPrecondition, "has ended");
+        let publish_context = node.fixture.publish_volume(&volume.volume_id, "gateway-1").await?;
+        let volume = &NodeVolume { publish_context, ..volume.clone() };
+        if file_system == RAW {
+            node.guest.run_command("while ls /sys/block/nbd*/backend; do sleep 0.1; done")?;
+        } else {
+            assert_status(node.stage_volume(volume).await, Code::FailedPrecondition, "still mounted");
+        }
+        assert_status(node.publish_volume(volume, "/pods/b", false).await, Code::FailedPrecondition, "token");
+        // The old pod's device number must not pass to another volume.
+        node.mount_volume(clone, "/pods/clone").await?;
+        node.guest.run_command(&format!("{}; {}", format_refused_write("/pods/a"), format_check("/pods/clone")))?;
+        node.unmount_volume(clone, "/pods/clone").await?;
+        node.unpublish_volume(volume, "/pods/a").await?;
+        node.mount_volume(volume, "/pods/b").await?;
+        node.guest.run_command(&format!("{}; {}", format_check("/pods/b"), format_write("/pods/b")))?;
+        node.unmount_volume(volume, "/pods/b").await?;
+    }
+    node.finish()
+}
+
+#[tokio::test]
+async fn repeat_interrupted_format_but_never_format_data() -> Result<()> {
+    let mut node = Node::start().await?;
+    let volume = &node.provision_volume(build_create_request("db", 64 * MIB, "none", None), "ext4").await?;
+    for is_unstaged in [true, false] {
+        node.guest.run_command(
+            "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 conv=fsync; touch /tmp/started; exec sleep 999' >/tmp/bin/mkfs.ext4; \
+             chmod +x /tmp/bin/mkfs.ext4",
+        )?;
+        let is_started = poll_until(async || node.guest.run_command("rm /tmp/started; rm /tmp/bin/mkfs.ext4"));
+        tokio::select! {
+            result = node.client.node_stage_volume(volume.clone()) => panic!("the format has ended with result={result:?}"),
+            result = is_started => result?,
+        };
+        assert_status(node.unstage_volume(volume).await, Code::Aborted, "pending");
+        node.restart_driver().await?;
+        if is_unstaged {
+            node.unstage_volume(volume).await?;
+        }
+    }
+    node.mount_volume(volume, "/pods/a").await?;
+    let export_name = &volume.publish_context["exportName"];
+    node.guest.run_command(&format!("echo -n {export_name} >/pods/a/tervol-formatting"))?;
+    node.stage_volume(volume).await?;
+    node.unmount_volume(volume, "/pods/a").await?;
+
+    // A forced recovery turns damaged blocks into zeros.
+    let raw_volume = &replace_capability(volume, RAW, Mode::SingleNodeWriter);
+    node.mount_volume(raw_volume, "/pods/a").await?;
+    node.guest
+        .run_command("head -c 1048576 /pods/a >/tmp/saved; dd if=/dev/zero of=/pods/a bs=1M count=1 conv=fsync")?;
+    node.unmount_volume(raw_volume, "/pods/a").await?;
+    assert_status(node.stage_volume(volume).await, Code::Internal, "never formatted");
+    node.mount_volume(raw_volume, "/pods/a").await?;
+    node.guest.run_command("dd if=/tmp/saved of=/pods/a bs=1M conv=fsync")?;
+    node.unmount_volume(raw_volume, "/pods/a").await?;
+    assert_status(
+        node.stage_volume(&replace_capability(volume, "xfs", Mode::SingleNodeWriter)).await,
+        Code::Internal,
+        "never formatted",
+    );
+    // Kubernetes does not unstage a volume after a final error.
+    node.guest.run_command("test ! -e /sys/block/nbd0/backend")?;
+    node.mount_volume(volume, "/pods/a").await?;
+    assert_eq!(node.guest.run_command("cat /pods/a/tervol-formatting")?, *export_name);
+    node.unmount_volume(volume, "/pods/a").await?;
+
+    node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
+    node.fixture.delete_volume(&volume.volume_id).await?;
+    assert_status(node.stage_volume(volume).await, Code::NotFound, "csi.db");
+    node.finish()
+}
