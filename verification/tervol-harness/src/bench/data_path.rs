@@ -1,6 +1,7 @@
 //! The latency, throughput and CPU cost of the data path, for any builds in turn. Every read is checked.
 
 mod closed_loop;
+mod tls_relay;
 mod volume_condition;
 mod workload;
 
@@ -45,6 +46,9 @@ pub struct DataPathArguments {
     /// Take a snapshot of each volume before each workload
     #[arg(long)]
     snapshots: bool,
+    /// Use NBD over TLS, through a relay whose latency is included. All builds must have `volume attach`
+    #[arg(long)]
+    tls: bool,
     /// A line for the configuration of the servers and the gateway, such as 'poll_duration = "0s"'; repeatable
     #[arg(long)]
     setting: Vec<toml::Table>,
@@ -99,6 +103,9 @@ fn measure_cluster(
     let size_bytes = (arguments.size.0 / volume_count).max(1).next_multiple_of(16 << 20);
     let create_volume = |index| cluster.create_volume(&format!("volume-{index}"), size_bytes);
     let mut volumes: Vec<_> = (0..volume_count).map(create_volume).collect::<Result<_>>()?;
+    if arguments.tls {
+        tls_relay::start_relay(&cluster, &mut volumes)?;
+    }
     map_in_parallel(&volumes, CheckedVolume::fill)?;
     for condition in &arguments.conditions {
         volumes.iter().try_for_each(|volume| condition.prepare_volume(&cluster, volume))?;
@@ -112,7 +119,7 @@ fn measure_cluster(
         for volume in volumes.iter().filter(|_| arguments.snapshots) {
             cluster.run_tervol(&["snapshot", "create", &format!("{}@{name}", volume.name)])?;
         }
-        let figures = workload.measure_figures(&volumes, &pids, arguments.duration, seed)?;
+        let figures = workload.measure_figures(&volumes, &pids, arguments.duration, seed, arguments.tls)?;
         eprintln!("{} {name}: {}", binary.display(), figures.to_string().replace('\n', " "));
         all_figures.push(figures);
     }

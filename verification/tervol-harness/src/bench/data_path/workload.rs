@@ -76,12 +76,13 @@ impl Workload {
         pids: &[i32],
         duration: Duration,
         seed: u64,
+        has_tls: bool,
     ) -> Result<Figures> {
         let start_time = Instant::now() + duration / 2;
         let interval = start_time..start_time + duration;
         let (latencies, cpu_times) = std::thread::scope(|scope| {
             let sampler = scope.spawn(|| measure_cpu_times(pids, &interval));
-            (self.run_load(volumes, &interval, seed), sampler.join().expect("the CPU sampler panicked"))
+            (self.run_load(volumes, &interval, seed, has_tls), sampler.join().expect("the CPU sampler panicked"))
         });
         let (latencies, cpu_times) = (latencies?, cpu_times?);
         let request_count = latencies.get_count() as f64;
@@ -103,7 +104,13 @@ impl Workload {
     }
 
     /// Runs until the end of `interval`, and returns the latencies within it.
-    fn run_load(self, volumes: &[CheckedVolume], interval: &Range<Instant>, seed: u64) -> Result<Latencies> {
+    fn run_load(
+        self,
+        volumes: &[CheckedVolume],
+        interval: &Range<Instant>,
+        seed: u64,
+        has_tls: bool,
+    ) -> Result<Latencies> {
         let is_reading = matches!(
             self,
             Self::ReadLatency | Self::RandomRead | Self::LargeRead | Self::SkewedRead | Self::OneShardRead
@@ -119,6 +126,8 @@ impl Workload {
             seed,
             ..LoadOptions::default()
         };
+        // A token admits one connection over TLS.
+        let (small_client_count, large_client_count) = if has_tls { (1, 1) } else { (4, 2) };
         let clients = match self {
             Self::Idle => {
                 let _connection = volumes[0].connect()?;
@@ -131,9 +140,13 @@ impl Workload {
                 return run_open_loop(volumes, LoadOptions { read_fraction: 0.3, request_sizes, ..options }, interval);
             }
             Self::ReadLatency | Self::WriteLatency => vec![client],
-            Self::RandomRead | Self::RandomWrite => vec![Client { depth: 32, ..client }; 4],
+            Self::RandomRead | Self::RandomWrite => {
+                vec![Client { depth: 128 / small_client_count, ..client }; small_client_count]
+            }
             // One thread cannot check the data as fast as it arrives.
-            Self::LargeRead => vec![Client { length: 1 << 20, depth: 4, ..client }; 2],
+            Self::LargeRead => {
+                vec![Client { length: 1 << 20, depth: 8 / large_client_count, ..client }; large_client_count]
+            }
             Self::LargeWrite => {
                 vec![Client { length: 1 << 20, pattern: AccessPattern::Sequential, depth: 8, ..client }]
             }
