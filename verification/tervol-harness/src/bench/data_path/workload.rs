@@ -17,8 +17,8 @@ use crate::{CheckedVolume, Load, LoadOptions};
 /// The requests in flight over all volumes of a skewed workload.
 const SKEWED_DEPTH: f64 = 1024.0;
 
-/// In execution order. Reads come first, so that they find no recent write in memory, and saturating small writes come last,
-/// because they leave deferred work.
+/// In execution order. Reads come first, so that they find no recent write in memory. Writes without a fixed rate come last,
+/// because a faster build writes more, and leaves more deferred work to the next workload.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub(super) enum Workload {
     /// 4 KiB random reads at depth 1
@@ -29,14 +29,14 @@ pub(super) enum Workload {
     RandomRead,
     /// 1 MiB reads at depth 8, over two connections
     LargeRead,
-    /// 1 MiB sequential writes at depth 8
-    LargeWrite,
-    /// 4 KiB random writes at depth 1
-    WriteLatency,
     /// 5,000 skewed 4 KiB writes per second, with Poisson arrivals
     SteadyWrite,
     /// 5,000 skewed requests per second of 4 to 64 KiB, of which 30% are reads
     SteadyMixed,
+    /// 4 KiB random writes at depth 1
+    WriteLatency,
+    /// 1 MiB sequential writes at depth 8
+    LargeWrite,
     /// 4 KiB random writes at depth 128, over four connections
     RandomWrite,
     /// 4 KiB reads on 16 volumes and four shards, skewed over volumes and blocks
