@@ -23,11 +23,13 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use tervol_allocator::CachingAllocator;
 
 use crate::config_file::resolve_config_path;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+// SAFETY: it is the global allocator.
+static ALLOCATOR: CachingAllocator<mimalloc::MiMalloc> = unsafe { CachingAllocator::new(mimalloc::MiMalloc) };
 
 /// A replicated block store that rebuilds lost replicas while guests keep writing.
 #[derive(Parser)]

@@ -127,7 +127,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     network.set_cluster_info(info_file.read_info());
     network.wait_for_admission().await?;
     let configure_network = move |network: &mut Network| {
-        network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
+        network.configure_shard_thread(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
     };
     let metrics = start_metrics(config.metrics_address, "tervol_server")
         .await?

@@ -1,7 +1,5 @@
 //! Runs a range of seeds in parallel, replays one with a trace, or runs the flow-control matrix.
 
-mod allocator;
-
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,12 +9,14 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 use indicatif::{ParallelProgressIterator, ProgressBar};
 use rayon::prelude::*;
+use tervol_allocator::{CachingAllocator, enable_thread_cache};
 use tervol_matrix::{Case, CaseSelection, RunResult};
 use tervol_sim::matrix::{self, MatrixOptions, is_simulated};
 use tervol_sim::{RARE_STATES, SimulationConfig, Statistics, run_seed};
 
 #[global_allocator]
-static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
+// SAFETY: it is the global allocator.
+static ALLOCATOR: CachingAllocator<mimalloc::MiMalloc> = unsafe { CachingAllocator::new(mimalloc::MiMalloc) };
 
 /// Deterministic simulation of a Tervol cluster under faults.
 #[derive(Parser)]
@@ -90,7 +90,11 @@ fn run_matrix(arguments: &MatrixArguments) -> bool {
 
 /// A `thread_count` of zero starts one thread per core.
 fn create_pool(thread_count: usize) -> rayon::ThreadPool {
-    rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().expect("threads can be started")
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .start_handler(|_| enable_thread_cache())
+        .build()
+        .expect("threads can be started")
 }
 
 fn run_seeds(first_seed: u64, seed_count: u64) -> bool {

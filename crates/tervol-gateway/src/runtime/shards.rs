@@ -55,7 +55,7 @@ impl Shards {
             let shard = shard.clone();
             let control_sender = control_sender.clone();
             drivers.spawn(async move {
-                network.enable_polling(poll_duration);
+                network.configure_shard_thread(poll_duration);
                 drive_core(shard, network, control_sender).await;
             });
         }

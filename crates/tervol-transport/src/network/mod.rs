@@ -54,6 +54,7 @@ const BULK_BATCH_BYTES: usize = 256 << 10;
 /// Replaces `BULK_BATCH_BYTES` while foreground messages of the same batch wait for delivery.
 const CONTENDED_BULK_BATCH_BYTES: usize = 64 << 10;
 const ACCEPT_QUEUE_CAPACITY: usize = 256;
+const CACHE_CLEAR_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct NetworkOptions {
@@ -216,9 +217,17 @@ impl Network {
         self.local_address
     }
 
-    /// Keeps the runtime's thread awake for `poll_duration` after each message of a guest that waits for every reply.
-    pub fn enable_polling(&mut self, poll_duration: Duration) {
+    /// Prepares the calling thread for guest requests. It caches freed memory, and stays awake for `poll_duration` after each
+    /// message while requests are frequent, or a guest waits for every reply.
+    pub fn configure_shard_thread(&mut self, poll_duration: Duration) {
         self.poller = Poller::start(poll_duration);
+        tervol_allocator::enable_thread_cache();
+        self.tasks.spawn(async {
+            loop {
+                tokio::time::sleep(CACHE_CLEAR_INTERVAL).await;
+                tervol_allocator::clear_thread_cache();
+            }
+        });
     }
 
     /// A leader passes a number that is greater than that of every earlier leader. `None` closes all connections.
@@ -352,6 +361,7 @@ impl Network {
 
     /// Writes one batch to each control and foreground connection now. [`Self::receive_events`] writes everything else.
     pub fn flush(&mut self) {
+        self.poller.iter_mut().for_each(Poller::finish_batch);
         for _ in 0..self.links.writers.count_links(Priority::Urgent) {
             let index = self.links.writers.pop_link(Priority::Urgent).expect("the loop is bounded by the length");
             self.write_link(index, FOREGROUND_BATCH_BYTES);
@@ -402,6 +412,7 @@ impl Network {
             let index = self.links.readers.pop_link(Priority::Urgent).expect("the loop is bounded by the length");
             self.foreground_bytes += self.read_link(index, FOREGROUND_READ_BYTES, events);
         }
+        self.poller.iter_mut().for_each(Poller::finish_batch);
         let is_contended = events.len() > initial_event_count;
         let min_bulk_bytes = if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES };
         // A log lane carries as much as the guest writes, so its budget grows with the foreground batch.

@@ -1,8 +1,9 @@
-//! Keeps a node's thread awake between the messages of a guest that waits for each reply.
+//! Keeps a node's thread awake between the messages of a guest that waits for each reply, and while requests are frequent.
 //!
 //! A write wakes four threads in sequence, and waking an idle CPU takes longer than the work that follows. Polling costs a
-//! core per node, so it is limited to the volumes whose throughput it raises. See `journal/polling.md`.
+//! core per node, so it is limited to the traffic whose throughput it raises. See `journal/polling.md`.
 
+mod request_rate;
 mod serial_volumes;
 
 use std::sync::LazyLock;
@@ -11,6 +12,8 @@ use std::time::{Duration, Instant};
 use tervol_protocol::{Message, NodeId};
 use tokio::sync::{Semaphore, watch};
 
+use self::request_rate::RequestRate;
+pub(super) use self::request_rate::count_requests;
 use self::serial_volumes::SerialVolumes;
 
 /// A longer yield shows that another thread needs the core. The kernel's I/O workers take tens of microseconds.
@@ -25,6 +28,11 @@ static POLLING_PERMITS: LazyLock<Semaphore> =
 
 pub(crate) struct Poller {
     volumes: SerialVolumes,
+    request_rate: RequestRate,
+    /// The time of the current batch's first message, so that the clock is read once per batch.
+    batch_time: Option<Instant>,
+    has_serial_message: bool,
+    poll_duration: Duration,
     /// Until when to poll. Dropping it ends the polling task.
     deadline: watch::Sender<Instant>,
 }
@@ -37,14 +45,32 @@ impl Poller {
         }
         let (deadline, receiver) = watch::channel(Instant::now());
         tokio::spawn(poll_reactor(receiver));
-        Some(Self { volumes: SerialVolumes::new(poll_duration, Instant::now()), deadline })
+        Some(Self {
+            volumes: SerialVolumes::new(poll_duration, Instant::now()),
+            request_rate: RequestRate::new(Instant::now()),
+            batch_time: None,
+            has_serial_message: false,
+            poll_duration,
+            deadline,
+        })
     }
 
     /// Takes a sent or received `message` of the foreground lane. Returns whether its volume is serial.
     pub fn record_message(&mut self, message: &Message) -> bool {
+        let now = *self.batch_time.get_or_insert_with(Instant::now);
+        self.request_rate.add_requests(count_requests(message));
         let volume_id = self.volumes.find_relevant_volume(message);
-        let deadline = volume_id.and_then(|volume_id| self.volumes.record_message(Instant::now(), volume_id, message));
-        deadline.map(|deadline| self.deadline.send_replace(deadline)).is_some()
+        let is_serial = volume_id.is_some_and(|volume_id| self.volumes.record_message(now, volume_id, message));
+        self.has_serial_message |= is_serial;
+        is_serial
+    }
+
+    /// Starts or extends the polling if the messages since the last call need it.
+    pub fn finish_batch(&mut self) {
+        let Some(now) = self.batch_time.take() else { return };
+        if self.request_rate.is_high(now) | std::mem::take(&mut self.has_serial_message) {
+            self.deadline.send_replace(now + self.poll_duration);
+        }
     }
 
     /// Returns the hint that must precede `message`, whose volume is serial.

@@ -44,8 +44,8 @@ impl SerialVolumes {
         message.find_volume_id().filter(|volume_id| can_start_lease || self.volumes.contains_key(volume_id))
     }
 
-    /// Returns until when to poll for the volume's next message.
-    pub fn record_message(&mut self, now: Instant, volume_id: VolumeId, message: &Message) -> Option<Instant> {
+    /// Returns whether the volume is serial.
+    pub fn record_message(&mut self, now: Instant, volume_id: VolumeId, message: &Message) -> bool {
         if now >= self.cleanup_time {
             self.cleanup_time = now + CLEANUP_INTERVAL;
             self.volumes.retain(|_, traffic| Some(now) < traffic.lease_end);
@@ -70,7 +70,7 @@ impl SerialVolumes {
             traffic.lease_end = Some(now + LEASE_DURATION);
             traffic.hinted_peers.clear();
         }
-        (Some(now) < traffic.lease_end).then(|| now + self.poll_duration)
+        Some(now) < traffic.lease_end
     }
 
     /// Returns whether `peer` has yet to learn of the volume's last renewal.
@@ -107,8 +107,9 @@ mod tests {
             messages.push((time + Duration::from_micros(latency_us), reply));
         }
         messages.sort_by_key(|(time, _)| *time);
-        let deadlines = messages.iter().filter_map(|(time, message)| volumes.record_message(*time, volume_id, message));
-        deadlines.count() as f64 / messages.len() as f64
+        let serial_messages =
+            messages.iter().filter(|(time, message)| volumes.record_message(*time, volume_id, message));
+        serial_messages.count() as f64 / messages.len() as f64
     }
 
     #[test]
@@ -135,7 +136,7 @@ mod tests {
             volumes.record_message(start, VOLUME_ID, &Message::PollHint { volume_id: VOLUME_ID });
             assert_eq!([(); 2].map(|()| volumes.mark_hinted(VOLUME_ID, NodeId::Controller)), [true, false]);
         }
-        assert_eq!(volumes.record_message(start, VOLUME_ID, &Message::Ping), Some(start + POLL_DURATION));
-        assert_eq!(volumes.record_message(start + LEASE_DURATION, VOLUME_ID, &Message::Ping), None);
+        assert!(volumes.record_message(start, VOLUME_ID, &Message::Ping));
+        assert!(!volumes.record_message(start + LEASE_DURATION, VOLUME_ID, &Message::Ping));
     }
 }
