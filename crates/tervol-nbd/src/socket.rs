@@ -2,8 +2,12 @@
 //!
 //! Linux signals such a socket as writable whenever the client consumes a reply. Tokio's stream is always registered
 //! for that event, which wakes the gateway once more per request. This one is, only while replies are backlogged.
+//!
+//! Likewise, consuming a request wakes a client that is blocked in `recv`, as Linux's own is. While few requests are in flight,
+//! they are therefore only peeked, and consumed after the next reply. See `journal/small-requests.md`.
 
 use std::io::{self, ErrorKind, IoSlice, Write};
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
@@ -11,6 +15,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{RecvFlags, recv};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 
@@ -18,6 +23,10 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 const BACKLOG_WRITE_COUNT: u32 = 64;
 /// With the default of 208 KiB, the gateway and the client take turns within each large reply. `net.core.wmem_max` caps it.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
+/// Three writes of 4 KiB. Peeked input occupies the client's send buffer, and each further peek copies it again.
+const MAX_PEEKED_BYTES: usize = 16 << 10;
+/// With more requests in flight, the client is seldom asleep.
+const MAX_PEEKED_REQUEST_COUNT: usize = 8;
 
 pub(crate) struct ClientSocket {
     stream: Arc<UnixStream>,
@@ -27,6 +36,14 @@ pub(crate) struct ClientSocket {
     backlog_write_count: u32,
     /// Set when [`Self::poll_hangup`] has cleared the readiness of input that is still unread.
     has_unread_input: bool,
+    input: InputReader,
+}
+
+#[derive(Default)]
+struct InputReader {
+    is_peeking: bool,
+    /// The socket's input starts with this many bytes that have been returned already.
+    peeked_bytes: usize,
 }
 
 impl ClientSocket {
@@ -34,9 +51,21 @@ impl ClientSocket {
         let stream = Arc::new(stream.into_std()?);
         // A failure costs only speed.
         let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);
-        let mut socket = Self { stream, registration: None, backlog_write_count: 0, has_unread_input: false };
+        let mut socket = Self {
+            stream,
+            registration: None,
+            backlog_write_count: 0,
+            has_unread_input: false,
+            input: InputReader::default(),
+        };
         socket.register_interest(Interest::READABLE)?;
         Ok(socket)
+    }
+
+    /// Must follow each series of reads. A count of zero must precede any other use of the descriptor.
+    pub fn set_in_flight_count(&mut self, request_count: usize) -> io::Result<()> {
+        self.input.is_peeking = request_count <= MAX_PEEKED_REQUEST_COUNT && self.backlog_write_count == 0;
+        if self.input.is_peeking && request_count > 0 { Ok(()) } else { self.input.consume_peeked_bytes(&self.stream) }
     }
 
     /// Whether the client has closed its end, even if some of its input is unread.
@@ -98,16 +127,17 @@ impl AsFd for ClientSocket {
 }
 
 impl AsyncRead for ClientSocket {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if std::mem::take(&mut self.has_unread_input) {
-            match read_input(&self.stream, buffer) {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { stream, registration, has_unread_input, input, .. } = self.get_mut();
+        if std::mem::take(has_unread_input) {
+            match input.read_bytes(stream, buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result.map(|is_drained| self.has_unread_input = !is_drained)),
+                result => return Poll::Ready(result.map(|is_drained| *has_unread_input = !is_drained)),
             }
         }
         loop {
-            let mut guard = ready!(self.get_registration()?.poll_read_ready(context))?;
-            let Ok(result) = guard.try_io(|_| read_input(&self.stream, buffer)) else { continue };
+            let mut guard = ready!(registration.as_ref().ok_or(ErrorKind::NotConnected)?.poll_read_ready(context))?;
+            let Ok(result) = guard.try_io(|_| input.read_bytes(stream, buffer)) else { continue };
             if result? {
                 guard.clear_ready();
             }
@@ -116,14 +146,39 @@ impl AsyncRead for ClientSocket {
     }
 }
 
-/// Returns whether the read was short. It has then drained the socket, so no second system call need confirm that.
-fn read_input(stream: &UnixStream, buffer: &mut ReadBuf) -> io::Result<bool> {
-    // SAFETY: `read` only initializes bytes.
-    let read_bytes = rustix::io::read(stream, unsafe { buffer.unfilled_mut() })?.0.len();
-    // SAFETY: `read` has initialized `read_bytes` of the unfilled part.
-    unsafe { buffer.assume_init(read_bytes) };
-    buffer.advance(read_bytes);
-    Ok(read_bytes > 0 && buffer.remaining() > 0)
+impl InputReader {
+    /// Returns whether the read was short. It has then drained the socket, so no second system call need confirm that.
+    fn read_bytes(&mut self, stream: &UnixStream, buffer: &mut ReadBuf) -> io::Result<bool> {
+        if self.is_peeking {
+            let mut scratch = [MaybeUninit::uninit(); MAX_PEEKED_BYTES];
+            let ((input, free_space), _) = recv(stream, &mut scratch, RecvFlags::PEEK)?;
+            let new_input = input.get(self.peeked_bytes..).unwrap_or_default();
+            if !free_space.is_empty() && (1..buffer.remaining()).contains(&new_input.len()) {
+                buffer.put_slice(new_input);
+                self.peeked_bytes = input.len();
+                return Ok(true);
+            }
+            self.is_peeking = false;
+        }
+        self.consume_peeked_bytes(stream)?;
+        // SAFETY: `read` only initializes bytes.
+        let read_bytes = rustix::io::read(stream, unsafe { buffer.unfilled_mut() })?.0.len();
+        // SAFETY: `read` has initialized `read_bytes` of the unfilled part.
+        unsafe { buffer.assume_init(read_bytes) };
+        buffer.advance(read_bytes);
+        Ok(read_bytes > 0 && buffer.remaining() > 0)
+    }
+
+    fn consume_peeked_bytes(&mut self, stream: &UnixStream) -> io::Result<()> {
+        while self.peeked_bytes > 0 {
+            let mut scratch = [MaybeUninit::uninit(); MAX_PEEKED_BYTES];
+            match rustix::io::read(stream, &mut scratch[..self.peeked_bytes])?.0.len() {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                read_bytes => self.peeked_bytes -= read_bytes,
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Must be polled by the task that reads.
@@ -140,7 +195,10 @@ impl AsyncWrite for ClientSocket {
         if self.backlog_write_count == 0 {
             match (&*self.stream).write_vectored(slices) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
+                result => {
+                    let (written_bytes, Self { input, stream, .. }) = (result?, &mut *self);
+                    return Poll::Ready(input.consume_peeked_bytes(stream).map(|()| written_bytes));
+                }
             }
             self.register_interest(Interest::READABLE | Interest::WRITABLE)?;
             self.backlog_write_count = BACKLOG_WRITE_COUNT;
@@ -168,9 +226,41 @@ impl AsyncWrite for ClientSocket {
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[tokio::test]
+    async fn return_peeked_input_once_and_consume_it_after_a_reply() {
+        let (stream, mut client) = tokio::net::UnixStream::pair().unwrap();
+        let mut socket = ClientSocket::new(stream).unwrap();
+        let random = &mut StdRng::seed_from_u64(1);
+        let mut peek_count = 0;
+        for step in 0..2000 {
+            socket.set_in_flight_count(random.random_range(0..=MAX_PEEKED_REQUEST_COUNT + 1)).unwrap();
+            let max_length = 1 << random.random_range(1..16);
+            let mut expected = vec![0; random.random_range(1..max_length)];
+            random.fill_bytes(&mut expected);
+            client.write_all(&expected).await.unwrap();
+            let mut received = Vec::new();
+            while received.len() < expected.len() {
+                received.reserve_exact(random.random_range(1..2 * MAX_PEEKED_BYTES));
+                socket.read_buf(&mut received).await.unwrap();
+            }
+            assert!(received == expected, "step={step}");
+            peek_count += usize::from(socket.input.peeked_bytes > 0);
+            match random.random_range(0..4) {
+                0 => socket.set_in_flight_count(0).unwrap(),
+                1 => _ = tokio::try_join!(socket.write_u8(1), client.read_u8()).unwrap(),
+                _ => continue,
+            }
+            assert_eq!(rustix::io::ioctl_fionread(&socket), Ok(0), "step={step}");
+        }
+        assert!(peek_count > 1000, "peek_count={peek_count}");
+        drop(client);
+        assert_eq!(socket.read_u8().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    }
 
     #[tokio::test]
     async fn await_writability_only_during_a_backlog() {

@@ -168,6 +168,9 @@ impl<E: Export> IdleConnection<E> {
             result = suspension.wait_for(|is_suspended| *is_suspended) => Ok(result.is_ok()),
             result = self.serve_until_closed() => result.map(|()| false),
         };
+        // Otherwise the next process would execute the peeked requests again, and a close would reset the connection.
+        let consumption = self.transmission.stream.set_in_flight_count(0);
+        let result = consumption.map_err(ConnectionError::from).and(result);
         // An error of this process, such as ENOMEM, closes the connection of a client that will reconnect.
         if matches!(&result, Err(ConnectionError::Io(error)) if !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset))
         {
@@ -188,6 +191,7 @@ impl<E: Export> IdleConnection<E> {
             if transmission.poll_until_closed(context)?.is_ready() {
                 return Poll::Ready(Ok(()));
             }
+            transmission.stream.set_in_flight_count(transmission.in_flight.len())?;
             let has_requests = transmission.get_request_count() > 0 || transmission.admission.is_waiting();
             // A connection is not read under backpressure, but a client that has exited must give up its right to write.
             if has_requests && transmission.stream.poll_hangup(context)?.is_ready() {
