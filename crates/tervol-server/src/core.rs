@@ -148,6 +148,12 @@ impl ShardCore {
         self.fatal_error.as_ref()
     }
 
+    /// Returns how late the driver may call `advance`. A shard without any replica's files has only periodic checks.
+    pub fn get_timer_slack(&self) -> Duration {
+        let empty_server = self.running.as_ref().filter(|running| running.set.effects.store.is_empty());
+        empty_server.map_or(Duration::ZERO, |running| running.set.server.timeouts.heartbeat_interval)
+    }
+
     pub fn get_counters(&self) -> Counters {
         self.running.as_ref().map(|running| running.set.server.counters).unwrap_or_default()
     }

@@ -14,7 +14,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use tervol_protocol::{GuestRequest, GuestRequestBody, Message, Node, NodeId, Operation, Timestamp};
+use tervol_protocol::{Message, Node, NodeId, Timestamp};
 use tervol_storage::{DataDirectory, DiskQueue, FileDisk, StoreError};
 use tervol_transport::{Network, NetworkEvent, ShardAcceptor};
 use tokio::sync::{mpsc, oneshot};
@@ -23,10 +23,6 @@ use tokio::time::{Instant, sleep_until};
 use self::background::BackgroundScheduler;
 pub use self::coordinator::run_server;
 use crate::{Counters, Gauges, ServerOptions, ShardContent, ShardCore, ShardInput, SharedResources};
-
-/// Without a limit, all requests of a guest move through the gateway, this thread and the disk as one batch, and only
-/// one of those works at a time.
-const MAX_BATCH_READ_COUNT: usize = 16;
 
 /// The part of `memory_limit` that each shard needs.
 pub const MIN_SHARD_MEMORY_BYTES: u64 = 64 << 20;
@@ -120,7 +116,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
             events.clear();
             core.poll_stop();
         }
-        events.drain(..count_batch_events(&events)).for_each(|event| event.deliver_to(&mut core, now));
+        events.drain(..).for_each(|event| event.deliver_to(&mut core, now));
         let deadline = core.advance(now);
         if let Some(error) = core.get_fatal_error() {
             return Err(RuntimeError::Fatal(error.format_message(shard)));
@@ -157,6 +153,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         turn_end_time = None;
         let is_runnable = deadline <= now || background_store.is_some();
 
+        let deadline = deadline + core.get_timer_slack();
         // An early wake-up is harmless, so the timer is not moved for every later deadline.
         if timer.is_elapsed() || origin + deadline.0 < timer.deadline() {
             timer.as_mut().reset(origin + deadline.0);
@@ -167,7 +164,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         }
         has_waited = false;
         poll_fn(|context| {
-            let has_events = !events.is_empty() || network.poll_events(context, &mut events).is_ready();
+            let has_events = network.poll_events(context, &mut events).is_ready();
             // After the network, because the first connection follows `ShardInput::Start`.
             let _ = requests.poll_recv_many(context, &mut received_requests, usize::MAX);
             let has_events = has_events || !received_requests.is_empty();
@@ -180,24 +177,6 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         })
         .await;
     }
-}
-
-/// Returns how many of `events` the next iteration delivers. Writes have no limit, because they share a flush.
-fn count_batch_events(events: &[NetworkEvent]) -> usize {
-    let is_read = |event: &NetworkEvent| {
-        matches!(
-            event,
-            NetworkEvent::Message {
-                message: Message::GuestRequest(GuestRequest {
-                    body: GuestRequestBody::Operation { operation: Operation::Read { .. }, .. },
-                    ..
-                }),
-                ..
-            }
-        )
-    };
-    let mut read_indexes = (0..events.len()).filter(|index| is_read(&events[*index]));
-    read_indexes.nth(MAX_BATCH_READ_COUNT).unwrap_or(events.len())
 }
 
 fn handle_request(

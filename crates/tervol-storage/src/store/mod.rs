@@ -150,6 +150,11 @@ impl Store {
         self.engine.context.runtime.steps.enable_deferral();
     }
 
+    /// Returns whether the store has no replica, not even one that is being deleted.
+    pub fn is_empty(&self) -> bool {
+        self.engine.context.replicas.count_all() == 0
+    }
+
     pub fn has_background_step(&self) -> bool {
         self.engine.context.runtime.steps.has_waiter()
     }
