@@ -1,7 +1,6 @@
 //! The primary's view of one follower: what it was sent, what it holds, and whether it is alive.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +20,6 @@ const LEARNER_STALL_DURATION: Duration = Duration::from_millis(333);
 const CONGESTION_DELAY: Duration = Duration::from_millis(50);
 /// An append grows past this by at most one record. Small appends keep acknowledgments, and so pacing, smooth.
 const APPEND_BYTES: u64 = 128 << 10;
-/// An append also ends at such a size. With another block it would need fragments, whose reassembly is a copy.
-const UNFRAGMENTED_APPEND_BYTES: Range<u64> = 28 << 10..32 << 10;
 /// Limit on the credit that a follower's acknowledgments give the guest.
 const MAX_CREDIT_BYTES: i64 = 256 << 10;
 
@@ -392,9 +389,7 @@ impl FollowerLink {
                 context.server.counters.omitted_records += u64::from(record.body == RecordBody::Omitted);
                 byte_count += record.get_size_bytes();
                 records.push(record);
-                if byte_count >= allowed_bytes.min(window_bytes - self.in_flight_bytes).min(APPEND_BYTES)
-                    || UNFRAGMENTED_APPEND_BYTES.contains(&byte_count)
-                {
+                if byte_count >= allowed_bytes.min(window_bytes - self.in_flight_bytes).min(APPEND_BYTES) {
                     break;
                 }
             }

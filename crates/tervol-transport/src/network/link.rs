@@ -104,10 +104,10 @@ impl PeerLink {
             tracing::error!(peer = self.peer_name, frame_bytes, MAX_FRAME_BYTES, "dropped an oversized message");
             return 0;
         }
-        if let Some(connection) = self.connections.first_mut() {
-            connection.transfer.record_queued_message(&message);
-        }
         let flow_bytes = self.queue.lock_queue().push_message(flow_id, message, frame_bytes);
+        if let Some(connection) = self.connections.first_mut() {
+            connection.transfer.record_queued_message();
+        }
         match flow_id {
             _ if flow_bytes <= MAX_FLOW_BYTES => {}
             // A controller assumes that an unbroken connection has lost nothing.

@@ -12,8 +12,7 @@ use std::time::{Duration, Instant};
 use tervol_protocol::{Message, NodeId};
 use tokio::sync::{Semaphore, watch};
 
-use self::request_rate::RequestRate;
-pub(super) use self::request_rate::count_requests;
+use self::request_rate::{RequestRate, count_requests};
 use self::serial_volumes::SerialVolumes;
 
 /// A longer yield shows that another thread needs the core. The kernel's I/O workers take tens of microseconds.

@@ -10,7 +10,7 @@ const SAMPLE_DURATION: Duration = Duration::from_millis(20);
 const MIN_REQUESTS_PER_SECOND: f64 = 20_000.0;
 
 /// Returns the number of guest requests that `message` starts or replicates.
-pub(crate) fn count_requests(message: &Message) -> usize {
+pub(super) fn count_requests(message: &Message) -> usize {
     match message {
         Message::GuestRequest(_) => 1,
         Message::Primary(Fenced { body: PrimaryMessage::Append(append), .. }) => append.records.len(),

@@ -69,11 +69,6 @@ impl FrameStream {
     }
 }
 
-/// Each record of an append counts as a message.
-fn count_messages(message: &Message) -> usize {
-    super::polling::count_requests(message).max(1)
-}
-
 enum Location {
     Local(Box<FrameStream>),
     Offloaded(OffloadedStream),
@@ -108,16 +103,8 @@ impl Transfer {
         matches!(&self.location, Location::Local(stream) if !stream.tls.records.output.get_bytes().is_empty())
     }
 
-    pub fn record_queued_message(&mut self, message: &Message) {
-        self.record_messages(std::slice::from_ref(message));
-    }
-
-    fn record_messages(&mut self, messages: &[Message]) {
-        let message_count = messages.iter().map(count_messages).sum();
-        match &self.location {
-            Location::Offloaded(stream) if self.lane != Lane::Base => stream.record_messages(message_count),
-            _ => self.policy.message_count += message_count,
-        }
+    pub fn record_queued_message(&mut self) {
+        self.policy.message_count += 1;
     }
 
     /// A transfer thread would add two wake-ups to each request of a guest that waits for every reply.
@@ -132,20 +119,19 @@ impl Transfer {
         buffer: &mut [u8],
         frames: &mut Vec<Message>,
     ) -> io::Result<usize> {
-        let initial_frame_count = frames.len();
         if let Location::Offloaded(stream) = &mut self.location {
             let (read_bytes, returned_stream) = stream.take_frames(context, buffer.len(), frames)?;
             if let Some(stream) = returned_stream {
                 self.location = Location::Local(stream.bind_to_current_runtime()?);
                 context.waker().wake_by_ref();
             }
-            self.record_messages(&frames[initial_frame_count..]);
             return Ok(read_bytes);
         }
         let Location::Local(stream) = &mut self.location else { unreachable!("a move does not fail") };
         let start_time = Instant::now();
+        let initial_frame_count = frames.len();
         let read_bytes = stream.read_frames(context, buffer, frames)?;
-        self.record_messages(&frames[initial_frame_count..]);
+        self.policy.message_count += frames.len() - initial_frame_count;
         self.offload_if_busy(context, start_time, read_bytes);
         Ok(read_bytes)
     }

@@ -1,4 +1,4 @@
-//! Runs a connection on a transfer thread until its rate or its messages become small. One task has the whole stream, which keeps both directions in
+//! Runs a connection on a transfer thread until its rate falls. One task has the whole stream, which keeps both directions in
 //! order.
 
 use std::cell::RefCell;
@@ -6,7 +6,6 @@ use std::future::poll_fn;
 use std::io;
 use std::mem::take;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -19,7 +18,6 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use super::FrameStream;
-use super::policy::MIN_MEAN_MESSAGE_BYTES;
 use crate::network::send::SharedQueue;
 use crate::network::wakeups::yield_to_reactor;
 
@@ -46,8 +44,6 @@ struct SendSignal {
     /// Never set for a link's second connection, which only receives.
     queue: OnceLock<SharedQueue>,
     waker: AtomicWaker,
-    /// In both directions, in the current `RATE_INTERVAL`.
-    message_count: AtomicUsize,
 }
 
 /// The handle of the node's thread. Dropping it drops the stream.
@@ -76,10 +72,6 @@ impl OffloadedStream {
 
     pub fn get_socket(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
-    }
-
-    pub fn record_messages(&self, message_count: usize) {
-        self.signal.message_count.fetch_add(message_count, Ordering::Relaxed);
     }
 
     /// Must follow each addition to `queue`.
@@ -142,9 +134,7 @@ impl Worker {
             if let Ok(result) = tokio::time::timeout(RATE_INTERVAL, transfer).await {
                 return result;
             }
-            let min_message_bytes = self.signal.message_count.swap(0, Ordering::Relaxed) * MIN_MEAN_MESSAGE_BYTES / 2;
-            let min_rate_bytes = (min_bytes_per_second * RATE_INTERVAL.as_secs_f64()) as usize;
-            if take(&mut self.transferred_bytes) < min_rate_bytes.max(min_message_bytes) {
+            if (take(&mut self.transferred_bytes) as f64) < min_bytes_per_second * RATE_INTERVAL.as_secs_f64() {
                 return Ok(stream);
             }
         }

@@ -10,7 +10,7 @@ const SAMPLE_DURATION: Duration = Duration::from_millis(50);
 const MIN_FOREGROUND_BYTES_PER_SECOND: f64 = 64e6;
 const MIN_FOREGROUND_BUSY_FRACTION: f64 = 0.15;
 /// Smaller messages cost as many cache misses on their way to another core as their encryption takes.
-pub(super) const MIN_MEAN_MESSAGE_BYTES: usize = 16 << 10;
+const MIN_MEAN_MESSAGE_BYTES: usize = 16 << 10;
 /// Nobody waits for one chunk of the base lane, but guests wait while the node's thread encrypts it.
 const MIN_BASE_BYTES_PER_SECOND: f64 = 1e6;
 /// A foreground connection returns below this fraction of the rate that the node's thread has carried by itself.
