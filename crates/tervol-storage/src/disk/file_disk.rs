@@ -22,7 +22,7 @@ const MIN_DEEP_READ_COUNT: usize = 16;
 /// With fewer cores, that thread's polling would take time from the event loop.
 const MIN_OFFLOAD_CORE_COUNT: usize = 8;
 /// The event loop answers these reads before it takes more, so that their receiver works in parallel with it.
-const MAX_READ_COMPLETION_COUNT: usize = 16;
+const MAX_READ_COMPLETION_COUNT: usize = 48;
 const MAX_READ_COMPLETION_BYTES: usize = 256 << 10;
 /// Covers a block, or the table page of a full region.
 const MAX_PREFETCH_BYTES: usize = 6 << 10;
