@@ -33,6 +33,8 @@ const WARMUP: Duration = Duration::from_secs(5);
 const FAILOVER_DURATION: Duration = Duration::from_secs(3);
 /// Between the floor phase and the rebuild. A write burst fills it.
 const GAP_DURATION: Duration = Duration::from_secs(3);
+/// A write burst gets this long to complete its requests. They overload the links, with or without a rebuild.
+const BURST_DRAIN_DURATION: Duration = Duration::from_secs(1);
 /// From the start of a phase until its trace starts.
 const TRACE_DELAY: Duration = Duration::from_secs(2);
 
@@ -87,7 +89,8 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     let log_step = |step| eprintln!("{:3.0} s: {step}", start_time.elapsed().as_secs_f64());
     let binary = options.binary.clone().map_or_else(locate_binary, Ok)?;
     let binary = binary.canonicalize().with_context(|| format!("cannot resolve --binary={}", binary.display()))?;
-    let testbed = &Testbed::start(&binary, case, FAILOVER_DURATION + case.window + GAP_DURATION)?;
+    let drain_duration = if case.has_write_burst { BURST_DRAIN_DURATION } else { Duration::ZERO };
+    let testbed = &Testbed::start(&binary, case, FAILOVER_DURATION + case.window + GAP_DURATION + drain_duration)?;
     let client = &Client::new(|arguments| testbed.run_client(arguments));
     let mut traces = BTreeMap::new();
     if options.trace {
