@@ -52,6 +52,12 @@ The same kind of machine, with phases of 4 s and one run per row. All rows inclu
 - **On one core, priority trades speed for latency.** Guests that preempt at once form smaller batches, and the CPU time per GB rose from 5.9 to 8.6 and 10.5 s. The time ratio
   stayed at 1.02 to 1.05 only because the CPU's limit is computed from that time. Against the first row's limit, the chosen variant takes 1.6 times as long.
 - **The floor is now most of each ratio.** With two replicas, a write waits for the slower one. The rebuild itself adds 14% in `single-loaded`, and 16% in `storm-disk`.
+- **Starved cores still collapse.** At a load average near 100, with the priorities but without the shared window, the worst p99 of `storm-disk` was 0.2 s without a fault, 0.37 s degraded and
+  7.4 s in the rebuild. A guess: writes to the hottest block wait for each other, so their queue grows without bound once one takes over 12 ms. Limiting the lanes by the measured saturation is untried.
+- **A suspect for the floor:** a checkpoint round is paced as if no block had been overwritten. In `single-loaded`, it writes 9,000 blocks per second for 0.7 s of every 3 s, and a shard's
+  utilization rises from 40 to 53% meanwhile. Pacing it by its dirty blocks has not been measured.
+- **`storm-burst` measured the burst itself,** whose last requests overloaded the links in the rebuild's first second. Later seconds had a p99 of 3.7 to 5.7 ms. The benchmark now waits 1 s for them,
+  so a lower ratio than above is no gain of the product. This case, `storm-thin` and `storm-snapshots` were not measured again.
 
 ## CPU time per byte
 
@@ -69,4 +75,5 @@ The same kind of machine, with phases of 4 s and one run per row. All rows inclu
 
 The target of 0.7 is below that sum. It needs fewer passes over the data: no check on receipt, or decryption in the kernel or the NIC.
 Three small changes were made: an aligned chunk is written without a copy, background work decodes four table pages per step, and a small volume's copy starts a
-checkpoint after 8 regions or 0.5 s instead of after 2%. Untried: writing a whole region's table page directly, without deltas or dirty blocks, which would remove most of the shard's row.
+checkpoint after 8 regions or 0.5 s instead of after 2%. In one noisy pair of runs they gained nothing measurable: 1.53 against 1.56 s per GB.
+Untried: writing a whole region's table page directly, without deltas or dirty blocks, which would remove most of the shard's row.
