@@ -27,5 +27,5 @@ fn restart_five_racks_without_a_stall() {
     let get_figure =
         run_model(&["--restart-absence", "1m", "--duration", "1h", "--server-outages", "0", "--rack-outages", "0"]);
     assert!((5.0..15.0).contains(&(get_figure("restart_hours") * 60.0)));
-    assert_eq!(get_figure("stalled_volumes"), 0.0);
+    assert_eq!(["stalled_volumes", "step_timeouts"].map(get_figure), [0.0; 2]);
 }

@@ -27,7 +27,8 @@ pub(super) struct RollingRestart {
     phase: Phase,
     phase_start_time: Timestamp,
     phase_durations: [Duration; 3],
-    postponement_count: u32,
+    /// The command fails at each, and the operator must continue the loop.
+    timeout_count: u32,
 }
 
 fn get_details(model: &Model, name: &str) -> ServerDetails {
@@ -43,7 +44,7 @@ impl RollingRestart {
             phase: Phase::CatchingUp,
             phase_start_time: Timestamp::default(),
             phase_durations: Default::default(),
-            postponement_count: 0,
+            timeout_count: 0,
         }
     }
 
@@ -56,6 +57,7 @@ impl RollingRestart {
             return Ok(false);
         }
         self.phase_durations[self.phase as usize] += elapsed;
+        self.timeout_count += u32::from(!is_complete);
         self.phase_start_time = model.now;
         self.phase = match self.phase {
             Phase::HandingOver if is_complete => {
@@ -65,7 +67,6 @@ impl RollingRestart {
                 Phase::Restarting
             }
             Phase::HandingOver => {
-                self.postponement_count += 1;
                 self.set_modes(model, ServerMode::Active)?;
                 self.remaining_racks.rotate_left(1);
                 self.start_next_rack(model)?
@@ -110,7 +111,7 @@ impl RollingRestart {
         for (name, duration) in names.into_iter().zip(self.phase_durations.into_iter().chain([model.now.0])) {
             println!("{name}_hours: {:.2}", duration.as_secs_f64() / 3600.0);
         }
-        println!("postponed_racks: {}", self.postponement_count);
+        println!("step_timeouts: {}", self.timeout_count);
         let below_quorum = model.below_quorum.update_totals(model.now);
         println!("volumes_below_quorum: {}", below_quorum.entry_count);
         println!("volume_seconds_below_quorum: {:.0}", below_quorum.volume_seconds);
