@@ -57,6 +57,24 @@ In the new runs both sizes miss equally many regions. The runs of de742801 sprea
 read by the merge and again by the proof. The start also reads about 10 MiB of index logs. Not tried: a merge needs no page whose stamps are all at or below the watermark. Letting the proof use the
 cached page was rejected, because it would not read back the rewritten one. The changes were not measured separately.
 
+## One missed block per region
+
+The tracepoint `iomap_dio_rw_begin` divided a run with `--spread` and 2,000 MiB, which read 114 MiB against a limit of 106:
+
+| Reads | MiB |
+|---|---|
+| WALs | 64 |
+| Six of 1 MiB during the start, probably redirected writes | 6 |
+| Index logs | 2 |
+| Table pages, one at a time, as the merge reads them | 16 |
+| As many in ranges, as the proof reads them | 16 |
+| The 8 MiB of received blocks, with the gaps of coalesced reads | 10 |
+
+So the index logs were a wrong guess, and a tree of region digests would save nothing: every region differs. Eight other runs read 108 to 133 MiB. The miss remains, until the merge needs
+no page. It uses that page to find the version that it supersedes.
+
+Merging 16 regions of a chunk concurrently gained nothing, and was dropped: 1.20, 1.16 and 0.95 s against 1.27, 0.94 and 1.10 s, alternately on a busy machine.
+
 ## A deadlock
 
 The first pipeline fed a buffered stream of steps into a buffered stream of read-backs. While the second was full, nothing polled the first, whose steps kept the permits that the read-backs waited for.

@@ -162,3 +162,18 @@ run was not repeated, and on the idle machine the change made no clear differenc
 The year model had become slow with the balancer, which compared every server with 32 targets in each round while an unavailable server was
 emptier than the rest. A round now ends at the first source without a target. Ten simulated days take 12 s of CPU time instead of 26, with
 equal results.
+
+## A fleet restart
+`tervol-fleet year --restart-absence` takes 60 racks of 160 servers through the steps of `server restart`. Its inputs are the measured rebuild rates of 370 and 82 MB/s, and an absence of 10 s:
+a real server with 1,000 replicas was healthy 0.8 s after its start. The failure rates are assumed. Each step takes at least 2 s, and each catch-up needs a session.
+
+| Absence, rebuild rate, seed | Hours until safe to stop | Absent | Catching up | Total |
+|---|---|---|---|---|
+| 10 s, 370 MB/s, 0 | 0.56 | 0.20 | 0.81 | 1.56 |
+| The same with seeds 1 and 2 | 0.11, 0.36 | 0.20 | 0.49, 0.48 | 0.80, 1.04 |
+| Seed 0, and a rack that is blocked for 30 s goes last | 0.18 | 0.20 | 0.50 | 0.88 |
+| 10 s, 82 MB/s, 0 | 1.34 | 0.20 | 0.50 | 2.04 |
+| 3 minutes, 370 MB/s, 0 | 0.98 | 3.03 | 1.10 | 5.11 |
+
+A failed server shares a volume with most racks, so each outage blocks the loop until it returns or is rebuilt. That was expected to miss the target unless blocked racks go last, but does not.
+It does exceed the step timeout of 20 minutes: once in the first run, and three times at 82 MB/s.

@@ -43,3 +43,9 @@ In an experiment, each server had an idle second process that shared its address
 It was not adopted: the target is met, the OOM killer ends both processes, and process lists and sums of resident memory would count each server twice.
 
 That teardown was the first guess for the longer failover in the rig's storm. But ca7fcc2 took no less, 38 to 48 ms with 120 MiB.
+One trace of each build in the rig showed the same steps, but was too noisy to compare: 31 and 40 ms from the first reset to the last config. That difference remains unexplained.
+
+## A rolling upgrade
+
+`tervol-harness upgrade` with one release build, in one run on a busy machine: 33 ms without a step, 7 to 33 ms for a controller, 12 to 48 ms for a server, and 54 to 76 ms for the gateway's
+[reload](gateway-restart.md), before its shards started in parallel. So the reload's target is not shown.
