@@ -71,6 +71,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Defects that need 100,000 seeds](rare-seeds.md)
 - [One rate controller for links and disks](rate-controller.md)
 - [The read path](read-path.md)
+- [Reads that miss the metadata cache](cache-misses.md)
 - [Who sends the read probe](read-probes.md)
 - [Pacing a rebuild without a configured speed](rebuild-pacing.md)
 - [A copy that waits only for hardware](ungated-copy.md)

@@ -24,8 +24,6 @@ const MIN_OFFLOAD_CORE_COUNT: usize = 8;
 /// The event loop answers these reads before it takes more, so that their receiver works in parallel with it.
 const MAX_READ_COMPLETION_COUNT: usize = 48;
 const MAX_READ_COMPLETION_BYTES: usize = 256 << 10;
-/// Covers a block, or the table page of a full region.
-const MAX_PREFETCH_BYTES: usize = 6 << 10;
 
 /// Must be created and used inside a tokio runtime.
 ///
@@ -170,8 +168,6 @@ impl FileDisk {
                     if let Ok(DiskOutput::Data(data)) = &completion.result {
                         read_count += 1;
                         read_bytes += data.len();
-                        // No cache of this core has the data, and the checksum is its first use.
-                        tervol_protocol::prefetch_bytes(&data[..data.len().min(MAX_PREFETCH_BYTES)]);
                     }
                     self.complete_request(queue, completion);
                     completion_count += 1;
