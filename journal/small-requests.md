@@ -71,7 +71,8 @@ On the disk, µs:
 | 5,000 writes/s, CPU time | 410, 403, 407 | 421, 391, 408 | 390, 393, 377 |
 | Their p99 | 1,821, 1,513, 1,706 | 1,832, 1,420, 1,541 | 1,489, 1,557, 1,581 |
 
-An empty shard's timer now fires every 250 ms instead of every 50 ms.
+An empty shard's timer now fires every 250 ms instead of every 50 ms. In one sample on a loaded machine, so noisy, idle servers took 0.9 to 1.2% of a core
+instead of 1.9 to 2.6%. The controllers, less optimized in that build, stayed at 1.6 to 2.9%.
 
 ## Untried
 NBD sockets on a thread of their own, one codegen unit, inline checksums in `Payload`, and batching the second backup's appends, which is the only
