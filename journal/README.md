@@ -58,6 +58,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Never discarding the last copy](last-copy.md)
 - [A known link capacity instead of delay estimators](known-link-capacity.md)
 - [Planning rebuilds by load](rebuild-planning.md)
+- [One window per peer, and peers for every server](path-windows.md)
 - [Finding a link's capacity without delaying guests](link-capacity.md)
 - [Server memory](memory.md)
 - [Modules with owners](module-structure.md)

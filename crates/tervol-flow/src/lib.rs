@@ -4,12 +4,14 @@
 
 mod link_budget;
 mod pacer;
+mod path_window;
 mod scheduler;
 mod thread_priority;
 mod throughput_window;
 
 pub use link_budget::LinkBudget;
 pub use pacer::Pacer;
+pub use path_window::PathWindow;
 pub use scheduler::{Class, Scheduler};
 pub use thread_priority::lower_thread_priority;
 pub use throughput_window::ThroughputWindow;

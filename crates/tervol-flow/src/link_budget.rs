@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use tervol_protocol::Timestamp;
 
-/// Bulk transfers use this share of the capacity that the others leave.
-const SPARE_SHARE: f64 = 0.95;
-/// They always get this share of the capacity.
+/// Bulk transfers always get this share of the capacity.
 const MIN_SHARE: f64 = 0.1;
 /// The length of each virtual queue.
 const MAX_BACKLOG: Duration = Duration::from_millis(100);
@@ -57,8 +55,9 @@ impl LinkBudget {
         self.link_queue.add_transfer(now, byte_count, capacity as f64);
     }
 
-    pub fn record_bulk_transfer(&self, now: Timestamp, byte_count: u64, capacity: u64) {
-        self.link_queue.add_transfer(now, byte_count, SPARE_SHARE * capacity as f64);
+    /// Bulk transfers use `spare_share` of the capacity that the others leave.
+    pub fn record_bulk_transfer(&self, now: Timestamp, byte_count: u64, capacity: u64, spare_share: f64) {
+        self.link_queue.add_transfer(now, byte_count, spare_share * capacity as f64);
         // Unlike the link, the guarantee can make up for a late wake-up.
         let start_time = Timestamp(now.0.saturating_sub(MAX_LATENESS));
         self.guaranteed_queue.add_transfer(start_time, byte_count, MIN_SHARE * capacity as f64);
@@ -94,6 +93,7 @@ mod tests {
     use super::*;
 
     const CAPACITY: u64 = 100_000_000;
+    const SPARE_SHARE: f64 = 0.95;
     const CHUNK_BYTES: u64 = 16 << 10;
     const STEP_COUNT: u64 = 100_000;
 
@@ -106,7 +106,7 @@ mod tests {
             budget.record_transfer(now, CAPACITY / STEP_COUNT * guest_percent / 100, CAPACITY);
             for ((budget, byte_count), interval) in shards.iter_mut().zip(poll_intervals) {
                 while step.is_multiple_of(*interval) && budget.request_start(now + Duration::from_micros(9)).is_ok() {
-                    budget.record_bulk_transfer(now, CHUNK_BYTES, CAPACITY);
+                    budget.record_bulk_transfer(now, CHUNK_BYTES, CAPACITY, SPARE_SHARE);
                     *byte_count += CHUNK_BYTES;
                 }
             }

@@ -193,8 +193,6 @@ pub struct BaseAssignment {
 /// What flow control needs to know about a chunk. No promise depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChunkFlow {
-    /// On the sender's monotonic clock.
-    pub send_microseconds: u64,
     /// The lane does not yield to guests.
     pub is_urgent: bool,
     /// No chunk continues this one, so the learner writes it at once.
@@ -205,8 +203,8 @@ pub struct ChunkFlow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChunkReceipt {
     pub sequence: u64,
-    /// The chunk's `send_microseconds` plus the time for which the learner delayed the receipt.
-    pub send_microseconds: u64,
+    /// The time for which the learner delayed the receipt.
+    pub delay_microseconds: u64,
     pub has_guest_traffic: bool,
 }
 

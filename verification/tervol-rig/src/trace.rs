@@ -83,7 +83,7 @@ impl Trace {
         for (index, node) in testbed.iter_nodes().enumerate() {
             parser.nodes_by_core.extend(node.cores.0.iter().map(|core| (*core, index)));
             let devices = node.disk.iter().map(|disk| format!("{},{}", disk.device.0, disk.device.1));
-            let devices = devices.chain(["in", "out"].map(|suffix| format!("{}-{suffix}", node.name)));
+            let devices = devices.chain(["in", "out", "ifb"].map(|suffix| format!("{}-{suffix}", node.name)));
             parser.nodes_by_device.extend(devices.map(|device| (device, index)));
         }
         parser.nodes_by_core.extend(testbed.cores.load.0.iter().map(|core| (*core, LOAD_NODE_INDEX)));

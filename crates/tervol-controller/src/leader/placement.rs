@@ -168,12 +168,17 @@ fn compute_cost(
         // A new volume copies nothing. A batch of them must not skip a server that is busy or slow for a moment.
         (learner_count, 0)
     };
+    let hash = mix_bits(server_id.0 ^ request.seed);
+    // Loads are rarely equal. Without this, consecutive volumes would get the same three servers in each round, and two
+    // of them would be the only sources after the third has failed.
+    let jitter_bytes =
+        if request.is_replacement { 0 } else { mix_bits(hash ^ hash >> 32) % servers.get_free_bytes_per_replica() };
     Ok(Cost {
         penalties,
         queued_count,
         guest_contention,
-        load: compute_load(compute_weight(servers, record, server), server),
-        tie_breaker: mix_bits(server_id.0 ^ request.seed),
+        load: compute_load(compute_weight(servers, record, server) + jitter_bytes, server),
+        tie_breaker: hash,
         server_id,
     })
 }

@@ -25,7 +25,10 @@ const SLOW: Measurement = Measurement { delay_milliseconds: 20, ..NORMAL };
 fn send_reports(fixture: &mut Fixture, second_count: u64, measure: impl Fn(ServerId) -> Measurement) {
     for _ in 0..2 * second_count {
         let running_servers = fixture.servers.iter().filter(|(_, server)| server.is_running);
-        for server_id in running_servers.map(|(server_id, _)| *server_id).collect::<Vec<_>>() {
+        let mut server_ids = Vec::from_iter(running_servers.map(|(server_id, _)| *server_id));
+        // A slow server is thus compared with reports of the same round, whatever its ID.
+        server_ids.sort_by_key(|server_id| measure(*server_id).delay_milliseconds);
+        for server_id in server_ids {
             let Measurement { cause, delay_milliseconds, rate } = measure(server_id);
             let volume_ids = fixture.core.get_state().get_servers()[&server_id].load.volumes.iter();
             let volumes = volume_ids.map(|&volume_id| VolumeLoad { volume_id, link_rate: rate / 2 });

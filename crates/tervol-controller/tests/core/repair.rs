@@ -324,3 +324,20 @@ fn free_the_rebuild_slot_of_a_volume_without_running_members() {
     fixture.run_for(REPLACEMENT_DELAY * 2);
     assert_eq!(fixture.core.get_state().get_servers()[&spare].load.target_count, 0);
 }
+
+/// A failed server's volumes must have their other replicas on all servers, or a few links limit the rebuilds.
+#[test]
+fn spread_the_peers_of_servers_whose_loads_differ_slightly() {
+    let mut fixture = Fixture::with_servers((0..6).map(|index| {
+        let registration = build_registration(index, format!("host-{index}"), "rack".into());
+        Registration { capacity_bytes: registration.capacity_bytes + index as u64 * REGION_BYTES, ..registration }
+    }));
+    (0..200).for_each(|index| drop(fixture.create_volume(&format!("volume-{index}")).unwrap()));
+    let loads = Vec::from_iter(fixture.core.get_state().get_servers().values().map(|server| &server.load.volumes));
+    for (index, volumes) in loads.iter().enumerate() {
+        assert_eq!(volumes.len(), 100);
+        let shared_counts =
+            Vec::from_iter(loads[..index].iter().map(|other| volumes.iter().filter(|id| other.contains(id)).count()));
+        assert!(shared_counts.iter().all(|count| (25..=55).contains(count)), "shared_counts={shared_counts:?}");
+    }
+}

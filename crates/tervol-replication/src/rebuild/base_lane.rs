@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
+use tervol_flow::PathWindow;
 use tervol_protocol::{
     BLOCK_BYTES, BLOCKS_PER_REGION, BaseImage, BaseLimits, BaseProgress, BlockVersions, Bottleneck, ChunkFlow,
     FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
@@ -14,10 +14,10 @@ use tervol_protocol::{
 use super::versions;
 use super::wait_times::WaitTimes;
 use super::watermarks::find_watermark;
-use super::window::{MAX_WINDOW_BYTES, NetworkWindow, compute_chunk_bytes};
 use crate::link::FollowerEndpoint;
+use crate::server::bulk_path::Chunk;
 use crate::server::lane_counter::LaneCounter;
-use crate::server::link_shaper::{BulkMessage, Direction};
+use crate::server::link_shaper::PathKey;
 use crate::server::operator_limit::Reservation;
 use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
@@ -67,7 +67,6 @@ pub(crate) struct BaseLane {
     wait_times: WaitTimes,
     last_sequence: u64,
     last_read_bytes: u64,
-    window: NetworkWindow,
     reservation: Option<Reservation>,
     unreceived_bytes: u64,
     sent_bytes: u64,
@@ -98,7 +97,6 @@ impl BaseLane {
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
             last_sequence: (now.0.as_micros() as u64) << CHUNK_INDEX_BITS,
             last_read_bytes: REGION_BYTES,
-            window: NetworkWindow::new(now),
             reservation: None,
             unreceived_bytes: 0,
             sent_bytes: 0,
@@ -171,14 +169,16 @@ impl BaseLane {
                 self.sent_region_count += u64::from(self.buffers.front().is_none_or(|next| next.region != region));
                 continue;
             }
-            let is_urgent = limits.is_urgent;
-            self.window_bytes = self.window.compute_window_bytes(server, is_urgent, self.has_learner_guest);
+            let path_key = PathKey { destination: self.endpoint.server_id, is_urgent: limits.is_urgent };
+            let chunk_bytes;
+            (self.window_bytes, chunk_bytes) = server.link_shaper.get_lane_limits(path_key);
             // The log lane's window is large, so only an equal one gets a share of the link.
-            let window_bytes = match limits.is_log_lane_congested {
-                true if is_urgent || limits.is_overdue && !self.has_learner_guest => MAX_WINDOW_BYTES,
+            let is_window_ignored = match limits.is_log_lane_congested {
+                true if limits.is_urgent || limits.is_overdue && !self.has_learner_guest => true,
                 true if !limits.is_overdue && self.unreceived_bytes > 0 => return Bottleneck::LogLane,
-                _ => self.window_bytes,
+                _ => false,
             };
+            let window_bytes = if is_window_ignored { PathWindow::MAX_SIZE_BYTES } else { self.window_bytes };
             if self.unreceived_bytes >= window_bytes || self.unreceived_chunks.len() >= MAX_CHUNKS_IN_FLIGHT {
                 return Bottleneck::Network;
             }
@@ -191,7 +191,7 @@ impl BaseLane {
             if self.is_rate_limited(server) {
                 return Bottleneck::RateLimit;
             }
-            self.send_chunk(server, is_urgent);
+            self.send_chunk(server, path_key, chunk_bytes, is_window_ignored);
         }
         Bottleneck::SourceDisk
     }
@@ -257,10 +257,9 @@ impl BaseLane {
         }
     }
 
-    fn send_chunk(&mut self, server: &mut ServerState, is_urgent: bool) {
+    fn send_chunk(&mut self, server: &mut ServerState, path_key: PathKey, chunk_bytes: u64, is_window_ignored: bool) {
         let Some(Buffer { region, unsent: Some(unsent), .. }) = self.buffers.front_mut() else { return };
-        let versions =
-            versions::split_front(unsent, (compute_chunk_bytes(server, self.window_bytes) / BLOCK_BYTES) as usize);
+        let versions = versions::split_front(unsent, (chunk_bytes / BLOCK_BYTES) as usize);
         let byte_count = versions::get_size_bytes(&versions);
         if let Some(rate) = server.settings.max_bytes_per_second {
             self.reservation = Some(server.operator_limit.reserve_time(server.now, byte_count, rate));
@@ -273,17 +272,10 @@ impl BaseLane {
         let chunk = SentChunk { region: *region, byte_count, send_time: server.now };
         self.unreceived_chunks.push_back((sequence, chunk));
         self.unwritten_chunks.insert(sequence, chunk);
-        let flow = ChunkFlow {
-            send_microseconds: server.now.0.as_micros() as u64,
-            is_urgent,
-            is_last_of_read: unsent.runs.is_empty(),
-        };
+        let flow = ChunkFlow { is_urgent: path_key.is_urgent, is_last_of_read: unsent.runs.is_empty() };
         let message = self.endpoint.create_message(PrimaryMessage::BaseChunk { sequence, versions, flow });
-        let FollowerEndpoint { volume_id, server_id: destination, .. } = self.endpoint;
-        server.push_bulk_message(
-            Direction::Egress,
-            BulkMessage { volume_id, destination, message, byte_count, is_urgent },
-        );
+        let volume_id = self.endpoint.volume_id;
+        server.push_chunk(path_key, Chunk { volume_id, sequence, message, byte_count, is_window_ignored });
     }
 
     pub fn handle_reply(&mut self, server: &mut ServerState, reply: FollowerMessage) {
@@ -292,12 +284,10 @@ impl BaseLane {
                 let Ok(index) = self.unreceived_chunks.binary_search_by_key(&receipt.sequence, |entry| entry.0) else {
                     return;
                 };
-                let byte_count = self.unreceived_chunks.drain(..=index).map(|(_, chunk)| chunk.byte_count).sum();
-                self.unreceived_bytes -= byte_count;
+                self.unreceived_bytes -=
+                    self.unreceived_chunks.drain(..=index).map(|(_, chunk)| chunk.byte_count).sum::<u64>();
                 self.receipt_progress_time = server.now;
                 self.has_learner_guest = receipt.has_guest_traffic;
-                let round_trip = server.now - Timestamp(Duration::from_micros(receipt.send_microseconds));
-                self.window.record_receipt(server.now, byte_count, round_trip);
             }
             FollowerMessage::BaseChunkWritten { sequences, is_cpu_saturated } if !sequences.is_empty() => {
                 self.is_learner_saturated = is_cpu_saturated;

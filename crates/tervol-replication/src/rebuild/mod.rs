@@ -18,4 +18,3 @@ pub(crate) mod versions;
 mod wait_times;
 mod watchdog;
 pub(crate) mod watermarks;
-mod window;

@@ -5,13 +5,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tervol_protocol::{
-    BlockVersions, ChunkFlow, ChunkReceipt, Fenced, FollowerMessage, Message, ServerId, Session, Timestamp,
-};
+use tervol_protocol::{BlockVersions, ChunkFlow, ChunkReceipt, Fenced, ServerId, Session, Timestamp};
 
 use super::versions;
 use crate::local_state::LocalState;
-use crate::server::link_shaper::{BulkMessage, Direction};
+use crate::server::link_shaper::QueuedReceipt;
 use crate::{Context, Job, JobTag};
 
 const BATCH_BYTES: u64 = 256 << 10;
@@ -57,13 +55,19 @@ impl BaseReceiver {
         let now = context.server.now;
         context.server.counters.base_lane_bytes_received += byte_count;
         let has_guest_traffic = context.server.has_guest_traffic();
-        let receipt = ChunkReceipt { sequence, send_microseconds: flow.send_microseconds, has_guest_traffic };
-        let body = FollowerMessage::BaseChunkReceived(receipt);
-        let volume_id = local.header.volume_id;
-        let message =
-            Message::Follower(Fenced { volume_id, replica_id: local.replica_id, session: self.session, body });
-        let bulk = BulkMessage { volume_id, destination: sender, message, byte_count, is_urgent: flow.is_urgent };
-        context.server.push_bulk_message(Direction::Ingress, bulk);
+        let body = ChunkReceipt { sequence, delay_microseconds: 0, has_guest_traffic };
+        context.server.push_receipt(QueuedReceipt {
+            destination: sender,
+            receipt: Fenced {
+                volume_id: local.header.volume_id,
+                replica_id: local.replica_id,
+                session: self.session,
+                body,
+            },
+            chunk_bytes: byte_count,
+            is_urgent: flow.is_urgent,
+            arrival_time: now,
+        });
 
         let is_continued = |batch: &Batch| {
             batch.sequences.end == sequence

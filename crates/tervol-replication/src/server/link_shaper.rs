@@ -1,59 +1,61 @@
 //! Gives a server's base lanes the capacity of its link that other messages leave.
 //!
-//! Outgoing chunks wait here for the egress limit. Receipts wait for the ingress limit, because each lets its lane send
+//! Outgoing chunks wait here for their path's window and the egress limit. Receipts wait for the ingress limit, because each lets its lane send
 //! another chunk to this server. The lanes' windows bound both queues.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use tervol_flow::{Class, LinkBudget, Scheduler};
+use tervol_flow::{Class, LinkBudget, PathWindow, Scheduler};
 use tervol_protocol::{
-    Fenced, FollowerMessage, Lane, Message, NetworkOutput, NodeId, PrimaryMessage, RebuildSettings, ServerId,
-    Timestamp, VolumeId,
+    BLOCK_BYTES, ChunkReceipt, Fenced, FollowerMessage, Lane, Message, NetworkOutput, NodeId, PrimaryMessage,
+    RebuildSettings, ServerId, Timestamp,
 };
 
+use super::bulk_path::{BulkPath, Chunk};
 use super::lane_counter::LaneCounter;
 use super::operator_limit::OperatorLimit;
 
-pub(crate) const MIN_CHUNK_BYTES: u64 = 4 << 10;
-
 /// Framing, TLS and TCP headers of one message.
 const MESSAGE_OVERHEAD_BYTES: u64 = 100;
-/// Above this many waiting messages in one direction, a peer ignores its window, and messages leave unpaced.
-const MAX_QUEUE_LENGTH: usize = 4096;
+/// Above this many waiting receipts, a peer ignores its window, and they leave unpaced.
+const MAX_RECEIPT_COUNT: usize = 4096;
 
-#[derive(Clone, Copy)]
-pub(crate) enum Direction {
-    Egress,
-    Ingress,
-}
+/// Base lanes use these shares of the capacity that other messages leave. The chunks of several senders arrive at
+/// irregular times, so the ingress needs more headroom.
+const EGRESS_SHARE: f64 = 0.95;
+const INGRESS_SHARE: f64 = 0.85;
+/// A guest's request may wait for one chunk in each queue, so a chunk takes at most this long at the known capacity.
+const MAX_CHUNK_DURATION: Duration = Duration::from_micros(350);
 
-/// A chunk, or the receipt for one.
-pub(crate) struct BulkMessage {
-    pub volume_id: VolumeId,
+/// The queue that a path tolerates if nothing else protects the guests. The NIC's speed does not, because the path may be slower.
+const UNKNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_micros(500);
+/// With a configured capacity, the shapers set the rate. This bounds the queue if the setting is too high.
+const KNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_millis(3);
+/// Applies if the path does not yield to guests, or if the network makes it yield.
+const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
+
+pub(crate) struct QueuedReceipt {
     pub destination: ServerId,
-    pub message: Message,
-    /// The size of the chunk.
-    pub byte_count: u64,
+    pub receipt: Fenced<ChunkReceipt>,
+    pub chunk_bytes: u64,
     pub is_urgent: bool,
+    pub arrival_time: Timestamp,
 }
 
-struct QueuedMessage {
-    bulk: BulkMessage,
-    enqueue_time: Timestamp,
-}
-
-struct DirectionQueue {
-    budget: LinkBudget,
-    messages: Scheduler<VolumeId, QueuedMessage>,
-    urgent_count: usize,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PathKey {
+    pub destination: ServerId,
+    pub is_urgent: bool,
 }
 
 /// The limits on the base lanes of all shards of one server.
 #[derive(Clone, Default)]
 pub struct LinkLimits {
-    /// By `Direction`.
-    budgets: [LinkBudget; 2],
+    egress: LinkBudget,
+    ingress: LinkBudget,
     /// Zero if it is unknown.
     nic_bytes_per_second: Arc<AtomicU64>,
     lanes: LaneCounter,
@@ -67,111 +69,165 @@ impl LinkLimits {
 }
 
 pub(crate) struct LinkShaper {
-    /// By `Direction`.
-    queues: [DirectionQueue; 2],
+    egress: LinkBudget,
+    ingress: LinkBudget,
+    paths: BTreeMap<PathKey, BulkPath>,
+    turn_count: u64,
+    receipts: Scheduler<ServerId, QueuedReceipt>,
+    urgent_receipt_count: usize,
     nic_bytes_per_second: Arc<AtomicU64>,
     /// Bytes per second. While it is `None`, no message is counted or delayed.
     capacity: Option<u64>,
+    max_chunk_bytes: u64,
     pub lanes: LaneCounter,
 }
 
 impl LinkShaper {
     pub fn new(limits: &LinkLimits) -> Self {
-        let queues = limits.budgets.clone().map(|budget| DirectionQueue {
-            budget,
-            messages: Scheduler::new(MIN_CHUNK_BYTES as u32),
-            urgent_count: 0,
-        });
-        let nic_bytes_per_second = limits.nic_bytes_per_second.clone();
-        Self { queues, nic_bytes_per_second, capacity: None, lanes: limits.lanes.clone() }
+        let LinkLimits { egress, ingress, nic_bytes_per_second, lanes, .. } = limits.clone();
+        Self {
+            egress,
+            ingress,
+            paths: BTreeMap::new(),
+            turn_count: 0,
+            receipts: Scheduler::new(BLOCK_BYTES as u32),
+            urgent_receipt_count: 0,
+            nic_bytes_per_second,
+            capacity: None,
+            max_chunk_bytes: u64::MAX,
+            lanes,
+        }
     }
 
-    pub fn update_capacity(&mut self, settings: &RebuildSettings, is_paced: bool) {
+    pub fn apply_settings(&mut self, settings: &RebuildSettings, has_guests: bool, has_rebuild: bool) {
         let nic_share =
             self.nic_bytes_per_second.load(Ordering::Relaxed) / u64::from(settings.host_server_count.max(1));
-        let capacity = settings.link_bytes_per_second.unwrap_or(nic_share);
-        self.capacity = (is_paced && capacity > 0).then_some(capacity);
+        let is_yielding = settings.is_pacing_enabled && !settings.has_priority_queues;
+        let capacity =
+            Some(settings.link_bytes_per_second.unwrap_or(nic_share)).filter(|rate| is_yielding && *rate > 0);
+        self.capacity = capacity.filter(|_| has_guests && has_rebuild);
+        self.max_chunk_bytes =
+            capacity.map_or(u64::MAX, |rate| (rate as f64 * MAX_CHUNK_DURATION.as_secs_f64()) as u64);
+        for (key, path) in &mut self.paths {
+            let is_paced = is_yielding && !key.is_urgent && (has_guests || !path.is_peer_without_guests);
+            path.window.set_queue_duration(match settings.link_bytes_per_second {
+                _ if !is_paced => UNPACED_QUEUE_DURATION,
+                Some(_) => KNOWN_CAPACITY_QUEUE_DURATION,
+                None => UNKNOWN_CAPACITY_QUEUE_DURATION,
+            });
+        }
     }
 
-    /// Counts a message as it crosses the link. A chunk is counted when it or its receipt leaves the queue.
-    pub fn record_message(&self, now: Timestamp, direction: Direction, message: &Message) {
+    /// Returns the bytes that a lane may have without a receipt, and those of its next chunk.
+    pub fn get_lane_limits(&self, key: PathKey) -> (u64, u64) {
+        let window = self.paths.get(&key).map_or_else(PathWindow::default, |path| path.window);
+        (window.get_size_bytes(), window.compute_chunk_bytes(self.max_chunk_bytes))
+    }
+
+    pub fn record_sent_message(&mut self, now: Timestamp, message: &Message) {
+        self.count_message(now, &self.egress, message);
+    }
+
+    pub fn record_received_message(&mut self, now: Timestamp, source: NodeId, message: &Message) {
+        self.count_message(now, &self.ingress, message);
+        if let Message::Follower(Fenced { volume_id, body: FollowerMessage::BaseChunkReceived(receipt), .. }) = *message
+            && let NodeId::Server(destination) = source
+        {
+            let [first_key, last_key] = [false, true].map(|is_urgent| PathKey { destination, is_urgent });
+            self.paths
+                .range_mut(first_key..=last_key)
+                .for_each(|(_, path)| path.record_receipt(now, volume_id, receipt));
+        }
+    }
+
+    /// A chunk is counted when it or its receipt leaves the queue.
+    fn count_message(&self, now: Timestamp, budget: &LinkBudget, message: &Message) {
         if let Some(capacity) = self.capacity
             && !matches!(message, Message::Primary(Fenced { body: PrimaryMessage::BaseChunk { .. }, .. }))
         {
             let byte_count = postcard::experimental::serialized_size(message).unwrap_or_default() as u64;
-            self.queues[direction as usize].budget.record_transfer(now, byte_count + MESSAGE_OVERHEAD_BYTES, capacity);
+            budget.record_transfer(now, byte_count + MESSAGE_OVERHEAD_BYTES, capacity);
+        }
+    }
+
+    fn count_chunk(&self, now: Timestamp, budget: &LinkBudget, share: f64, chunk_bytes: u64, is_urgent: bool) {
+        let byte_count = chunk_bytes + MESSAGE_OVERHEAD_BYTES;
+        match self.capacity {
+            Some(capacity) if is_urgent => budget.record_transfer(now, byte_count, capacity),
+            Some(capacity) => budget.record_bulk_transfer(now, byte_count, capacity, share),
+            None => {}
         }
     }
 
     pub fn has_spare_egress(&self, now: Timestamp) -> bool {
-        self.queues[Direction::Egress as usize].budget.get_ready_time() <= now
+        self.egress.get_ready_time() <= now
     }
 
-    pub fn push_message(&mut self, now: Timestamp, direction: Direction, bulk: BulkMessage) {
-        let queue = &mut self.queues[direction as usize];
-        queue.urgent_count += usize::from(bulk.is_urgent);
-        let class = if bulk.is_urgent { Class::Guest } else { Class::Bulk };
-        queue.messages.push(class, bulk.volume_id, bulk.byte_count, QueuedMessage { bulk, enqueue_time: now });
+    pub fn push_chunk(&mut self, key: PathKey, chunk: Chunk) {
+        self.paths.entry(key).or_default().push_chunk(chunk);
+    }
+
+    pub fn push_receipt(&mut self, queued: QueuedReceipt) {
+        self.urgent_receipt_count += usize::from(queued.is_urgent);
+        let class = if queued.is_urgent { Class::Guest } else { Class::Bulk };
+        self.receipts.push(class, queued.destination, queued.chunk_bytes, queued);
     }
 
     /// Passes the messages that may leave to `send`, and returns when the next one may.
     pub fn send_due_messages(&mut self, now: Timestamp, mut send: impl FnMut(NetworkOutput)) -> Option<Timestamp> {
-        self.queues.iter_mut().filter_map(|queue| queue.send_due_messages(now, self.capacity, &mut send)).min()
+        self.paths.retain(|_, path| path.is_in_use(now));
+        let retry_times = [self.send_chunks(now, &mut send).err(), self.send_receipts(now, &mut send).err()];
+        retry_times.into_iter().chain(self.paths.values().map(|path| path.get_deadline(now))).flatten().min()
     }
-}
 
-impl DirectionQueue {
-    fn send_due_messages(
-        &mut self,
-        now: Timestamp,
-        capacity: Option<u64>,
-        mut send: impl FnMut(NetworkOutput),
-    ) -> Option<Timestamp> {
-        loop {
-            if capacity.is_some()
-                && self.urgent_count == 0
-                && (1..MAX_QUEUE_LENGTH).contains(&self.messages.len())
-                && let Err(retry_time) = self.budget.request_start(now)
-            {
-                return Some(retry_time);
+    /// The paths take turns. Fails with the time at which the link is free.
+    fn send_chunks(&mut self, now: Timestamp, mut send: impl FnMut(NetworkOutput)) -> Result<(), Timestamp> {
+        while let Some((&key, path)) = (self.paths.iter_mut())
+            .filter(|(_, path)| path.can_send(now))
+            .min_by_key(|(key, path)| (!key.is_urgent, path.last_turn))
+        {
+            if self.capacity.is_some() && !key.is_urgent {
+                self.egress.request_start(now)?;
             }
-            let queued = self.messages.pop()?;
-            self.urgent_count -= usize::from(queued.bulk.is_urgent);
-            if let Some(capacity) = capacity {
-                let record_transfer =
-                    if queued.bulk.is_urgent { LinkBudget::record_transfer } else { LinkBudget::record_bulk_transfer };
-                record_transfer(&self.budget, now, queued.bulk.byte_count + MESSAGE_OVERHEAD_BYTES, capacity);
-            }
-            send(queued.into_output(now));
+            self.turn_count += 1;
+            path.last_turn = self.turn_count;
+            let Chunk { message, byte_count, .. } = path.pop_chunk(now);
+            self.count_chunk(now, &self.egress, EGRESS_SHARE, byte_count, key.is_urgent);
+            send(NetworkOutput::Send { destination: NodeId::Server(key.destination), lane: Lane::Base, message });
         }
+        Ok(())
     }
-}
 
-impl QueuedMessage {
-    /// Excludes the time in the queue from the lane's round trip.
-    fn into_output(self, now: Timestamp) -> NetworkOutput {
-        let BulkMessage { destination, mut message, .. } = self.bulk;
-        let (lane, send_microseconds) = match &mut message {
-            Message::Primary(Fenced { body: PrimaryMessage::BaseChunk { flow, .. }, .. }) => {
-                (Lane::Base, &mut flow.send_microseconds)
+    /// Fails with the time at which the link is free.
+    fn send_receipts(&mut self, now: Timestamp, mut send: impl FnMut(NetworkOutput)) -> Result<(), Timestamp> {
+        while !self.receipts.is_empty() {
+            if self.capacity.is_some() && self.urgent_receipt_count == 0 && self.receipts.len() < MAX_RECEIPT_COUNT {
+                self.ingress.request_start(now)?;
             }
-            Message::Follower(Fenced { body: FollowerMessage::BaseChunkReceived(receipt), .. }) => {
-                (Lane::Foreground, &mut receipt.send_microseconds)
-            }
-            other => unreachable!("message={other:?} is neither a chunk nor a receipt"),
-        };
-        *send_microseconds = send_microseconds.saturating_add((now - self.enqueue_time).as_micros() as u64);
-        NetworkOutput::Send { destination: NodeId::Server(destination), lane, message }
+            let queued = self.receipts.pop().expect("the queue is not empty");
+            self.urgent_receipt_count -= usize::from(queued.is_urgent);
+            self.count_chunk(now, &self.ingress, INGRESS_SHARE, queued.chunk_bytes, queued.is_urgent);
+            let Fenced { volume_id, replica_id, session, body } = queued.receipt;
+            let delay_microseconds = (now - queued.arrival_time).as_micros() as u64;
+            let body = FollowerMessage::BaseChunkReceived(ChunkReceipt { delay_microseconds, ..body });
+            let message = Message::Follower(Fenced { volume_id, replica_id, session, body });
+            send(NetworkOutput::Send {
+                destination: NodeId::Server(queued.destination),
+                lane: Lane::Foreground,
+                message,
+            });
+        }
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tervol_protocol::{ReplicaId, Session};
+    use tervol_protocol::{ReplicaId, Session, VolumeId};
 
     use super::*;
+
+    const START_TIME: Timestamp = Timestamp(Duration::from_secs(1));
 
     fn create_shaper() -> LinkShaper {
         LinkShaper { capacity: Some(100 << 20), ..LinkShaper::new(&LinkLimits::default()) }
@@ -185,51 +241,73 @@ mod tests {
             [(None, None, None), (Some(1200), None, Some(300)), (Some(1200), Some(500), Some(500))]
         {
             limits.set_nic_speed(nic_speed);
-            shaper.update_capacity(
-                &RebuildSettings { link_bytes_per_second, host_server_count: 4, ..Default::default() },
-                true,
-            );
+            let settings = RebuildSettings { link_bytes_per_second, host_server_count: 4, ..Default::default() };
+            shaper.apply_settings(&settings, true, true);
             assert_eq!(shaper.capacity, expected);
         }
     }
 
-    fn create_chunk(volume_id: VolumeId, is_urgent: bool) -> BulkMessage {
+    fn fence_body<Body>(volume_id: VolumeId, body: Body) -> Fenced<Body> {
+        Fenced { volume_id, replica_id: ReplicaId(1), session: Session::default(), body }
+    }
+
+    fn push_chunk(shaper: &mut LinkShaper, volume_id: VolumeId, is_urgent: bool, is_window_ignored: bool) {
         let body = PrimaryMessage::BaseChunk { sequence: 0, versions: Default::default(), flow: Default::default() };
-        let message =
-            Message::Primary(Fenced { volume_id, replica_id: ReplicaId(1), session: Session::default(), body });
-        BulkMessage { volume_id, destination: ServerId(1), message, byte_count: 1 << 20, is_urgent }
+        let message = Message::Primary(fence_body(volume_id, body));
+        let chunk = Chunk { volume_id, sequence: 0, message, byte_count: 1 << 20, is_window_ignored };
+        shaper.push_chunk(PathKey { destination: ServerId(1), is_urgent }, chunk);
+    }
+
+    /// Returns the volumes of the sent chunks, and the deadline.
+    fn send_chunks(shaper: &mut LinkShaper, now: Timestamp) -> (Vec<VolumeId>, Option<Timestamp>) {
+        let mut volume_ids = Vec::new();
+        let deadline = shaper.send_due_messages(now, |output| {
+            if let NetworkOutput::Send { message: Message::Primary(fenced), .. } = output {
+                volume_ids.push(fenced.volume_id);
+            }
+        });
+        (volume_ids, deadline)
     }
 
     #[test]
     fn send_urgent_chunks_while_others_wait() {
         let mut shaper = create_shaper();
-        let now = Timestamp(Duration::from_secs(1));
         let mut sent_volumes = Vec::new();
         for (volume_id, is_urgent) in [(1, false), (1, false), (2, true), (2, true)] {
-            shaper.push_message(now, Direction::Egress, create_chunk(VolumeId(volume_id), is_urgent));
-            shaper.send_due_messages(now, |output| {
-                if let NetworkOutput::Send { message: Message::Primary(fenced), .. } = output {
-                    sent_volumes.push(fenced.volume_id.0);
-                }
-            });
+            push_chunk(&mut shaper, VolumeId(volume_id), is_urgent, true);
+            sent_volumes.extend(send_chunks(&mut shaper, START_TIME).0);
         }
-        assert_eq!(sent_volumes, [1, 2, 2]);
-        let deadline = shaper.send_due_messages(now, |_| panic!("the link is busy")).unwrap();
-        assert_eq!(shaper.send_due_messages(deadline, drop), None);
+        assert_eq!(sent_volumes, [1, 2, 2].map(VolumeId));
+        let deadline = shaper.send_due_messages(START_TIME, |_| panic!("the link is busy")).unwrap();
+        assert_eq!(send_chunks(&mut shaper, deadline), (vec![VolumeId(1)], None));
     }
 
     #[test]
     fn keep_the_minimum_share_beside_urgent_chunks() {
         let mut shaper = create_shaper();
-        let mut now = Timestamp(Duration::from_secs(1));
-        (0..3).for_each(|_| shaper.push_message(now, Direction::Egress, create_chunk(VolumeId(1), false)));
+        (0..3).for_each(|_| push_chunk(&mut shaper, VolumeId(1), false, false));
         let mut sent_count = 0;
         // An urgent lane saturates a link of 100 MiB/s for 3 s.
-        for _ in 0..300 {
-            shaper.push_message(now, Direction::Egress, create_chunk(VolumeId(2), true));
-            shaper.send_due_messages(now, |_| sent_count += 1);
-            now = now + Duration::from_millis(10);
+        for step in 0..300 {
+            push_chunk(&mut shaper, VolumeId(2), true, true);
+            sent_count += send_chunks(&mut shaper, START_TIME + step * Duration::from_millis(10)).0.len();
         }
         assert_eq!(sent_count, 303);
+    }
+
+    #[test]
+    fn share_one_window_that_a_lost_chunk_does_not_close() {
+        let mut shaper = LinkShaper::new(&LinkLimits::default());
+        (1..=3).for_each(|volume_id| push_chunk(&mut shaper, VolumeId(volume_id), false, false));
+        assert_eq!(send_chunks(&mut shaper, START_TIME).0, [VolumeId(1)]);
+        for (server_id, volume_id, expected) in [(2, 1, None), (1, 2, None), (1, 1, Some(VolumeId(2))), (1, 1, None)] {
+            let receipt = ChunkReceipt { sequence: 0, delay_microseconds: u64::MAX, has_guest_traffic: true };
+            let message =
+                Message::Follower(fence_body(VolumeId(volume_id), FollowerMessage::BaseChunkReceived(receipt)));
+            shaper.record_received_message(START_TIME, NodeId::Server(ServerId(server_id)), &message);
+            assert_eq!(send_chunks(&mut shaper, START_TIME).0, expected.as_slice());
+        }
+        let deadline = send_chunks(&mut shaper, START_TIME).1.unwrap();
+        assert_eq!(send_chunks(&mut shaper, deadline), (vec![VolumeId(3)], None));
     }
 }

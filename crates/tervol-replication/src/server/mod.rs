@@ -1,6 +1,7 @@
 //! What the replicas of a shard share.
 
 mod activity;
+pub(crate) mod bulk_path;
 mod controller_probe;
 mod environment;
 pub(crate) mod lane_counter;
@@ -19,8 +20,9 @@ use tervol_protocol::{
 };
 
 use self::activity::Activity;
+use self::bulk_path::Chunk;
 use self::controller_probe::ControllerProbe;
-use self::link_shaper::{BulkMessage, Direction, LinkShaper};
+use self::link_shaper::{LinkShaper, PathKey, QueuedReceipt};
 use self::memory::MemoryAccount;
 use self::operator_limit::OperatorLimit;
 use self::repair_budget::RepairBudget;
@@ -151,7 +153,7 @@ impl ServerState {
         if source == NodeId::Controller && controller_probe::implies_acceptance(message) {
             self.controller_probe.receive_time = Some(self.now);
         }
-        self.link_shaper.record_message(self.now, Direction::Ingress, message);
+        self.link_shaper.record_received_message(self.now, source, message);
     }
 
     pub fn record_controller_disconnect(&mut self) {
@@ -159,18 +161,23 @@ impl ServerState {
     }
 
     pub fn record_sent_message(&mut self, message: &Message) {
-        self.link_shaper.record_message(self.now, Direction::Egress, message);
+        self.link_shaper.record_sent_message(self.now, message);
     }
 
-    pub(crate) fn push_bulk_message(&mut self, direction: Direction, bulk: BulkMessage) {
-        self.activity.record_chunk(self.now, bulk.is_urgent);
-        self.link_shaper.push_message(self.now, direction, bulk);
+    pub(crate) fn push_chunk(&mut self, key: PathKey, chunk: Chunk) {
+        self.activity.record_chunk(self.now, key.is_urgent);
+        self.link_shaper.push_chunk(key, chunk);
+    }
+
+    pub(crate) fn push_receipt(&mut self, queued: QueuedReceipt) {
+        self.activity.record_chunk(self.now, queued.is_urgent);
+        self.link_shaper.push_receipt(queued);
     }
 
     /// Passes the chunks and receipts that may leave to `send`, and returns when the next one may.
     pub fn send_bulk_messages(&mut self, send: impl FnMut(NetworkOutput)) -> Option<Timestamp> {
-        let is_paced = self.is_link_paced() && self.activity.has_rebuild(self.now);
-        self.link_shaper.update_capacity(&self.environment.settings, is_paced);
+        let (has_guests, has_rebuild) = (self.has_guest_traffic(), self.activity.has_rebuild(self.now));
+        self.link_shaper.apply_settings(&self.environment.settings, has_guests, has_rebuild);
         self.link_shaper.send_due_messages(self.now, send)
     }
 

@@ -215,11 +215,7 @@ impl<'a> Generator<'a> {
             7 => PrimaryMessage::BaseChunk {
                 sequence: self.choose_below(4),
                 versions: self.generate_versions(),
-                flow: tervol_protocol::ChunkFlow {
-                    send_microseconds: self.choose_lsn().0,
-                    is_urgent: self.choose_flag(),
-                    is_last_of_read: self.choose_flag(),
-                },
+                flow: tervol_protocol::ChunkFlow { is_urgent: self.choose_flag(), is_last_of_read: self.choose_flag() },
             },
             8 if self.choose_flag() => PrimaryMessage::HedgedRead(tervol_protocol::HedgedRead {
                 read_id: self.choose_below(4),
@@ -282,7 +278,7 @@ impl<'a> Generator<'a> {
             },
             13 => FollowerMessage::BaseChunkReceived(tervol_protocol::ChunkReceipt {
                 sequence: self.choose_below(4),
-                send_microseconds: self.choose_lsn().0,
+                delay_microseconds: self.choose_lsn().0,
                 has_guest_traffic: self.choose_flag(),
             }),
             14 | 15 => FollowerMessage::BaseProgress {

@@ -1,0 +1,99 @@
+//! The chunks of all base lanes from one shard to one peer.
+//!
+//! They share one window, so neither the queue in the network nor the size of a chunk depends on the number of lanes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tervol_flow::PathWindow;
+use tervol_protocol::{ChunkReceipt, Message, Timestamp, VolumeId};
+
+/// An older chunk may be lost, and must not block the other lanes. Its own lane still waits for it.
+const WINDOW_TIMEOUT: Duration = Duration::from_millis(100);
+/// An older chunk gives no sample, and a path without a younger one is forgotten.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A receipt that the peer has delayed for longer shows that its link is the limit, and not the window.
+const MAX_IDLE_LINK_DELAY: Duration = Duration::from_micros(300);
+
+pub(crate) struct Chunk {
+    pub volume_id: VolumeId,
+    pub sequence: u64,
+    pub message: Message,
+    pub byte_count: u64,
+    /// It competes with a congested log lane, whose queue would close the window.
+    pub is_window_ignored: bool,
+}
+
+struct SentChunk {
+    volume_id: VolumeId,
+    sequence: u64,
+    byte_count: u64,
+    send_time: Timestamp,
+    is_window_ignored: bool,
+}
+
+#[derive(Default)]
+pub(super) struct BulkPath {
+    pub window: PathWindow,
+    pub is_peer_without_guests: bool,
+    /// The turn in which the last chunk left.
+    pub last_turn: u64,
+    /// Each lane adds at most one window.
+    waiting_chunks: VecDeque<Chunk>,
+    /// Ascending by time.
+    sent_chunks: VecDeque<SentChunk>,
+    last_send_time: Timestamp,
+}
+
+impl BulkPath {
+    pub fn push_chunk(&mut self, chunk: Chunk) {
+        self.waiting_chunks.push_back(chunk);
+    }
+
+    pub fn is_in_use(&self, now: Timestamp) -> bool {
+        !self.waiting_chunks.is_empty() || now - self.last_send_time < SAMPLE_TIMEOUT
+    }
+
+    /// Iterates over the chunks that occupy the window, the latest first.
+    fn iter_in_flight(&self, now: Timestamp) -> impl Iterator<Item = &SentChunk> {
+        let recent_chunks = self.sent_chunks.iter().rev().take_while(move |sent| now - sent.send_time < WINDOW_TIMEOUT);
+        recent_chunks.filter(|sent| !sent.is_window_ignored)
+    }
+
+    fn is_window_full(&self, now: Timestamp) -> bool {
+        let in_flight_bytes: u64 = self.iter_in_flight(now).map(|sent| sent.byte_count).sum();
+        let next_bytes = self.waiting_chunks.front().map_or(1, |chunk| chunk.byte_count);
+        in_flight_bytes > 0 && in_flight_bytes + next_bytes > self.window.get_size_bytes()
+    }
+
+    pub fn can_send(&self, now: Timestamp) -> bool {
+        self.waiting_chunks.front().is_some_and(|chunk| chunk.is_window_ignored || !self.is_window_full(now))
+    }
+
+    /// Returns when the window opens for a waiting chunk without a receipt.
+    pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
+        self.waiting_chunks.front()?;
+        self.iter_in_flight(now).last().map(|sent| sent.send_time + WINDOW_TIMEOUT)
+    }
+
+    /// Requires [`Self::can_send`].
+    pub fn pop_chunk(&mut self, now: Timestamp) -> Chunk {
+        let chunk = self.waiting_chunks.pop_front().expect("a path that can send has a chunk");
+        let Chunk { volume_id, sequence, byte_count, is_window_ignored, .. } = chunk;
+        while self.sent_chunks.pop_front_if(|sent| now - sent.send_time >= SAMPLE_TIMEOUT).is_some() {}
+        self.sent_chunks.push_back(SentChunk { volume_id, sequence, byte_count, send_time: now, is_window_ignored });
+        self.last_send_time = now;
+        chunk
+    }
+
+    /// Ignores a receipt for an unknown chunk.
+    pub fn record_receipt(&mut self, now: Timestamp, volume_id: VolumeId, receipt: ChunkReceipt) {
+        let is_received = |sent: &SentChunk| (sent.volume_id, sent.sequence) == (volume_id, receipt.sequence);
+        let Some(index) = self.sent_chunks.iter().position(is_received) else { return };
+        let delay = Duration::from_micros(receipt.delay_microseconds);
+        let is_limiting = self.is_window_full(now) && delay <= MAX_IDLE_LINK_DELAY;
+        let sent = self.sent_chunks.remove(index).expect("the index was just found");
+        self.window.record_receipt(sent.byte_count, (now - sent.send_time).saturating_sub(delay), is_limiting);
+        self.is_peer_without_guests = !receipt.has_guest_traffic;
+    }
+}
