@@ -8,8 +8,9 @@ const START_GATEWAY: &str = "tervol cluster start-node --directory /tmp/cluster 
 
 fn start_cluster() -> Result<LinuxGuest> {
     let mut guest = LinuxGuest::boot_with_programs(&["fio", "mkfs.ext4", "resize2fs", "e2fsck", "pgrep", "pkill"])?;
+    // Emulation slows the nodes. On a busy host, the default timeout then prevents a stable Raft leader.
     guest.run_command(
-        "tervol cluster up --directory /tmp/cluster --servers 4 --replacement-delay 2s --wal-size 16MiB",
+        "tervol cluster up --directory /tmp/cluster --servers 4 --failure-timeout 5s --replacement-delay 2s --wal-size 16MiB",
     )?;
     Ok(guest)
 }
