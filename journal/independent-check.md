@@ -366,3 +366,33 @@ One more run failed through the test's own error: a controller that was added ag
 
 Not checked: S3, damaged backup objects (BK5), concurrent pruning of a running restore on purpose (BK6), rolling upgrades between two releases (U8, U9), racks (R17),
 D35, CR9, block devices, and every promise about rates or latency. Volumes held at most about 40 MiB, or 256 MiB in `scripts/check-history`.
+
+## Reloads with unanswered requests, tenants and the faster data path
+
+A model that wrote none of these changes updated the [promises](promises.md), and added these faults to the same recorder.
+
+| Promises | Fault and check |
+|---|---|
+| O8, C2 | A gateway gets a reload signal every 0.5 s on average, during failovers, power losses and handoffs. A lost connection is a violation |
+| O8, M5, M7 | A handoff's destination is partitioned, gets 36 overlapping, unaligned writes and trims, and reloads three times. In 8 of 8 cases all applied in order, or none after `--cancel` |
+| L18 | Eight clients stop with a read of 32 MiB each, at the minimum `memory_limit`, and their ranges are overwritten. Each then received 2 MiB of the old data and 30 MiB of the new, four of them after a reload |
+| S9, S14 | One snapshot is cloned 12 times concurrently under faults, and each clone is compared |
+| P2 | Runs on tmpfs and on the host's file system, whose reads take other paths than those of FUSE |
+| T1, T2 | 208 commands of a tenant, including concurrent creations, resizes and snapshots at each quota. No answer named a foreign volume or depended on one, and no quota was exceeded |
+
+The binaries were development builds on a machine with two to four runnable threads per core. Three runs with continuous reloads account for 492 of the faults.
+
+| Build | Requests | Faults | Result |
+|---|---|---|---|
+| f20b4bd0 | 14,137 | 163 | Passed |
+| 351ae035 | 53,908 | 86 | Passed |
+| d6f5a654, with image spreading and the shared rebuild window from their branches | 82,317 | 278 | The histories passed. One lost connection was the test's error: its power loss had also killed the gateways, which such runs now exclude |
+| c0f1dab6, with the shared rebuild window | 934,105 | 301 | Passed. `scripts/check-history` sent 735,779 of the requests |
+
+The last build also passed the 46 reproductions of the most serious earlier bugs. Reading the allocator cache, peeked NBD input, chained reads,
+the page decoder and the prefaulted buffers found no defect.
+
+**Changed tests.** The simulator now lets an election omit a write whose acknowledgment the gateway discarded, if a restarted voter's disk is damaged and
+the gateway has reported its position. That is weaker only in a double fault, and every acknowledgment or read that a gateway accepts is still checked.
+
+Not checked: polling above 20,000 requests per second, which no run reached; an image with more than 16 clones; CSI and block devices; D36; U9; and every promise about rates or latency.

@@ -49,7 +49,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D17† | Requests complete under one lasting fault, and one slow replica adds no latency. **Weaker:** that was unconditional; guests now stop waiting for a slow server only if another could replace it | simulator, runbook, failures |
 | D18† | Volumes heal unaided once the faults end. **Weaker:** after several failures, a server that never returns may now need `recovery resume` or `server remove` | fault-tests, failures |
 | D19 | *New.* One full disk fails no write | guarantees |
-| D20 | *New.* While a guest waits, a paused or partitioned primary is replaced in about 0.2 s, and one with a hung disk in 0.6 s; nodes may differ in `failure_timeout` | failures |
+| D20 | *New.* While a guest waits, a paused or partitioned primary is replaced in about 0.2 s, and one with a hung disk in 0.6 s; nodes may differ in `failure_timeout`. **Weaker:** a silent one is replaced after 1 s while all its backups wait for their processors | failures |
 | D21 | *New.* A slow server loses its primaries after 2 s and its replicas after 30 s; at most 5% of the servers, or one, are flagged; late reads are hedged to a backup, and P2 holds for them | failures |
 | D22 | *New.* Overload slows the volumes behind it, without errors, evictions or elections | failures, CHANGELOG |
 | D23 | *New.* Data directories on tmpfs, ramfs or a private `/tmp` are refused outside `cluster up` and `demo` | configuration |
@@ -65,6 +65,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D33 | *New.* After an outage, a volume resumes without an absent member and without loss if the servers had stopped cleanly, or its gateway kept running and had written. The latter applies from about 6 s after its last change | failures |
 | D34 | *New.* `recovery resume` only lists what could be lost. With `--confirm` it forces no recovery beyond its first plan, deletes nothing, loses nothing of a volume with one absent replica and otherwise intact disks, and fails with the names of the volumes that stay unavailable | failures |
 | D35 | *New.* After a cold start, a volume keeps its primary and members until all but one have reported, and a promotion waits for the witnesses. Controllers that lack an unacknowledged failover or promotion therefore lose no write | controller-recovery |
+| D36 | *New.* With six or more servers, the controllers unlock without any two, in whichever order the nodes have stopped | controller-recovery |
 
 ## Consistency
 
@@ -102,6 +103,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | R15 | *New.* All members send parts of a copy, unless `--max-rate` or `--base-source` is set; only the chosen source uses a slot | failures |
 | R16 | *New.* A move keeps its copy while another member fails or is in maintenance | operations |
 | R17 | *New.* Replicas that share a rack are separated about a minute after another rack has room | space |
+| R18 | *New.* Rebuilds and active guests together use at most 92% of a known disk quota | failures, configuration |
 
 ## Resources
 
@@ -116,7 +118,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | L7 | A purged volume's files are removed, except for what clones read. **Weaker:** a deletion did that; it now keeps the data for 24 hours unless `--purge` is given | volumes, disk-format |
 | L8 | A connection has at most 1,024 requests or 32 MiB in flight, and 30 s for each option | guests |
 | L9 | The limits are listed. **Unstated:** each refusal names its limit | guarantees |
-| L10† | *New.* Requests wait at a gateway's `memory_limit`, and at 66 MiB each for a volume's writers and readers; throttled volumes leave 32 MiB to the others, and a reserve admits one request per read-only connection | guests, flow-control |
+| L10 | *New.* Requests wait at a gateway's `memory_limit`, and at 66 MiB each for a volume's writers and readers; throttled volumes leave 32 MiB to the others | guests, flow-control |
 | L11 | *New.* A client that stalls 4 to 8 s within a write is closed if it blocks others | guests |
 | L12 | *New.* The socket and the TLS port take 1,024 connections each | guarantees |
 | L13 | *New.* The five parts of the space report sum to `du` | space |
@@ -124,6 +126,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | L15 | *New.* Creations, clones and resizes respect `--max-provisioned-percent` | space |
 | L16 | *New.* While a volume's writes fail with ENOSPC, its catch-up may use a little over half of a full server's reserve | space |
 | L17 | *New.* A creation or clone waits for the space of retained data that is being purged | volumes |
+| L18 | *New.* A client that receives no reply for 1 s keeps at most 1 MiB of read data if others need the memory. The rest is read again, and P2 holds for it | flow-control |
 
 ## NBD
 
@@ -150,7 +153,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | V3 | Imports and exports copy exactly, skip holes and exclude guests | volumes |
 | V4 | A failed or interrupted copy removes its result | volumes |
 | V5 | An import refuses pipes, changing files and, without `--raw`, other formats; an export of an attached volume needs `--allow-attached` | volumes |
-| V6† | I/O limits apply at once and only delay | volumes |
+| V6 | I/O limits apply at once and only delay | volumes |
 | V7 | Fair sharing holds a busy volume's backlog in the gateway. **Unstated:** a floor of 8,192 requests or 64 MiB per second, and no effect without a neighbor | volumes |
 | V8 | An attachment or reservation prevents deletion, and snapshots require `--with-snapshots` | volumes |
 | V9 | `replica export` reads a stopped server without a cluster | volumes |
@@ -223,6 +226,7 @@ All are new, and on the page controller-recovery.
 | S11 | *New.* A group is one cut of up to 16 volumes, also across gateways. It has every write acknowledged before the command, and with any write all that were acknowledged before that one was sent | snapshot-groups |
 | S12 | *New.* All volumes get the snapshot or none does. After a failure, writes resume within 0.5 s, and the command repeats the attempt for 20 s | snapshot-groups |
 | S13 | *New.* A group's cloning, rollback or deletion starts on all volumes or none, and finishes without the command; an incomplete group is neither cloned nor rolled back | snapshot-groups |
+| S14 | *New.* Whenever each server of an image has 16 clones, it is copied to as many further servers; new clones wait at most 10 s for that | snapshots |
 
 ## Backup streams
 
@@ -278,13 +282,13 @@ All are new.
 | O5 | A node refuses another's directory, and the controllers a second server of one name | operations |
 | O6 | A new disk is rebuilt, and a moved one catches up. **Weaker:** if its peers have just restarted too, the server with the new disk needs `server remove` first | operations |
 | O7 | Guests do not notice the restart or replacement of one controller at a time | operations |
-| O8 | A reload preserves the socket, its connections and the attachments, needs no controller, and is harmless if it fails | operations |
+| O8 | A reload preserves the socket, its connections, their unanswered requests, the I/O limits and the attachments, needs no controller or server, and is harmless if it fails | operations |
 | O9 | A server fails on an unmounted disk whose mount point belongs to root | deployment |
 | O10 | *New.* A restart or reload may change `shard_count` | sizing, configuration |
 | O11 | *New.* A disk is accepted after a start without it; one of two servers on copies of a directory is refused | operations |
 | O12 | *New.* SIGHUP reloads a gateway, and other nodes ignore it; a reload that cannot bind fails, and the gateway keeps serving | operations |
 | O13 | *New.* Controllers are added and removed under running guests, and the other nodes store the new ones. A removal needs two remaining controllers, most of them caught up. An interrupted command can be repeated | operations |
-| O14 | *New.* `server restart` runs its program only once the servers are safe to stop, and succeeds when their new processes have all replicas in sync | operations |
+| O14 | *New.* `server restart` runs its program only once the servers are safe to stop, and succeeds when each replica that was in sync before is in sync again | operations |
 
 ## Upgrade and package
 
@@ -298,7 +302,7 @@ All are new.
 | U6 | *New.* Each role has its own user, and `systemctl start` returns when the node is ready | deployment |
 | U7 | *New.* Earlier checksums are converted online, and the final comparison holds a region that was already wrong on one member | guarantees, disk-format |
 | U8 | *New.* From 0.3.0 on, adjacent releases run together, and any node can go back until `upgrade finalize`, which needs all nodes online and upgraded, or `--ignore-offline` | upgrade |
-| U9 | *New.* A node that does not support the cluster version exits before it writes, unless it has missed the finalization | upgrade |
+| U9 | *New.* A node that does not support the cluster version exits before it writes. The exception is a controller that has missed the finalization and reaches no peer within 1 s | upgrade |
 
 ## API, command line and configuration
 
@@ -386,7 +390,7 @@ All are new.
 | X28 | A node or client that has not reached the leader since a revocation still trusts a revoked controller, and an `nbd-client` is revoked manually | G6, G7 | security |
 | X29 | A partitioned replica enforces a grant's removal only when it reconnects | G4 | security |
 | X30 | Disks and streams are unencrypted, and metrics unauthenticated | G1 | security, snapshots |
-| X31 | A TLS client or a request of 60 s fails a reload, which only the log and a package installation show; the step from a release before 0.3.0 is no rolling restart | O8, U5 | operations |
+| X31 | A TLS client or a handshake of 60 s fails a reload, which only the log and a package installation show; the step from a release before 0.3.0 is no rolling restart | O8, U5 | operations |
 | X32 | The name of a removed, empty or long-offline server can be reused | O5 | operations |
 | X33 | A new leader forgets verifications and plans, and volume alerts need a leader | H3, H8 | api, runbook |
 | X34 | I/O limits exclude snapshot reads | V6 | volumes |
@@ -400,7 +404,7 @@ All are new.
 | X42 | *New.* While the socket's directory is not writable, readers without IDs are refused | N11 | guests |
 | X44 | *New.* A retry of a revocation with `includes_used` can revoke later credentials | A2, G6 | api |
 | X45 | *New.* Stored revocations also apply in a new cluster with the same authority, which does not list them | G16 | security |
-| X46 | *New.* After `volume delete` has failed with a timeout, a gateway that is partitioned together with the replicas can still read the snapshots | S6 | snapshots |
+| X46 | *New.* After `volume delete` has failed with a timeout, a gateway that is partitioned together with the replicas can still read the snapshots, until a repeated command succeeds | S6 | snapshots |
 | X47 | *New.* If replicas differ although each passes its checksums, the primary's content is read and copied until the next comparison | P2, R3 | guarantees |
 | X48 | *New.* Lifting a fence readmits an old guest with a plain name, and a process that closes its last connection must not resend its writes | C10 | guarantees |
 | X49 | *New.* Changes time out and promotions wait while at most a third of the witnesses are online | B1, D18 | controller-recovery |
@@ -410,5 +414,8 @@ All are new.
 | X53 | *New.* `recovery resume --confirm` forces the recovery of a volume with one member left, which loses the writes that only the others had saved | P1 | failures |
 | X54 | *New.* Later backups can inherit a damaged object until `create --full`, and a lost key loses all backups | BK1 | backups |
 | X55 | *New.* A controller recovery loses the groups, but not their snapshots | S13 | snapshot-groups |
+| X56 | *New.* A server that starts while no controller leads writes nothing and serves nothing until one does | D14 | upgrade |
+| X57 | *New.* If the evicted data of a stopped client cannot be read again, its connection is closed | N4, L18 | flow-control |
+| X58 | *New.* A tenant sees the names of servers and of its gateways. Its role covers only the API, so gateways must confine access to the data | T1 | tenants |
 
 The manual has dropped X4 (a restored disk after 64 boots), X14 (a catch-up skipped unchanged regions), X18 (unexplained dead space) and X19 (a deferred third copy).
