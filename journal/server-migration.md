@@ -35,4 +35,4 @@ operations in three archives, and found no defect. The largest archive took 138 
 Without the flush of the index log, both tests of version 5 fail; the others were not tried.
 
 A cluster that 5c46859 and then ca7fcc2 had written, killed both times, read back equal to its reference images after the conversion and another kill. It is now
-the fixture `upgraded-cluster-ca7fcc2`. Fuzzing the old frames found [one panic](bugs/unconfirmed.md#reproduced-without-a-test), in the allocator.
+the fixture `upgraded-cluster-ca7fcc2`. Fuzzing the old frames found [one panic](bugs/unconfirmed.md), in the allocator.

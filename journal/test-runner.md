@@ -22,3 +22,8 @@ A build of all tests cost 51 CPU minutes, and 33 after a change to `tervol-proto
 
 Level 1 was expected to halve the time, and gained nothing. With the controller at level 0, 30 simulator seeds cost 12.8 s instead of 12.7 s, so that is a good
 local override. It is not the default, because the fleet and scale tests spend their time in the controller.
+
+## A compiler crash
+
+With the CSI driver merged, `rustc` 1.95 crashed in LLVM's `AsmPrinter::emitFunctionBody`, with a null pointer, in three of three builds of the `tervol` binary at `opt-level = 2`.
+No working copy had shown it, because they built that package at level 0. `llc` 22 did not reproduce it from the saved modules, so the function is unknown. Level 1 compiles, and tests now use it for that package.
