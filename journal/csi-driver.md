@@ -38,7 +38,7 @@ After its gateway's restart, a device with an ended token would wait for ever. I
 therefore disconnects a device after that one refusal. `tervol mapper` still [waits](block-devices.md).
 
 That opened another hole. A raw device that no process has open vanishes at its disconnection, but the pod's bind mount remains, and the kernel gives the next volume the same number.
-The driver therefore chooses a number that no mount has. Another NBD client on that node could still take it.
+`tervol-device` therefore chooses a number that no mount has. At first only the driver did, so `volume map` on that node took the old pod's number. Another NBD client on that node could still take it.
 
 ## Tests
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tervol_nbd::client::NbdClient;
 
-use crate::Driver;
+use crate::{Driver, read_mount_table};
 
 /// Precedes the URI in a device's backend identifier.
 const BACKEND_PREFIX: &str = "tervol ";
@@ -31,19 +31,18 @@ pub struct Device {
 
 impl Device {
     /// `uri` must have a token or IDs, because another process reconnects with it.
+    ///
+    /// The device gets no index that is still open or mounted. A pod's bind mount outlives a disconnected raw device,
+    /// and would reach the next volume with that index.
     pub fn map_export(driver: &Driver, uri: &str) -> Result<Self> {
-        Self::map_export_excluding(driver, uri, &[])
-    }
-
-    /// The device gets none of `excluded_names`, which are names like `nbd0`.
-    pub fn map_export_excluding(driver: &Driver, uri: &str, excluded_names: &[String]) -> Result<Self> {
         let client = NbdClient::connect(uri)?;
         let (socket, backend) = (client.get_socket(), format_backend(uri));
         let flags = client.get_flags_without_flush();
         let _lock = INDEX_LOCK.lock();
-        let is_free = |name: String| !excluded_names.contains(&name) && !is_device_connected(&name);
+        let mounted_names = Vec::from_iter(read_mount_table()?.into_iter().filter_map(|entry| entry.device_name));
+        let is_free = |name: String| !mounted_names.contains(&name) && !is_device_connected(&name);
         // The driver's own choice is better, because it cannot race with another process.
-        let needs_index = excluded_names.iter().any(|name| name.starts_with("nbd"));
+        let needs_index = mounted_names.iter().any(|name| name.starts_with("nbd"));
         let index = (0..).find(|index| is_free(format!("nbd{index}"))).filter(|_| needs_index);
         let index = driver.connect_device(index, &backend, socket.as_fd(), client.get_size_bytes(), flags)?;
         let device = Self { index, uri: uri.into() };

@@ -5,8 +5,10 @@
 
 mod device;
 mod mapper;
+mod mount_table;
 mod netlink;
 
 pub use self::device::{Device, is_device_connected};
 pub use self::mapper::{EndedTokenPolicy, is_mapper_running, is_token_ended, run_mapper};
+pub use self::mount_table::{MountEntry, read_mount_table};
 pub use self::netlink::Driver;

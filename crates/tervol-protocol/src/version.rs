@@ -18,6 +18,7 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(5);
     pub const SNAPSHOT_GROUPS: Self = Self(6);
     pub const TENANTS: Self = Self(6);
+    pub const CONDITIONAL_ATTACHMENTS: Self = Self(6);
     const LATEST: Self = Self::SNAPSHOT_GROUPS;
 }
 

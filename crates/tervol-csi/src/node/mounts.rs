@@ -1,10 +1,10 @@
-//! The mount table. Unlike `stat`, it also describes a file system that has shut down after an I/O error.
+//! The mounts at staging and target paths.
 
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, bail};
+use tervol_device::{MountEntry, read_mount_table};
 use tonic::Status;
 
 use super::programs::run_program;
@@ -20,30 +20,13 @@ pub struct Mount {
 }
 
 pub fn list_mounts() -> Result<Vec<Mount>> {
-    // Another program's mount may have a path that is not UTF-8.
-    let text = String::from_utf8_lossy(&std::fs::read("/proc/self/mountinfo")?).into_owned();
-    let parse_line = |line| {
-        let entry = procfs::process::MountInfo::from_line(line)?;
-        let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
-        let path = entry.mount_point.to_string_lossy().into_owned();
-        let path = escapes.iter().fold(path, |path, (escape, character)| path.replace(escape, character));
-        let device_number =
-            entry.fs_type.ends_with("tmpfs").then(|| find_device_number(&path)).flatten().unwrap_or(entry.majmin);
-        let device_path = std::fs::read_link(format!("/sys/dev/block/{device_number}")).unwrap_or_default();
-        Ok(Mount {
-            path: path.into(),
-            device_name: device_path.file_name().map(|name| name.to_string_lossy().into()),
-            file_system: FileSystem::find_by_name(&entry.fs_type),
-            is_read_only: entry.mount_options.contains_key("ro"),
-        })
+    let convert_entry = |MountEntry { path, device_name, file_system_name, is_read_only }| Mount {
+        path,
+        device_name,
+        file_system: FileSystem::find_by_name(&file_system_name),
+        is_read_only,
     };
-    text.lines().map(parse_line).collect()
-}
-
-/// Returns `MAJOR:MINOR` of a device file. Its name does not identify it, because a dm-crypt device has two.
-fn find_device_number(path: &str) -> Option<String> {
-    let number = std::fs::metadata(path).ok().filter(|metadata| metadata.file_type().is_block_device())?.rdev();
-    Some(format!("{}:{}", rustix::fs::major(number), rustix::fs::minor(number)))
+    Ok(read_mount_table()?.into_iter().map(convert_entry).collect())
 }
 
 /// `path` must be a result of [`parse_path`].

@@ -32,10 +32,8 @@ impl MappedVolume {
         Some(Self { volume_id: volume_id.into(), device })
     }
 
-    /// A pod's bind mount outlives a disconnected raw device, and would reach the next volume with that device number.
     pub fn map_export(driver: &Driver, volume_id: &str, uri: &str) -> Result<Self> {
-        let mounted_names = Vec::from_iter(list_mounts()?.into_iter().filter_map(|mount| mount.device_name));
-        Ok(Self { volume_id: volume_id.into(), device: Device::map_export_excluding(driver, uri, &mounted_names)? })
+        Ok(Self { volume_id: volume_id.into(), device: Device::map_export(driver, uri)? })
     }
 
     fn get_crypt_name(&self) -> String {

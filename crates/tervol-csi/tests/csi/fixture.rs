@@ -33,17 +33,21 @@ pub const DRIVER_PROGRAMS: &[&str] = &[
 ];
 /// Emulation on a busy machine is slow. Only a step that hangs reaches it.
 pub const TIMEOUT: Duration = Duration::from_secs(600);
+/// Covers several controller elections.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 pub const MIB: i64 = 1 << 20;
 /// In place of a file system's name.
 pub const RAW: &str = "raw";
 const CONTROLLER_PORT: u16 = 9000;
 /// Plus the gateway's number.
 const GATEWAY_BASE_PORT: u16 = 9010;
+/// Plus the controller's index.
+const API_BASE_PORT: u16 = 9020;
 
 pub struct Fixture {
     pub controller: ControllerClient<Channel>,
     controller_process: Option<ChildGuard>,
-    _relays: Vec<ChildGuard>,
+    relays: Vec<ChildGuard>,
     pub cluster: FaultCluster,
 }
 
@@ -64,16 +68,13 @@ impl Fixture {
         for number in 1..=2 {
             sockets.push((GATEWAY_BASE_PORT + number, get_gateway_socket(&cluster, &format!("gateway-{number}"))?));
         }
-        let spawn_relay = |(port, path)| {
-            let addresses = [format!("TCP-LISTEN:{port},bind=127.0.0.1,fork,nodelay"), format!("UNIX-CONNECT:{path}")];
-            ChildGuard::spawn(Command::new("socat").args(["-lf", "/dev/null"]).args(addresses))
-        };
-        let _relays = sockets.into_iter().map(spawn_relay).collect::<Result<_>>()?;
+        let relays = sockets.into_iter().map(|(port, path)| spawn_relay(port, &format!("UNIX-CONNECT:{path}")));
+        let relays = relays.collect::<Result<_>>()?;
         let controller_process = Some(ChildGuard::spawn(&mut create_controller_command(&cluster)?)?);
         Ok(Self {
             controller: ControllerClient::new(connect_channel(CONTROLLER_PORT).await?),
             controller_process,
-            _relays,
+            relays,
             cluster,
         })
     }
@@ -82,6 +83,28 @@ impl Fixture {
     pub async fn start_with_guest_image() -> Result<Self> {
         tervol_harness::linux_guest::build_image()?;
         Self::start().await
+    }
+
+    /// Lets `tervol` in `guest` reach the controllers with the driver's credentials.
+    pub fn install_client_config(&mut self, guest: &mut LinuxGuest) -> Result<()> {
+        let mut addresses = Vec::new();
+        for (port, address) in (API_BASE_PORT..).zip(format_controller_addresses(&self.cluster)?.split(',')) {
+            self.relays.push(spawn_relay(port, &format!("TCP:{address}"))?);
+            addresses.push(format!("10.0.2.2:{port}"));
+        }
+        let config = toml::toml! {
+            credentials = "driver.pem"
+            controllers = addresses
+            gateways = { "gateway-1" = "/run/tervol/nbd.sock" }
+        };
+        let credentials = std::fs::read_to_string(self.cluster.get_scratch_directory().join("driver.pem"))?;
+        guest.run_command("mkdir /tmp/cluster")?;
+        for (file_name, text) in [("client.toml", config.to_string()), ("driver.pem", credentials)] {
+            for line in text.lines() {
+                guest.run_command(&format!("echo '{line}' >>/tmp/cluster/{file_name}"))?;
+            }
+        }
+        Ok(())
     }
 
     /// Sends SIGKILL.
@@ -133,6 +156,11 @@ impl Fixture {
             CreateSnapshotRequest { source_volume_id: volume_id.into(), name: name.into(), ..Default::default() };
         Ok(call_twice(async || self.controller.create_snapshot(request.clone()).await).await?.snapshot.unwrap())
     }
+}
+
+fn spawn_relay(port: u16, destination: &str) -> Result<ChildGuard> {
+    let source = format!("TCP-LISTEN:{port},bind=127.0.0.1,fork,nodelay");
+    ChildGuard::spawn(Command::new("socat").args(["-lf", "/dev/null", &source, destination]))
 }
 
 fn read_client_config(cluster: &FaultCluster) -> Result<toml::Table> {
@@ -199,12 +227,30 @@ pub async fn poll_until<T>(mut check: impl AsyncFnMut() -> Result<T>) -> Result<
     }
 }
 
+/// Repeats `call` as the sidecars do. After `RETRY_TIMEOUT`, returns its last error.
+async fn retry_transient_errors<T>(call: &mut impl AsyncFnMut() -> tonic::Result<T>) -> tonic::Result<T> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    loop {
+        match call().await {
+            Err(status)
+                if matches!(status.code(), Code::Unavailable | Code::DeadlineExceeded) && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(Duration::from_millis(100)).await
+            }
+            result => return result,
+        }
+    }
+}
+
 /// Checks that a call which has succeeded is idempotent.
 pub async fn call_twice<T: Debug + PartialEq>(
     mut call: impl AsyncFnMut() -> tonic::Result<tonic::Response<T>>,
 ) -> tonic::Result<T> {
-    let response = call().await?.into_inner();
-    assert_eq!(call().await.expect("the repetition of a call has failed").into_inner(), response);
+    let response = retry_transient_errors(&mut call).await?.into_inner();
+    assert_eq!(
+        retry_transient_errors(&mut call).await.expect("the repetition of a call has failed").into_inner(),
+        response
+    );
     Ok(response)
 }
 

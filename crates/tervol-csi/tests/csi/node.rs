@@ -6,6 +6,7 @@ use bpfman_csi::v1::volume_capability::access_mode::Mode;
 use bpfman_csi::v1::*;
 use tervol_harness::Role;
 use tervol_harness::linux_guest::LinuxGuest;
+use tervol_harness::process::locate_binary;
 use tonic::Code;
 use tonic::transport::Channel;
 
@@ -29,9 +30,13 @@ async fn start_driver(guest: &mut LinuxGuest) -> Result<NodeClient<Channel>> {
 
 impl Node {
     async fn start() -> Result<Self> {
+        Self::start_with_programs(&["fio", "e2fsck"]).await
+    }
+
+    async fn start_with_programs(programs: &[&str]) -> Result<Self> {
         let fixture = Fixture::start_with_guest_image().await?;
         let forwarding = format!(",hostfwd=tcp:127.0.0.1:{NODE_PORT}-:{NODE_PORT}");
-        let mut guest = boot_node(1, &[DRIVER_PROGRAMS, &["fio", "e2fsck"]].concat(), &forwarding, &[])?;
+        let mut guest = boot_node(1, &[DRIVER_PROGRAMS, programs].concat(), &forwarding, &[])?;
         guest.run_command(&format!(
             "socat TCP-LISTEN:{NODE_PORT},fork,nodelay UNIX-CONNECT:/run/csi.sock 2>/dev/null &"
         ))?;
@@ -257,6 +262,27 @@ async fn publish_clone_expand_and_fence_each_volume_mode() -> Result<()> {
         node.guest.run_command(&format!("{}; {}", format_check("/pods/b"), format_write("/pods/b")))?;
         node.unmount_volume(volume, "/pods/b").await?;
     }
+    node.finish()
+}
+
+#[tokio::test]
+async fn skip_device_of_fenced_pod_in_volume_map() -> Result<()> {
+    let mut node = Node::start_with_programs(&[&format!("tervol={}", locate_binary()?.display())]).await?;
+    node.fixture.install_client_config(&mut node.guest)?;
+    node.fixture.create_volume(build_create_request("other", MIB, "none", None)).await?;
+    let volume = &node.provision_volume(build_create_request("db", MIB, "none", None), RAW).await?;
+    node.mount_volume(volume, "/pods/a").await?;
+    node.fixture.cluster.kill_node("gateway-1")?;
+    node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
+    node.fixture.cluster.start_node("gateway-1")?;
+    node.guest.run_command("while ls /sys/block/nbd*/backend; do sleep 0.1; done")?;
+
+    node.guest.run_command("path=$(tervol volume map csi.other); echo path=$path; [ $path = /dev/nbd1 ]")?;
+    node.guest.run_command("if dd if=/dev/urandom of=/pods/a bs=4096 count=1 conv=fsync; then exit 1; fi")?;
+    node.guest.run_command("tervol volume unmap csi.other")?;
+    node.unmount_volume(volume, "/pods/a").await?;
+    node.guest.run_command("path=$(tervol volume map csi.other); echo path=$path; [ $path = /dev/nbd0 ]")?;
+    node.guest.run_command("tervol volume unmap csi.other")?;
     node.finish()
 }
 

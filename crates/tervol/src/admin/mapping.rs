@@ -173,7 +173,12 @@ async fn detach_token(client: &Client, name: &str, export_name: &str) -> Result<
         };
         let Some(token) = volume.token.as_ref().filter(|token| token.export_name == export_name) else { return Ok(()) };
         let gateway = token.gateway.as_deref().context("the controllers have lost the grants of its gateway")?;
-        match client.api.detach_gateway(&volume, gateway, false).await {
+        let result = match client.api.detach_gateway(&volume, gateway, false).await {
+            // Until the upgrade is finalized, only the check above compares the token.
+            Err(ClientError::Api(ApiError::ClusterVersionTooLow { .. })) => client.api.detach_volume(name, false).await,
+            result => result,
+        };
+        match result {
             Err(ClientError::Api(ApiError::VolumeInUse { .. })) if start_time.elapsed() < RELEASE_TIMEOUT => {
                 tokio::time::sleep(POLL_INTERVAL).await
             }

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use serde::Deserialize;
-use tervol_protocol::IoLimits;
+use tervol_protocol::{ClusterVersion, IoLimits};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -76,9 +76,14 @@ async fn update_volume(
             | VolumeUpdate::DetachGateway { is_forced: true, .. }
             | VolumeUpdate::CompleteHandoff
     );
-    let request = build_update_request(&name, update, token);
-    let response =
-        execute_checked_request(&context, request, |state| check_volume_id(state, &name, query.volume_id)).await?;
+    let is_conditional = matches!(update, VolumeUpdate::EnsureToken { .. } | VolumeUpdate::DetachGateway { .. });
+    let check_state = |state: &crate::ClusterState| {
+        if is_conditional {
+            state.require_version(ClusterVersion::CONDITIONAL_ATTACHMENTS, "conditional attach and detach requests")?;
+        }
+        check_volume_id(state, &name, query.volume_id)
+    };
+    let response = execute_checked_request(&context, build_update_request(&name, update, token), check_state).await?;
     // An import loses its attachment without a fence.
     let has_former_holder = |record: &VolumeRecord| {
         is_forced && (record.fences.iter_gateways().next().is_some() || record.import_token.is_some())
