@@ -310,6 +310,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Many shards exceeded the memory limit](bugs/shards-exceed-memory-limit.md)
 - [Full servers kept replicas that share their data with a clone](bugs/shared-data-stayed-on-full-servers.md)
 - [The simulator accepted three kinds of failure](bugs/simulator-excuses.md)
+- [The checker expected no snapshots after a forced recovery](bugs/checker-expected-no-snapshots.md)
 - [The simulator did not recognize a disk that had lost its ID](bugs/simulator-missed-a-lost-disk-id.md)
 - [A slow backup without a spare server throttles its guest (open)](bugs/slow-backup-without-spare-throttles-guest.md)
 - [A slow name lookup made every dial fail](bugs/slow-name-lookup.md)

@@ -59,6 +59,34 @@ The same kind of machine, with phases of 4 s and one run per row. All rows inclu
 - **`storm-burst` measured the burst itself,** whose last requests overloaded the links in the rebuild's first second. Later seconds had a p99 of 3.7 to 5.7 ms. The benchmark now waits 1 s for them,
   so a lower ratio than above is no gain of the product. This case, `storm-thin` and `storm-snapshots` were not measured again.
 
+## Slower checkpoint rounds: no verdict
+
+7eea42ae on an idle 32-core virtual machine, one valid run per case, with phases of 10 s (20 s for `single-loaded`):
+
+| Case | A, A, floor, rebuild in ms | p99 ratio | Speed |
+|---|---|---|---|
+| `single-loaded` | 1.25, 1.23, 3.00, 2.67 | 2.14 | 662 MB/s |
+| `storm-cpu`, 64 MiB | 1.73, 1.66, 1.87, 3.44 | 2.04 | 1.04 times the limit |
+| `storm-thin` | 2.84, 2.82, 2.74, 5.51 | 1.95 | 1.39 |
+| `storm-snapshots` | 3.54, 3.33, 3.98, 5.43 | 1.59 | 1.40 |
+| `storm-burst`, 64 MiB | 2.73, 2.64, 2.71, 4.48 | 1.67 | 1.31 |
+
+So the floor is the whole miss of `single-loaded`, but little of the storms' misses, whose causes were not traced. A `single-loaded` run with 3.3% of steal had a ratio of 5.04.
+
+A temporary patch slowed the writeback of `single-loaded` (2 GiB, phases of 7 s, one run per row, at a load average of 39 to 67):
+
+| Least rate, factor of the WAL's rate | Requests per batch, in flight | A, A, floor, rebuild in ms |
+|---|---|---|
+| 24 MB/s, 1.5 (kept) | 4, 4 | 11.5, 12.3, 14.4, 14.6 |
+| 4 MB/s, 0.3 | 4, 4 | 13.5, 14.4, 16.1, 14.2 |
+| 4 MB/s, 0.3 | 1, 2 | 12.4, 12.2, 14.6, 13.8 |
+| 4 MB/s, 0.3; no kernel worker for up to 16 KiB | 2, 2 | 12.9, 13.3, 17.8, 15.0 |
+
+The busy machine's p99 was ten times the idle one's, which hides an effect of 1 to 2 ms. **That checkpoint rounds cause the floor thus remains a hypothesis.**
+In 7 s of block tracepoints with the kept setting, a shard's writes stayed in the device for 0.17 to 0.42 ms (p90 by server) during writeback, and for 0.08 to 0.16 ms otherwise.
+Their p99 was 2.9 to 3.5 against 2.5 to 3.3 ms. About a quarter of them fell into intervals of 50 ms with writeback.
+The benchmark called all four runs valid, with ratios of 1.02 to 1.22: steady competition for the cores changes neither `aa_ratio` nor `steal`. Always read the milliseconds.
+
 ## CPU time per byte
 
 `single-idle` with 2 GiB ran at 0.98 to 1.07 times the disk's limit, on a busy machine, for 1.74 to 1.80 CPU seconds per GB on the learner. Under `perf` it took 2.3:
@@ -77,3 +105,12 @@ The target of 0.7 is below that sum. It needs fewer passes over the data: no che
 Three small changes were made: an aligned chunk is written without a copy, background work decodes four table pages per step, and a small volume's copy starts a
 checkpoint after 8 regions or 0.5 s instead of after 2%. In one noisy pair of runs they gained nothing measurable: 1.53 against 1.56 s per GB.
 Untried: writing a whole region's table page directly, without deltas or dirty blocks, which would remove most of the shard's row.
+
+At 7eea42ae, one run under `perf` at a load average of 32 took 1.07 times the disk's limit and 2.00 s per GB. No thread dominates, so removing the shard's work would not reach the target:
+
+| Learner's threads | s per GB | Of which in the kernel |
+|---|---|---|
+| Base lane | 0.92 | 0.33 |
+| Shard | 0.47 | 0.13 |
+| Compute | 0.52 | 0.05 |
+| io_uring workers | 0.09 | 0.09 |

@@ -396,3 +396,44 @@ the page decoder and the prefaulted buffers found no defect.
 the gateway has reported its position. That is weaker only in a double fault, and every acknowledgment or read that a gateway accepts is still checked.
 
 Not checked: polling above 20,000 requests per second, which no run reached; an image with more than 16 clones; CSI and block devices; D36; U9; and every promise about rates or latency.
+
+## Five concurrent clusters, and all earlier reproductions
+
+A model that wrote none of the code updated the [promises](promises.md), and checked the release build of 7eea42ae on a shared machine with 32 cores.
+One cluster ran `scripts/check-history 12 101`. Four ran the external recorder for 200 s each. Together they took 249 s.
+
+| Cluster | Faults | Requests | Fault count | Violations |
+|---|---|---|---|---|
+| `scripts/check-history` | Crashes, lost and rolled-back shards, reloads, a forced recovery; then the loss of all controllers | 511,075 | 12 | 0 |
+| FUSE disks, three shards | Up to two at once: crashes, pauses, partitions, and full, slow or hung disks | 65,139 | 75 | 0 |
+| FUSE disks | Bit flips, I/O errors, lost files and rollbacks of one disk, during crashes and power losses | 70,515 | 43 | 0 |
+| FUSE disks, three servers | The loss of two servers, and a forced recovery | 23,271 | 10 | 0 |
+| tmpfs, with polling | Partitions, resets, crashes, reloads and drains | 246,127 | 76 | 0 |
+
+**The first run failed because the recorder was written for 5c46859.** It reported 191 refused writes and 83 failed exports, and its event check crashed.
+
+| Symptom | Cause | Change of the recorder |
+|---|---|---|
+| libnbd refused writes with EINVAL | After a resize, a second process opened the plain name, which is read-only for it (M9) | That process only reads. Any other EINVAL is still a violation, and none occurred |
+| `replica export` found several replicas | Deletions and forced recoveries retain replicas (V10, F6) | It purges and discards them |
+| A promotion had no proof | A rejoin (D32) | It accepts that only from an evicted voter |
+
+Of 155 reproductions of earlier bugs and regression scenarios, 137 passed unchanged. No failure was due to load.
+
+| Cases | Cause | Result |
+|---|---|---|
+| 6 | A writer over TLS needs a token | They pass with one |
+| 3 | They damaged only the files of shard 0 | They pass with one shard, as do nine other cases that name those files |
+| 2 | The controllers were locked | They pass once they expect the lock |
+| 1 | Credentials need the next generation after a revocation | It passes with that |
+| 1 | Retained rollbacks reached the snapshot limit | It passes with `--purge` |
+| 1 | The same, before the limit of about 4,000 rollbacks | A known issue: `accept_snapshot_after_many_rollbacks` |
+| 1 | A deleted rollback target keeps its space | A known issue: `free_a_deleted_rollback_target_that_both_branches_have_overwritten` |
+| 1 | A replica rejoins with a bit that was flipped while its server was stopped | The stated exception X52, which is weaker than the brief's P3. `volume verify` reported the damage |
+| 1 | It flips a bit in a Raft entry that it finds as JSON | `refuse_log_with_flipped_bit` has the trigger |
+| 1 | It fails a controller's flush of such an entry | The new `refuse_log_with_stale_page` has the resulting disk content, but no failed flush. A variant of the script that fails a flush at any page passed five runs; in a sixth, its own direct read failed before any check |
+
+**Changed tests.** The simulator now counts a copy that was flushed and acknowledged before an injected fault destroyed it, and a rejoin may rest on an acknowledgment
+from the replica's first session. Both still require the recorded acknowledgment, and the first also the flush, so they were accepted.
+
+Not checked: separate machines; groups, backups, tenants, block devices and CSI under faults; rolling upgrades; and every promise about rates or latency.

@@ -66,6 +66,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D34 | *New.* `recovery resume` only lists what could be lost. With `--confirm` it forces no recovery beyond its first plan, deletes nothing, loses nothing of a volume with one absent replica and otherwise intact disks, and fails with the names of the volumes that stay unavailable | failures |
 | D35 | *New.* After a cold start, a volume keeps its primary and members until all but one have reported, and a promotion waits for the witnesses. Controllers that lack an unacknowledged failover or promotion therefore lose no write | controller-recovery |
 | D36 | *New.* With six or more servers, the controllers unlock without any two, in whichever order the nodes have stopped | controller-recovery |
+| D37 | *New.* A primary whose process ends is replaced without a delay. Repeated failovers of one volume back off from 0.25 s to 32 s | failures |
 
 ## Consistency
 
@@ -227,6 +228,7 @@ All are new, and on the page controller-recovery.
 | S12 | *New.* All volumes get the snapshot or none does. After a failure, writes resume within 0.5 s, and the command repeats the attempt for 20 s | snapshot-groups |
 | S13 | *New.* A group's cloning, rollback or deletion starts on all volumes or none, and finishes without the command; an incomplete group is neither cloned nor rolled back | snapshot-groups |
 | S14 | *New.* Whenever each server of an image has 16 clones, it is copied to as many further servers; new clones wait at most 10 s for that | snapshots |
+| S15 | *New.* Each read of a snapshot waits until the primary with one backup, or the controllers' leader, has confirmed it, so none succeeds after `volume delete --with-snapshots` has | snapshots |
 
 ## Backup streams
 
@@ -262,6 +264,7 @@ All are new.
 | BD1 | A mapped device's requests wait through a gateway's crash or restart, and unanswered ones are resent within 2 s of the reconnection | block-devices |
 | BD2 | I/O continues while the mapper is down, and a device grows online | block-devices |
 | BD3 | After `map --force`, the earlier device never writes again; `unmap` is refused while a device is in use, and writes its cached data | block-devices |
+| BD4 | A mapping skips the number of a disconnected device that is still mounted | kubernetes |
 | CS1 | Once a volume has moved, every write of the old pod fails, even if it still runs; a late or repeated call for the old node does not affect the new one | kubernetes, api |
 | CS2 | Every call can be repeated, also after the driver was killed in it | kubernetes |
 | CS3 | Only a volume without any data is formatted | kubernetes |
@@ -394,7 +397,7 @@ All are new.
 | X32 | The name of a removed, empty or long-offline server can be reused | O5 | operations |
 | X33 | A new leader forgets verifications and plans, and volume alerts need a leader | H3, H8 | api, runbook |
 | X34 | I/O limits exclude snapshot reads | V6 | volumes |
-| X35 | The kernel's client and libvirt's migration are untested; controller and gateway messages are not fuzzed | M5, G12 | guests, fault-tests |
+| X35 | Migration with libvirt is untested; controller and gateway messages are not fuzzed | M5, G12 | guests, fault-tests |
 | X36 | *New.* All clients with one token are one writer, and over TLS only its newest connection works | M13 | guarantees |
 | X37 | *New.* A controller recovery loses events, reservations, handoffs and pending operations, and without a kept directory a purge that two replicas have missed | M3, L7 | controller-recovery |
 | X38 | *New.* Fences are kept for the last 16,384 deleted names | M8 | guests |
@@ -417,5 +420,10 @@ All are new.
 | X56 | *New.* A server that starts while no controller leads writes nothing and serves nothing until one does | D14 | upgrade |
 | X57 | *New.* If the evicted data of a stopped client cannot be read again, its connection is closed | N4, L18 | flow-control |
 | X58 | *New.* A tenant sees the names of servers and of its gateways. Its role covers only the API, so gateways must confine access to the data | T1 | tenants |
+| X59 | *New.* Another NBD client on a Kubernetes node can reuse the number of a fenced pod's raw device, and that pod can then write to the new device | CS1, BD4 | kubernetes |
+| X60 | *New.* A publish that has timed out can commit after its unpublish. The volume then stays reserved for the old node until `volume detach` | CS2 | kubernetes |
+| X61 | *New.* The CSI sidecars, their permissions and the `Containerfile` are untested | CS1 to CS6 | kubernetes |
+| X62 | *New.* A device of `nbd-client` does not survive a gateway's restart. A mapped device whose token has ended then waits until `unmap --force` | BD1 | guests, block-devices |
+| X63 | *New.* A checksum cannot detect corruption that precedes its computation in the gateway | D29 | guarantees |
 
 The manual has dropped X4 (a restored disk after 64 boots), X14 (a catch-up skipped unchanged regions), X18 (unexplained dead space) and X19 (a deferred third copy).

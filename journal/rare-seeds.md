@@ -74,10 +74,40 @@ could deadlock. Durability needs only the follower's own disk.
 The primary itself exceeded the window after a gap, because it forgot the appends that had arrived but were not durable. With the
 follower's limit, each retransmission to a slow disk would have caused the next one. Those appends now stay in flight.
 
+## Acknowledgments that the checker forgot
+
+Both seeds failed at 7eea42ae, and both were errors of the checker. With the new checks they run to their end.
+
+| Seed | Report | Trace | New check |
+|---|---|---|---|
+| 92001382 | A saved write is flushed on one member | Both backups flushed and acknowledged it at 1.68 s, to a paused primary. A bit flip hit one copy at 3.45 s. Recovery truncated that record and surrendered the vote, and the truncation erased the checker's record of the flush. The primary resumed at 6.44 s | A copy also counts if it was flushed and acknowledged before a start on a damaged disk that did not recover it |
+| 93015148 | A replica rejoins without having acknowledged its target | It acknowledged the target twice as a learner, and crashed before its first promotion. The checker recorded acknowledgments only from the first vote on | Recording begins with the session. A session now also discards earlier acknowledgments, and forbids a rejoin until the next vote |
+
+No primary can avoid the first case: it equals damage just after the reply. Excusing every damaged member was rejected, because that
+accepts an acknowledgment of a record that never arrived. The first guess, that a disk replacement had erased the record, was wrong.
+
+## Damage that outlasts a proof or a run
+
+| Seed | Report | Cause | Fix |
+|---|---|---|---|
+| 100053566 | A replica trusts its data despite known damage | A full proof reset `has_found_damage` while a repair was pending. The promotion did not follow, and the next session skipped the old blocks | A pending repair keeps the flag set |
+| 100011083 | A saved write is lost | Injected faults destroyed the end of a running primary's idle WAL. Both backups had the records. The simulator took the short log for a torn write, and skipped the restart that exposes it | The simulator restarts that server. The final check is unchanged, and passes |
+
 ## Left open
 
+227,500 seeds from 100000000 on ran with the cores of 7eea42ae, and 17 had a violation. These still fail:
+
+| Seed | Report | State |
+|---|---|---|
+| 100161671 | not durable: volume_id=52 Position { epoch: Epoch(5), lsn: Lsn(40) } was acknowledged while flushed only on [ReplicaId(55)] | Not analysed |
+| 100166390 | replica differs at its promotion: replica_id=8: block=75865088 is unreadable, but no fault has hit dependencies=[Bytes(Data { replica_id: ReplicaId(8), segment: 0 }, 5242880..5246976), Bytes(Data { replica_id: ReplicaId(8), segment: 0 }, 14680064..14684160), Bytes(Data { replica_id: ReplicaId(8), segment: 0 }, 7340032..7344128)] since its proof | Not analysed |
+| 100176607 | replica differs at its promotion: replica_id=62: block=36608 is unreadable, but no fault has hit dependencies=[Bytes(Table { replica_id: ReplicaId(62) }, 0..4096)] since its proof | Not analysed |
+| 100217813 | replica differs at its promotion: replica_id=321: block=501504 is unreadable, but no fault has hit dependencies=[Bytes(Table { replica_id: ReplicaId(321) }, 0..4096)] since its proof | Not analysed |
+| 100022680 | A snapshot query returns an error | The only member's index log is damaged, which needs a forced recovery |
+| 100067613 | The volumes do not heal | After a disk replacement and repeated losses of the controllers' quorum, no server can register. The cause is unknown |
+
 1,300,000 seeds at 9146f83 had four violations, and 1,000,000 at 23510e7 had three. All seven have a fix and a test now.
-Since then, 166,800 seeds had none, 100,800 of them at 07cabc6. A million without one has not been run.
+After those, 166,800 seeds had none, 100,800 of them at 07cabc6. A million without one has not been run.
 
 ## Wrong guesses
 

@@ -88,3 +88,25 @@ The tail of the first column is high on every node and in the load generator, so
   for it. The gateway and the load gave up two each.
 - **Wrong guess: the shaper.** It had a smaller fault. A class that borrows is not served strictly first: beside a bulk stream, the median 64 KiB request
   through one shaper took 1.21 ms instead of 0.57. With its own rate it takes 0.65 ms (on a busy machine).
+
+## Runs of 6ef1067 and ca7fcc2
+
+The storm is `storm-fifo --window 15s --volume-size 64MiB`.
+A server with 50 replicas dies, and the links carry 100 MB/s. Version 0.3.0 (commit 6ef1067, with that capacity configured) and ca7fcc2 ran alternately, and every run is listed. None had a wrong block
+or a differing replica, and the two fault-free phases of a run differed by at most 8%. **The medians miss their targets, a ratio of 1.5 in 1.35 times the limit.**
+
+| Figure | 0.3.0 | ca7fcc2 |
+|---|---|---|
+| Worst write p99 without a fault (first phase), ms | 2.83, 2.85, 2.74 | 2.63, 2.76, 2.75 |
+| The same during the rebuild, ms | 4.59, 5.18, 4.69 | 5.94, 5.16, 5.78 |
+| **Ratio** | **1.65, 1.81, 1.66** | 2.16, 1.87, 2.10 |
+| Rebuild time, s | 12.8, 10.7, 13.7 | 17.3, 19.9, 17.5 |
+| Rebuild time over the links' limit | 1.48, 1.19, 1.55 | 1.95, 1.61, 1.78 |
+| Stall at the failover, ms | 43, 38, 53 | 38, 27, 35 |
+
+The cases with one volume ran once each, on ca7fcc2, and miss their targets too:
+
+| Case | Write p99 without a fault, twice, ms | During the rebuild, ms | Ratio | Rebuild time | Over the limit |
+|---|---|---|---|---|---|
+| `single-loaded`: 4 GiB with 5,000 writes/s | 1.58, 1.54 | 3.81 | 2.45 | 52.2 s, 82 MB/s | |
+| `single-idle`: 4 GiB on 1 GB/s disks | | | | 10.4 s, 415 MB/s | 2.41 |

@@ -12,8 +12,6 @@ Model testers and model fixers noted these. None has a test.
   seconds and an election refused `volume verify`. `resume_rebuild_after_learner_crashes` resent over 5%. The messages of `jump_wall_clocks_in_both_directions` and
   `kill_leader_at_each_step_of_promotion` were not kept; both assert that no election occurs, and each passed five further runs, four of them under CPU contention.
 - Simulator seed 60029268 at commit e38897c missed its healing deadline. Its longest copy ran at 99% of the seed's rate limit, 256 KiB/s. The check's extension for that limit omits the time of the balancing moves themselves.
-- Simulator seed 91003297 at commit 6381d962 reports unexpected snapshots at a promotion, after a forced recovery from an interrupted catch-up with a pending snapshot deletion.
-  The new replica has the primary's snapshots, so the checker's model may be wrong. That is not established.
 - A run of 240 servers stopped once with "a volume has two replicas in one rack".
 - In release 0.1.0: requests of 11 s and 24 s under faults, and a small rebuild that was unfinished after 170 s.
 - In recorded histories, requests took up to 16 s under faults, and one took 6.9 s without a fault on a loaded machine.

@@ -219,6 +219,8 @@ impl Replica {
             self.repairer.track_overwrites(&self.local);
             let previous_session = self.local.coverage.session;
             follower.handle_message(&mut self.local, context, source, message.session, message.body);
+            // A full proof resets `has_found_damage`, but does not end the repairs that preceded it.
+            self.local.has_found_damage |= self.repairer.has_pending_repair();
             // A new session skips records, so the repairs cannot tell which replies are outdated.
             if self.local.coverage.session != previous_session {
                 self.repairer.cancel_repairs();

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
@@ -90,6 +91,8 @@ pub(crate) struct SimulatedDisk {
     wrapped_part: Option<Bytes>,
     /// Per replica, the records that were flushed with all batches before them, and not truncated since.
     flushed_positions: BTreeMap<ReplicaId, Vec<Position>>,
+    /// The flushed records that a start on a damaged or replaced disk has not recovered, with the time of the first such start.
+    loss_times: BTreeMap<(ReplicaId, Position), Duration>,
     /// Per replica, the ID in its last flushed creation or record.
     stored_ids: BTreeMap<ReplicaId, ReplicaId>,
 }
@@ -116,6 +119,7 @@ impl SimulatedDisk {
             wal_writes: VecDeque::new(),
             wrapped_part: None,
             flushed_positions: BTreeMap::new(),
+            loss_times: BTreeMap::new(),
             stored_ids: BTreeMap::new(),
         }
     }
@@ -132,6 +136,19 @@ impl SimulatedDisk {
 
     pub fn record_flushed(&mut self, replica_id: ReplicaId, position: Position) {
         self.flushed_positions.entry(replica_id).or_default().push(position);
+    }
+
+    /// Records the loss, at `now`, of each flushed record that does not satisfy `is_recovered`.
+    pub fn record_losses(&mut self, now: Duration, is_recovered: impl Fn(ReplicaId, Position) -> bool) {
+        for (&replica_id, positions) in &self.flushed_positions {
+            for &position in positions.iter().filter(|position| !is_recovered(replica_id, **position)) {
+                self.loss_times.entry((replica_id, position)).or_insert(now);
+            }
+        }
+    }
+
+    pub fn find_loss_time(&self, replica_id: ReplicaId, position: Position) -> Option<Duration> {
+        self.loss_times.get(&(replica_id, position)).copied()
     }
 
     /// Accepts `request`, and passes the log records that it writes to `observe_record`.

@@ -114,17 +114,22 @@ impl Ledger {
     /// Returns the blocks and snapshots that are equal at `position` and at `last`, or `None` if that log lacks `position`.
     pub fn compute_unchanged_content(&self, position: Position, last: Position) -> Option<Model> {
         let mut model = self.compute_model(position, &[]).ok().filter(|_| self.is_in_log(position, last))?;
-        // A later redirected write is unknown if a fault has destroyed its only copy. It then excuses no difference.
-        let mut unknown_records = Vec::new();
-        let last_model = loop {
-            match self.compute_model(last, &unknown_records) {
-                Ok(model) => break model,
-                Err(position) => unknown_records.push(Arc::new(Record { position, body: RecordBody::Omitted })),
-            }
-        };
+        let last_model = self.compute_model_of_known_records(last);
         model.head.retain(|block, version| last_model.head.get(block) == Some(version));
         model.snapshots.retain(|id, _| last_model.snapshots.contains_key(id));
         Some(model)
+    }
+
+    /// Replays the log that ends at `last`, and skips the records that `records` lacks. A redirected write is unknown if a
+    /// fault has destroyed its only copy. A skipped record excuses no difference from the model.
+    pub fn compute_model_of_known_records(&self, last: Position) -> Model {
+        let mut unknown_records = Vec::new();
+        loop {
+            match self.compute_model(last, &unknown_records) {
+                Ok(model) => return model,
+                Err(position) => unknown_records.push(Arc::new(Record { position, body: RecordBody::Omitted })),
+            }
+        }
     }
 
     /// Replays the log that ends at `last`. Fails with the position of a record that was never written.
@@ -157,5 +162,31 @@ impl Ledger {
             }
         }
         Ok(Model { head: image, snapshots })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tervol_protocol::SnapshotId;
+
+    use super::*;
+
+    #[test]
+    fn replay_snapshot_records_before_and_after_unknown_write() {
+        let [kept_id, deleted_id] = [1, 2].map(SnapshotId);
+        let bodies = [
+            RecordBody::CreateSnapshot { id: kept_id },
+            RecordBody::CreateSnapshot { id: deleted_id },
+            RecordBody::Omitted,
+            RecordBody::DeleteSnapshot { id: deleted_id.into() },
+        ];
+        let build_position = |lsn| Position { epoch: Epoch(1), lsn: Lsn(lsn) };
+        let mut ledger = Ledger::default();
+        for (lsn, body) in (1..).zip(bodies) {
+            assert!(ledger.insert_record(&Arc::new(Record { position: build_position(lsn), body })));
+        }
+        assert_eq!(ledger.compute_model(build_position(4), &[]).err(), Some(build_position(3)));
+        let snapshots = ledger.compute_model_of_known_records(build_position(4)).snapshots;
+        assert_eq!(Vec::from_iter(snapshots.into_keys()), [SnapshotRef::Named(kept_id)]);
     }
 }

@@ -47,6 +47,35 @@ async fn refuse_log_with_flipped_bit() {
     check_start_refused(&cluster, &leader, "the data directory is damaged").await;
 }
 
+/// After a failed flush, pages keep their earlier content on the disk although later commits succeed.
+#[tokio::test]
+async fn refuse_log_with_stale_page() {
+    const PAGE_BYTES: usize = 4096;
+    const GATEWAY_NAME: &str = "unflushed-gateway";
+    let (mut cluster, _) = build_stopped_cluster().await;
+    let old_contents = NAMES.map(|name| (name, cluster.read_database(name)));
+    NAMES.into_iter().for_each(|name| cluster.start_controller(name));
+    let client = cluster.build_admin_client();
+    client.add_grant(GATEWAY_NAME, "*").await.unwrap();
+    client.add_grant("later-gateway", "*").await.unwrap();
+    let leader = client.get_status().await.unwrap().leader;
+    NAMES.into_iter().for_each(|name| cluster.stop_controller(name));
+
+    let mut content = cluster.read_database(&leader);
+    let (_, mut old_content) = old_contents.into_iter().find(|(name, _)| *name == leader).unwrap();
+    old_content.resize(content.len(), 0);
+    let mut stale_page_count = 0;
+    for (page, old_page) in content.chunks_mut(PAGE_BYTES).zip(old_content.chunks(PAGE_BYTES)) {
+        if page.windows(GATEWAY_NAME.len()).any(|window| window == GATEWAY_NAME.as_bytes()) {
+            page.copy_from_slice(old_page);
+            stale_page_count += 1;
+        }
+    }
+    assert!(stale_page_count > 0, "the log does not contain gateway_name={GATEWAY_NAME}");
+    cluster.restore_database(&leader, &content);
+    check_start_refused(&cluster, &leader, "the data directory is damaged").await;
+}
+
 #[tokio::test]
 async fn read_surviving_state_without_writing_to_the_directory() {
     let mut cluster = Cluster::start();

@@ -72,6 +72,11 @@ impl Simulation {
             let state = &mut self.servers[server];
             // An audit formats a directory with `DiskId(0)`.
             state.has_lost_disk_id |= shard == 0 && state.is_corrupted && audit.recovery.disk_id.0 == 0;
+            if state.is_corrupted || state.replacement_time.is_some() {
+                state.disks[shard].record_losses(self.now, |replica_id, position| {
+                    audit.find_last_position(replica_id).is_ok_and(|last| last >= position)
+                });
+            }
             for replica in &audit.recovery.replicas {
                 self.statistics
                     .add_count("recoveries_with_unapplied_records", u64::from(!replica.unapplied.is_empty()));
@@ -213,7 +218,10 @@ impl Simulation {
                 // An injected fault may have destroyed the copy after its holder acknowledged it.
                 _ => {
                     let is_proven = self.checker.proven_lsns.get(&replica_id) >= Some(&position.lsn);
+                    // Recovery truncates such a record, while its acknowledgment may still be in a queue.
+                    let loss_time = server.get_disk(volume_id).find_loss_time(replica_id, position);
                     is_damaged && (has_flushed(&location) || is_proven)
+                        || loss_time.is_some_and(|time| self.has_acknowledged_before(replica_id, position, time))
                 }
             };
             holders.extend(is_holder.then_some(replica_id));

@@ -367,7 +367,15 @@ impl Simulation {
         let timeout = self.config.failure_timeout;
         for server in 0..self.servers.len() {
             let state = &self.servers[server];
-            if state.is_destroyed || !state.is_corrupted || self.compare_members(server).is_ok() {
+            // Damage to the end of an idle WAL looks like a torn write, so the comparison passes with a shorter log.
+            let is_log_complete = |&(volume_id, last): &(VolumeId, Position)| {
+                let config = &self.get_cluster_state().get_volumes()[&volume_id].config;
+                self.find_common_position(config).is_none_or(|expected| last >= expected)
+            };
+            if state.is_destroyed
+                || !state.is_corrupted
+                || self.compare_members(server).is_ok_and(|positions| positions.iter().all(is_log_complete))
+            {
                 continue;
             }
             self.restart_server(server, crate::CrashKind::Process);

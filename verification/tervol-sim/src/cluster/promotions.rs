@@ -21,14 +21,17 @@ use crate::audit::{Audit, Difference};
 use crate::damage_log::DamageLog;
 use crate::{Address, Envelope};
 
-/// What has happened to a replica that has had a vote.
+/// What has happened to a replica. A learner has one too, because its acknowledgments stay valid after its promotion.
 #[derive(Default)]
 pub(super) struct MemberHistory {
+    has_had_vote: bool,
+    /// Since its last vote, a session has started, which may have skipped records.
+    has_started_session: bool,
     /// Since its last vote, its server has registered a disk that is provably old or foreign.
     has_old_disk: bool,
     /// When it last requested a repair, unless a proof has ended since.
     repair_time: Option<Duration>,
-    /// The first acknowledgment of each position: its time, and the start of the process that sent it.
+    /// The first acknowledgment of each position since the start of its last session: its time, and the start of the process that sent it.
     acknowledgments: Vec<(Position, Duration, Duration)>,
 }
 
@@ -85,8 +88,23 @@ impl Simulation {
             ..ProofHistory::default()
         });
         (history.last_session_time, history.last_start_time) = (self.now, start_time);
-        let member = self.checker.member_histories.get(&location.replica_id);
-        history.has_known_damage = member.is_some_and(|member| member.repair_time > Some(start_time));
+        let member = self.checker.member_histories.entry(location.replica_id).or_default();
+        history.has_known_damage = member.repair_time > Some(start_time);
+        member.has_started_session = true;
+        member.acknowledgments.clear();
+    }
+
+    /// Returns whether a process that started before `start_time` has acknowledged `position` to the primary of its epoch.
+    pub(super) fn has_acknowledged_before(
+        &self,
+        replica_id: ReplicaId,
+        position: Position,
+        start_time: Duration,
+    ) -> bool {
+        let member = self.checker.member_histories.get(&replica_id);
+        member.into_iter().flat_map(|member| &member.acknowledgments).any(|&(acknowledged, _, sender_start_time)| {
+            acknowledged.epoch == position.epoch && acknowledged.lsn >= position.lsn && sender_start_time < start_time
+        })
     }
 
     /// Must precede [`Self::observe_voters`] for the changes of `command`.
@@ -109,7 +127,8 @@ impl Simulation {
 
     pub(super) fn observe_voters(&mut self, config: &VolumeConfig) {
         for member in config.members.iter().filter(|member| member.has_vote) {
-            self.checker.member_histories.entry(member.location.replica_id).or_default().has_old_disk = false;
+            let history = self.checker.member_histories.entry(member.location.replica_id).or_default();
+            (history.has_had_vote, history.has_started_session, history.has_old_disk) = (true, false, false);
         }
     }
 
@@ -141,9 +160,14 @@ impl Simulation {
     /// that starts when the target is acknowledged, and receives nothing.
     fn take_proof_history(&mut self, proof: Proof, target: Position) -> Result<Option<ProofHistory>, String> {
         let history = self.checker.proof_histories.remove(&proof.replica_id);
-        let member = self.checker.member_histories.get(&proof.replica_id).filter(|member| !member.has_old_disk);
+        let member = self.checker.member_histories.get(&proof.replica_id);
+        let member = member.filter(|member| member.has_had_vote && !member.has_old_disk);
         if proof.is_rejoin() {
-            let mut acknowledgments = member.ok_or("it rejoins on an old disk")?.acknowledgments.iter();
+            let member = member.ok_or("it rejoins on an old disk, or has never had a vote")?;
+            if member.has_started_session {
+                return Err("it rejoins after the start of a session".to_owned());
+            }
+            let mut acknowledgments = member.acknowledgments.iter();
             let &(_, last_session_time, last_start_time) =
                 acknowledgments
                     .find(|(position, ..)| *position >= target)

@@ -224,7 +224,7 @@ impl Simulation {
             &self.config.store,
         );
         let blocks = audit.expect("the survivor's store is open").read_head(location.replica_id, last.lsn);
-        let mut snapshots = self.get_ledger(config.volume_id).compute_model(last, &[]).unwrap_or_default().snapshots;
+        let mut snapshots = self.get_ledger(config.volume_id).compute_model_of_known_records(last).snapshots;
         snapshots.retain(|_, snapshot| snapshot.lsn <= last.lsn);
         snapshots.retain(|id, _| config.recovery.iter().all(|recovery| !recovery.damage.snapshot_ids.contains(id)));
         self.get_ledger(config.volume_id).kept_snapshots = snapshots;

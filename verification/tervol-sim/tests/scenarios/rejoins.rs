@@ -10,6 +10,7 @@ use crate::support::*;
 define_tests!(
     rejoin_with_missed_writes,
     rejoin_after_crash_as_primary,
+    rejoin_with_acknowledgment_of_first_session,
     resume_guest_after_second_pause,
     start_session_for_restored_disk,
     save_nothing_on_backup_whose_eviction_is_pending,
@@ -56,6 +57,27 @@ fn rejoin_after_crash_as_primary(seed: u64) -> Outcome {
     simulation.start_server(a);
     simulation.wait_until_healthy(PAUSE_DURATION)?;
     assert_eq!((count_rejoins_and_sessions(&simulation), simulation.get_count("server.log_truncations")), ([1, 0], 1));
+    simulation.finish().map(drop)
+}
+
+/// D acknowledges nothing between its first promotion and its rejoin, because the log does not grow.
+fn rejoin_with_acknowledgment_of_first_session(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, b, _]) = start_rejoin_cluster(seed)?;
+    let proposals = simulation.intercept_kind(RuleAction::Hold, MessageKind::PromotionProposal);
+    let d = simulation.replace_backup(b)?;
+    simulation.wait_for_held_message(proposals)?;
+    let primary_messages = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.destination == Server(d) && matches!(envelope.message, tervol_protocol::Message::Primary(_))
+    });
+    simulation.crash_server(d, CrashKind::PowerLoss);
+    simulation.release_messages(proposals);
+    simulation.wait_for_promotion(d)?;
+    let evictions = simulation.intercept_kind(RuleAction::Hold, MessageKind::EvictionProposal);
+    simulation.wait_for_held_message(evictions)?;
+    simulation.start_server(d);
+    simulation.release_messages(evictions);
+    simulation.wait_until(TIMEOUT, "D rejoins", |simulation| simulation.get_count("rejoins") > 0)?;
+    simulation.disable_rule(primary_messages);
     simulation.finish().map(drop)
 }
 

@@ -74,6 +74,18 @@ fn repair_lost_stamps_of_blocks_overwritten_during_repair() {
     tervol_sim::run_seed(SimulationConfig::generate(15_001_474)).unwrap();
 }
 
+/// A learner completes a full proof with a pending repair, misses its promotion, and starts another session.
+#[test]
+fn read_all_data_in_catch_up_after_repair_outlasts_proof() {
+    tervol_sim::run_seed(SimulationConfig::generate(100_053_566)).unwrap();
+}
+
+/// A primary's disk loses the last writes to a WAL that then stays idle.
+#[test]
+fn restore_lost_end_of_idle_wal_after_restart() {
+    tervol_sim::run_seed(SimulationConfig::generate(100_011_083)).unwrap();
+}
+
 /// A busy block always has a write that is logged but not applied.
 fn repair_lost_stamps_before_pending_write(seed: u64) -> Outcome {
     let mut config = configure_one_scrub(seed, TIMEOUT / 2);
