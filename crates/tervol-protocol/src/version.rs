@@ -19,7 +19,9 @@ impl ClusterVersion {
     pub const SNAPSHOT_GROUPS: Self = Self(6);
     pub const TENANTS: Self = Self(6);
     pub const CONDITIONAL_ATTACHMENTS: Self = Self(6);
-    const LATEST: Self = Self::SNAPSHOT_GROUPS;
+    /// Enables the corrections of release 0.3.1 that change a Raft command, its effect, a message or a stored format.
+    pub const CORRECTED_TRANSITIONS: Self = Self(7);
+    const LATEST: Self = Self::CORRECTED_TRANSITIONS;
 }
 
 impl Default for ClusterVersion {

@@ -10,6 +10,11 @@ impl ClusterState {
         self.cluster_version
     }
 
+    /// Whether the corrections of cluster version 7 apply. An earlier release must be able to replay the log until then.
+    pub fn has_corrected_transitions(&self) -> bool {
+        self.cluster_version >= ClusterVersion::CORRECTED_TRANSITIONS
+    }
+
     /// Must precede every command, message or stored field that `version` has introduced. `feature` is a plural noun.
     pub fn require_version(&self, version: ClusterVersion, feature: &str) -> Result<(), ApiError> {
         (version <= self.cluster_version).then_some(()).ok_or_else(|| ApiError::ClusterVersionTooLow {
