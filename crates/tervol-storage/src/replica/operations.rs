@@ -36,6 +36,11 @@ impl Operations {
         self.next_sequence
     }
 
+    /// Makes the reader with `sequence` prevent writes in place and punches in `blocks`.
+    pub fn protect_blocks(&mut self, sequence: u64, blocks: Range<u64>) {
+        self.readers.entry(sequence).and_modify(|reader| *reader = Reader { blocks, reads_data: true });
+    }
+
     pub fn has_reader(&self, is_selected: impl Fn(&Reader) -> bool) -> bool {
         self.readers.values().any(is_selected)
     }

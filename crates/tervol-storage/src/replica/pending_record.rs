@@ -23,7 +23,8 @@ impl PendingRecord {
     /// Recovery reads the data only if the record stays unapplied.
     pub fn from_recovered_write(write: Arc<RedirectedWrite>) -> Self {
         let record = Arc::new(Record { position: write.position, body: RecordBody::Omitted });
-        Self { record, redirect: Some(Rc::new(Redirect { write, has_succeeded: Cell::new(Some(true)) })) }
+        let redirect = Redirect { write, has_succeeded: Cell::new(Some(true)), pin_sequence: Cell::default() };
+        Self { record, redirect: Some(Rc::new(redirect)) }
     }
 }
 
@@ -32,11 +33,13 @@ pub(crate) struct Redirect {
     pub write: Arc<RedirectedWrite>,
     /// `None` while the chunks are being written.
     has_succeeded: Cell<Option<bool>>,
+    /// Of the reader that is registered until the disk writes have ended.
+    pub pin_sequence: Cell<u64>,
 }
 
 impl Redirect {
     pub fn new(write: RedirectedWrite) -> Self {
-        Self { write: Arc::new(write), has_succeeded: Cell::new(None) }
+        Self { write: Arc::new(write), has_succeeded: Cell::new(None), pin_sequence: Cell::default() }
     }
 
     pub fn is_finished(&self) -> bool {

@@ -67,16 +67,23 @@ impl ReplicaWrites {
         self.scheduled_count += 1;
         Some(cost)
     }
-
-    /// Marks all writes as scheduled, and returns their number. Unfinished redirects fail, so the WAL carries their data.
-    pub fn schedule_all_writes(&mut self) -> usize {
-        self.iter_records().flat_map(|pending| &pending.redirect).for_each(|redirect| redirect.finish(false));
-        self.scheduled_count = self.writes.len();
-        self.scheduled_count
-    }
 }
 
 impl ReplicaState {
+    /// Marks all writes as scheduled, and returns their number. Unfinished redirects fail, so the WAL carries their data.
+    ///
+    /// Their disk writes stay in flight, and the last part of a stream can make their chunk a home. Until they end, their
+    /// blocks are therefore neither overwritten in place nor punched.
+    pub fn schedule_all_writes(&mut self) -> usize {
+        let redirects = self.queued_writes.iter_records().flat_map(|pending| &pending.redirect);
+        for redirect in redirects.filter(|redirect| !redirect.is_finished()) {
+            redirect.finish(false);
+            self.operations.protect_blocks(redirect.pin_sequence.get(), redirect.write.get_blocks());
+        }
+        self.queued_writes.scheduled_count = self.queued_writes.writes.len();
+        self.queued_writes.scheduled_count
+    }
+
     /// Performs the first scheduled write on the log. Returns its ticket, its queued size and its WAL entry.
     pub fn dequeue_write(&mut self) -> (WriteTicket, u64, WalEntry) {
         let (ticket, write) = self.queued_writes.writes.pop_front().expect("the replica has a queued write");

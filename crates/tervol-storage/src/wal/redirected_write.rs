@@ -65,7 +65,7 @@ impl RedirectedWrite {
         Self::new(self.position, self.lineage_id, self.first_block, payload, self.pieces.clone())
     }
 
-    fn get_blocks(&self) -> Range<u64> {
+    pub(crate) fn get_blocks(&self) -> Range<u64> {
         self.first_block..self.first_block + self.checksums.len() as u64
     }
 

@@ -45,7 +45,9 @@ impl Appender {
         if let Some(redirect) = &redirect {
             self.throttle.record_foreground_request();
             // The record may be dropped before its chunks are written, and the pin then delays their reuse.
-            let write = self.clone().write_redirect(replica.pin_files(), record.clone(), redirect.clone());
+            let pin = replica.pin_files();
+            redirect.pin_sequence.set(pin.get_sequence());
+            let write = self.clone().write_redirect(pin, record.clone(), redirect.clone());
             self.replicas.spawn_replica_task(replica, write);
         }
         self.log.queue_write(replica, LogWrite::Append(PendingRecord { record, redirect }))

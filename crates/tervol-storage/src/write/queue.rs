@@ -132,7 +132,7 @@ impl LogWriter {
     /// Moves all writes of `replica` into the WAL at once. Must precede a reset, a clone or a deletion, which do not queue.
     pub fn flush_queued_writes(&self, replica: &DiskReplica) {
         self.queue.borrow_mut().scheduler.retain(|replica_id, _| *replica_id != replica.id);
-        let write_count = replica.modify_state(|state| state.queued_writes.schedule_all_writes());
+        let write_count = replica.modify_state(ReplicaState::schedule_all_writes);
         (0..write_count).for_each(|_| self.log_next_write(replica));
     }
 

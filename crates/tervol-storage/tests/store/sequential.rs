@@ -113,6 +113,60 @@ fn reuse_the_chunk_of_a_truncated_write_only_after_its_transfer() {
     assert_eq!(locate_block(&mut driver, 256).1, REGION_BYTES);
 }
 
+/// Calls `flush_writes` while the disk delays the part with blocks 280 to 320. That part ends only after the stream has
+/// filled the region, and after a write and a checkpoint have changed some of those blocks.
+fn overwrite_abandoned_part(flush_writes: fn(&Store)) {
+    let options = StoreOptions { wal_bytes: 4 << 20, ..StoreOptions::default() };
+    let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
+    create_complete_replica(&driver.store, REPLICA);
+    let mut records = vec![create_record(1, RecordBody::CreateSnapshot { id: SnapshotId(1) })];
+    records.extend(create_stream(2, 0, 13));
+    records[..8].iter().for_each(|record| commit_record(&mut driver, record));
+    write_checkpoint(&mut driver);
+    driver.select_fault = |operation| match operation {
+        DiskOperation::Write { file: FileName::Data { .. }, offset, is_durable: true, .. }
+            if (24..64).contains(&(offset % REGION_BYTES / BLOCK_BYTES)) =>
+        {
+            Fault::Hang
+        }
+        _ => Fault::None,
+    };
+    let tickets: Vec<_> = records[8..].iter().map(|record| driver.store.append(REPLICA, record.clone())).collect();
+    driver.run_for(SECOND / 10);
+    assert!(driver.store.get_durable_ticket() < tickets[0]);
+    flush_writes(&driver.store);
+    driver.wait_for_ticket(tickets[5]);
+    driver.store.apply_through(REPLICA, Lsn(14));
+    driver.run_for(SECOND / 2);
+
+    records.push(create_write(15, 296..304));
+    commit_record(&mut driver, &records[14]);
+    write_checkpoint(&mut driver);
+    driver.select_fault = |_| Fault::None;
+    driver.run_for(SECOND);
+    let expected = Content::from_records(&records).read_versions(296..304, Lsn(15)..=Lsn(15)).payload;
+    assert!(read_blocks(&mut driver, 296..304).unwrap() == expected);
+    verify_content(&mut restart_driver(driver), REPLICA, &Content::from_records(&records));
+}
+
+#[test]
+fn keep_a_write_that_overtakes_a_part_abandoned_for_a_clone() {
+    overwrite_abandoned_part(|store| {
+        let snapshot_id = SnapshotId(1).into();
+        store.clone_replica(ReplicaId(2), create_header(0), REPLICA, snapshot_id, Coverage::new_complete()).unwrap();
+    });
+}
+
+#[test]
+fn keep_a_write_that_overtakes_a_part_abandoned_for_the_rebuild_of_a_clone() {
+    overwrite_abandoned_part(|store| {
+        store.create_replica(ReplicaId(2), create_header(0), create_state(), Coverage::default());
+        let base = Position { epoch: Epoch(1), lsn: Lsn(1) };
+        store.reset_replica(ReplicaId(2), base, create_state(), Coverage::default());
+        assert_eq!(store.inherit_snapshot(ReplicaId(2), SnapshotId(1)), Some(Lsn(1)));
+    });
+}
+
 /// Mostly continues the last long write of `records`, and otherwise changes the blocks around its end or a snapshot.
 fn generate_stream_record(rng: &mut SmallRng, lsn: u64, records: &[Arc<Record>]) -> Arc<Record> {
     let find_end = |record: &Arc<Record>| match &record.body {
