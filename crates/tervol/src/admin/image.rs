@@ -2,6 +2,7 @@
 
 mod format;
 pub mod import;
+mod input;
 pub mod lock;
 pub mod pending_file;
 pub mod progress;
@@ -19,6 +20,7 @@ use indicatif::ProgressBar;
 use tervol_protocol::{BLOCK_BYTES, ExportMode, ExportName, SNAPSHOT_SEPARATOR};
 
 use self::import::Import;
+use self::input::Input;
 use self::lock::VolumeLock;
 use self::pending_file::PendingFile;
 use self::progress::{print_summary, run_transfer};
@@ -64,17 +66,14 @@ impl ImportCommand {
         let start_time = Instant::now();
         let (file, image_bytes) =
             open_image(&self.input, self.raw).with_context(|| format!("cannot import {input}"))?;
-        let modified_at = file.metadata()?.modified()?;
+        let source = Input::new(file, image_bytes)?;
         let size_bytes = self.size.map_or(image_bytes.next_multiple_of(BLOCK_BYTES), |size| size.0);
         ensure!(size_bytes >= image_bytes, "size_bytes={size_bytes} is less than image_bytes={image_bytes} of {input}");
         let import = Import::new(client, name, self.gateway.as_deref())?;
         import.create_volume(size_bytes).await?;
         let copy_image = move |uri: &str, _, bar: &ProgressBar| {
-            let data_bytes = transfer::copy_to_export(&file, image_bytes, uri, bar)?;
-            let is_unchanged =
-                (&file).seek(SeekFrom::End(0))? == image_bytes && file.metadata()?.modified()? == modified_at;
-            ensure!(is_unchanged, "the input was modified during the import");
-            Ok(data_bytes)
+            let data_bytes = transfer::copy_to_export(&source, uri, bar)?;
+            source.check_unchanged().map(|()| data_bytes)
         };
         let data_bytes = import.write_content(None, copy_image).await?;
         print_summary(format!("Imported {input} as {name}"), size_bytes, data_bytes, start_time)

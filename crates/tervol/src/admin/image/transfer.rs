@@ -16,6 +16,7 @@ use tervol_backup::workers::{RateLimit, run_workers};
 use tervol_nbd::client::{AllocationClient, Command, NbdClient};
 use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE, MAX_RANGE_BYTES};
 
+use super::input::Input;
 use crate::admin::rebuild::{Limit, parse_rate};
 
 pub const WORKER_COUNT: usize = 8;
@@ -90,6 +91,10 @@ impl DataMap {
         Ok(Self(ranges))
     }
 
+    pub fn iter_chunks(&self) -> impl Iterator<Item = Range<u64>> + Send {
+        self.0.iter().flat_map(|range| split_range(range.clone(), CHUNK_BYTES))
+    }
+
     /// Calls `copy_chunk`, which returns its bytes of data, for every chunk. Returns the sum.
     fn copy_chunks(
         &self,
@@ -99,10 +104,9 @@ impl DataMap {
     ) -> Result<u64> {
         bar.set_length(self.0.iter().map(|range| range.end - range.start).sum());
         let data_bytes = AtomicU64::new(0);
-        let chunks = self.0.iter().flat_map(|range| split_range(range.clone(), CHUNK_BYTES));
         run_workers(
             WORKER_COUNT,
-            chunks,
+            self.iter_chunks(),
             || Ok(NbdClient::connect(uri)?),
             |client, chunk| {
                 let result =
@@ -141,11 +145,10 @@ fn list_data_runs(offset: u64, data: &[u8]) -> Vec<(u64, &[u8])> {
     runs.filter_map(|(offset, run, has_data)| has_data.then_some((offset, run))).collect()
 }
 
-/// Copies the first `size_bytes` of `file` to an export that reads as zeros. Returns the bytes of data.
-pub fn copy_to_export(file: &File, size_bytes: u64, uri: &str, bar: &ProgressBar) -> Result<u64> {
-    DataMap::from_file(file, size_bytes)?.copy_chunks(uri, bar, |client, chunk| {
-        let mut data = vec![0; (chunk.end - chunk.start) as usize];
-        file.read_exact_at(&mut data[..(chunk.end.min(size_bytes) - chunk.start) as usize], chunk.start)?;
+/// Copies `input` to an export that reads as zeros. Returns the bytes of data.
+pub fn copy_to_export(input: &Input, uri: &str, bar: &ProgressBar) -> Result<u64> {
+    DataMap::from_file(&input.file, input.size_bytes)?.copy_chunks(uri, bar, |client, chunk| {
+        let data = input.read_chunk(chunk.clone())?;
         let runs = list_data_runs(chunk.start, &data);
         client.execute_commands(runs.iter().map(|&(offset, data)| Command::Write { offset, data }))?;
         Ok(runs.iter().map(|(_, data)| data.len() as u64).sum())
