@@ -31,6 +31,7 @@ which packs it can skip, because NBD may report a hole as data.
 ## Measurements
 
 `tervol-harness backup [--minio]` runs three servers, the gateway and the repository on one machine and one disk. These figures are few and noisy.
+They omit the [download of inherited packs](bugs/backup-inherited-damage.md).
 
 | Run | Backup, idle | Beside 2,000 writes/s | Write p99 ratio | Restore | Peak memory |
 |---|---|---|---|---|---|

@@ -269,6 +269,17 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: '1 servers that hold replicas are offline', runbook: 'docs/runbook.md#tervolserveroffline'}
       - {alertname: TervolServerOffline, eval_time: 40m}
+  - name: A backup in another cluster does not count
+    interval: 1m
+    input_series:
+      - {series: 'tervol_backup_timestamp_seconds{repository="r", cluster="1", volume="db"}', values: '0x2400'}
+      - {series: 'tervol_backup_timestamp_seconds{repository="r", cluster="2", volume="db"}', values: '7200x2400'}
+    alert_rule_test:
+      - alertname: TervolBackupOld
+        eval_time: 38h
+        exp_alerts:
+          - exp_labels: {severity: warning, repository: r, cluster: '1', volume: db}
+            exp_annotations: {summary: 'Volume db has no backup from the last 36 hours', runbook: 'docs/runbook.md#tervolbackupold'}
   - name: Only the latest backup of a volume counts
     interval: 1m
     input_series:

@@ -11,11 +11,21 @@ use tervol_protocol::{ClusterId, ExportIds, ExportMode, ExportName, VolumeId};
 
 use crate::nbd::NbdSource;
 use crate::repository::catalog::{Backup, SnapshotIdentity, VolumeBackup};
-use crate::repository::{DamagedObject, Repository, block_on};
+use crate::repository::error::WriteRefusal;
+use crate::repository::pack_check::PackCheck;
+use crate::repository::upload::UploadOptions;
+use crate::repository::{DamagedObject, Repository, block_on, print_note};
 use crate::workers::RateLimit;
 
 pub const MAX_VOLUME_COUNT: usize = 16;
 const MAX_NAME_LENGTH: usize = 200;
+/// Of one command whose backups are superseded.
+const MAX_ATTEMPT_COUNT: usize = 10;
+
+/// Another command has removed a backup's entry or one of its snapshots, as the completion of a later backup does.
+#[derive(Debug, thiserror::Error)]
+#[error("another command has superseded the backup")]
+struct Superseded;
 
 pub struct BackupJob<'a> {
     pub repository: &'a Repository,
@@ -27,6 +37,8 @@ pub struct BackupJob<'a> {
     pub name: Option<&'a str>,
     /// Shares no object with an earlier backup.
     pub is_full: bool,
+    /// For the packs that the backup shares with an earlier one.
+    pub check: PackCheck,
     pub rate_limit: &'a RateLimit,
     pub bar: &'a ProgressBar,
 }
@@ -50,6 +62,16 @@ impl BackupJob<'_> {
     /// that has the requested name.
     pub fn create_backup(&self) -> Result<Backup> {
         self.name.map(validate_name).transpose()?;
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            match self.attempt_backup() {
+                Err(error) if error.is::<Superseded>() => self.print_note(format!("Starting again: {error:#}")),
+                result => return result,
+            }
+        }
+        self.attempt_backup()
+    }
+
+    fn attempt_backup(&self) -> Result<Backup> {
         let volumes = self.identify_volumes()?;
         let catalog = self.repository.load_catalog()?;
         if let Some(existing) = self.name.and_then(|name| catalog.find_backup(name).ok()) {
@@ -61,28 +83,56 @@ impl BackupJob<'_> {
                 existing.name
             );
         }
+        let mut has_kept_failure = false;
         for backup in catalog.backups.iter().filter(|backup| !backup.is_complete && backup.has_volumes(&volumes)) {
+            let name = &backup.name;
             if !self.can_resume(backup)? {
-                self.print_note(format!("warning: discarding backup {:?}, which cannot be resumed", backup.name));
-                self.repository.remove_incomplete_backup(backup.id)?;
+                self.discard_backup(backup, "it cannot be resumed")?;
                 continue;
             }
-            self.print_note(format!("Resuming backup {}", backup.name));
+            self.print_note(format!("Resuming backup {name}"));
             match self.upload_backup(backup, true) {
-                Ok(_) if self.name != Some(&backup.name) => {}
-                Err(error) if error.is::<DamagedObject>() => {
-                    self.print_note(format!("warning: discarding backup {:?}: {}", backup.name, error.root_cause()));
-                    self.repository.remove_incomplete_backup(backup.id)?;
+                Ok(_) if self.name != Some(name) => {}
+                Ok(backup) => return Ok(backup),
+                Err(error) if error.is::<Superseded>() => return Err(error),
+                Err(error) if error.is::<DamagedObject>() => self.discard_backup(backup, error.root_cause())?,
+                Err(error) if self.name == Some(name) => {
+                    return Err(error.context(format!("to start it anew, run `tervol backup prune --force {name}`")));
                 }
-                // A new backup after each failure would accumulate snapshots.
-                result => return result,
+                Err(error) if matches!(error.downcast_ref(), Some(WriteRefusal::Full(_))) => {
+                    self.repository.release_reserve_during(|| {
+                        self.discard_backup(backup, error.root_cause())?;
+                        self.repository.delete_garbage(&self.repository.load_catalog()?, &ProgressBar::hidden())
+                    })?;
+                }
+                // Otherwise each failed command would leave one more snapshot.
+                Err(error) if has_kept_failure => self.discard_backup(backup, error.root_cause())?,
+                // The cause may be in its snapshot, or temporary. So it stays until a later backup is complete.
+                Err(error) => {
+                    has_kept_failure = true;
+                    self.print_note(format!("warning: cannot resume backup {name:?}: {}", error.root_cause()));
+                }
             }
         }
         self.upload_backup(&self.start_backup(catalog.repository_id, volumes)?, false)
     }
 
+    /// Removes an incomplete backup and its snapshots.
+    fn discard_backup(&self, backup: &Backup, cause: impl std::fmt::Display) -> Result<()> {
+        self.print_note(format!("warning: discarding backup {:?}: {cause}", backup.name));
+        if self.repository.remove_incomplete_backup(backup.id)? {
+            // The next complete backup deletes a snapshot that remains.
+            for volume in &backup.volumes {
+                if self.has_snapshot(volume, &volume.snapshot).unwrap_or(false) {
+                    _ = block_on(self.api.delete_snapshot(&volume.name, &volume.snapshot.name));
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn print_note(&self, text: String) {
-        self.bar.suspend(|| eprintln!("{text}"));
+        print_note(self.bar, text);
     }
 
     fn identify_volumes(&self) -> Result<Vec<VolumeBackup>> {
@@ -126,6 +176,7 @@ impl BackupJob<'_> {
         for volume in &mut volumes {
             let snapshots = block_on(self.api.list_snapshots(&volume.name))?;
             let status = snapshots.iter().find(|status| status.name == snapshot_name);
+            let status = status.ok_or(Superseded);
             let status = status.with_context(|| format!("snapshot {}@{snapshot_name} was deleted", volume.name))?;
             (volume.snapshot, volume.size_bytes) = (identify_snapshot(status), status.size_bytes);
             unix_seconds = status.unix_milliseconds / 1000;
@@ -148,19 +199,31 @@ impl BackupJob<'_> {
     fn upload_backup(&self, backup: &Backup, is_resumed: bool) -> Result<Backup> {
         self.bar.reset();
         self.bar.set_length(backup.volumes.iter().map(|volume| volume.size_bytes).sum());
-        let upload_volume = |volume: &VolumeBackup| {
-            let (volume, source) = self.connect_source(volume.clone())?;
-            self.repository.upload_volume(backup.id, &volume, &source, is_resumed, self.bar)
+        let mut used_snapshots = Vec::from_iter(backup.volumes.iter().map(|volume| (volume, volume.snapshot.clone())));
+        let options = UploadOptions { is_resumed, check: self.check };
+        let upload_volume = |listed_volume| {
+            let (volume, source) = self.connect_source(VolumeBackup::clone(listed_volume))?;
+            used_snapshots.extend(volume.base.iter().map(|base| (listed_volume, base.snapshot.clone())));
+            self.repository.upload_volume(backup.id, &volume, &source, options, self.bar)
         };
         let result = backup.volumes.iter().map(upload_volume).collect::<Result<Vec<_>>>();
+        let result = result.and_then(|data_bytes| self.repository.finish_backup(backup, &data_bytes));
         let backup =
-            result.and_then(|data_bytes| self.repository.finish_backup(backup, &data_bytes)).or_else(|error| {
-                // Another command may have finished it, and then have deleted its snapshots.
-                let mut backups = self.repository.load_catalog().into_iter().flat_map(|catalog| catalog.backups);
-                let error =
-                    error.context(format!("backup {:?} is incomplete; repeat the command to resume it", backup.name));
-                backups.find(|other| other.id == backup.id && other.is_complete).ok_or(error)
+            result.or_else(|error| {
+                let is_deleted =
+                    |(volume, snapshot): &(&VolumeBackup, _)| matches!(self.has_snapshot(volume, snapshot), Ok(false));
+                let has_lost_snapshot = used_snapshots.iter().any(is_deleted);
+                let catalog = self.repository.load_catalog();
+                match catalog.map(|catalog| catalog.backups.into_iter().find(|other| other.id == backup.id)) {
+                    // Another command has finished it, and may then have deleted its snapshots.
+                    Ok(Some(entry)) if entry.is_complete => Ok(entry),
+                    Ok(entry) if entry.is_none() || has_lost_snapshot => Err(error.context(Superseded)),
+                    _ => Err(error
+                        .context(format!("backup {:?} is incomplete; repeat the command to resume it", backup.name))),
+                }
             })?;
+        let result = self.repository.ensure_catalog_copy();
+        result.with_context(|| format!("backup {:?} is complete, but the catalog has no second copy", backup.name))?;
         if let Err(error) = self.delete_earlier_snapshots(&backup) {
             self.print_note(format!("warning: an earlier snapshot remains until the next backup: {error:#}"));
         }

@@ -16,10 +16,12 @@ pub use self::key::Key;
 pub use self::nbd::NbdTarget;
 pub use self::repository::catalog::{Backup, Base, Catalog, SnapshotIdentity, VolumeBackup};
 pub use self::repository::download::{RestoreTarget, Verification};
+pub use self::repository::error::{RemovedBackup, UnreadableObject, WriteRefusal};
 pub use self::repository::index::{BackupId, WINDOW_BYTES};
+pub use self::repository::pack_check::PackCheck;
 pub use self::repository::prune::{PruneRequest, PruneSummary};
 pub use self::repository::retention::RetentionPolicy;
-pub use self::repository::upload::SnapshotSource;
+pub use self::repository::upload::{SnapshotSource, UploadOptions};
 pub use self::repository::{DamagedObject, Repository};
 
 /// Passes `input` to every parser. Panics if a parsed value does not survive its encoding.

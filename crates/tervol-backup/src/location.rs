@@ -1,5 +1,7 @@
 //! Opens the object store that `--repository` names.
 
+use std::fs::File;
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,8 +15,19 @@ use url::Url;
 /// Lets all workers transfer a pack each at 2 Mbit/s in total.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// The directory of a repository. It stays open, so that no object is written to or expected on another file system after
+/// an unmount.
+pub(crate) struct Directory(File);
+
+impl Directory {
+    /// Returns a path that resolves through the descriptor.
+    pub fn join_path(&self, name: &str) -> PathBuf {
+        format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
+    }
+}
+
 /// Also returns the directory, unless `location` is a bucket.
-pub(crate) fn open_store(location: &str, should_create: bool) -> Result<(Box<dyn ObjectStore>, Option<PathBuf>)> {
+pub(crate) fn open_store(location: &str, should_create: bool) -> Result<(Box<dyn ObjectStore>, Option<Directory>)> {
     let directory = match Url::parse(location) {
         Ok(url) if url.scheme() == "s3" => return Ok((open_bucket(&url)?, None)),
         Ok(url) if url.scheme() == "file" => url.to_file_path().ok().context("expected file:///ABSOLUTE_PATH")?,
@@ -25,11 +38,17 @@ pub(crate) fn open_store(location: &str, should_create: bool) -> Result<(Box<dyn
         let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
         std::fs::create_dir_all(&directory)?;
         for parent in directory.ancestors().skip(1).take(missing_count) {
-            std::fs::File::open(parent)?.sync_all()?;
+            File::open(parent)?.sync_all()?;
         }
     }
     ensure!(directory.try_exists()?, "the directory does not exist: check the path, or run `tervol backup init`");
-    Ok((Box::new(LocalFileSystem::new_with_prefix(&directory)?.with_fsync(true)), Some(directory)))
+    ensure!(directory.is_dir(), "it is not a directory");
+    let directory = Directory(File::open(directory)?);
+    let path = directory.join_path("");
+    ensure!(path.try_exists()?, "a repository in a directory needs a mounted /proc");
+    // `LocalFileSystem::new_with_prefix` would resolve the link to the directory's name.
+    let prefix = object_store::path::Path::from_absolute_path(path)?;
+    Ok((Box::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)), Some(directory)))
 }
 
 fn open_bucket(url: &Url) -> Result<Box<dyn ObjectStore>> {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-/// A worker holds at most two copies of one pack, so all of them need 256 MiB.
+/// A worker holds at most two copies of one pack, so all of them need 256 MiB. A backup that checks its base has two sets.
 const STORE_WORKER_COUNT: usize = 16;
 /// A [`RateLimit`] makes up for a delay of up to this duration.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(20);

@@ -1,5 +1,10 @@
 //! Backups of volumes in memory, with interruptions, damage and concurrent pruning.
 
+#[path = "repository/damage.rs"]
+mod damage;
+#[path = "repository/retention.rs"]
+mod retention;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
@@ -76,6 +81,7 @@ struct Fixture {
     repository: Repository,
     /// By `snapshot_id`.
     snapshots: Mutex<Vec<Content>>,
+    check: PackCheck,
 }
 
 fn identify_snapshot(index: usize) -> SnapshotIdentity {
@@ -91,7 +97,7 @@ impl Fixture {
     fn create() -> Result<Self> {
         let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
         let repository = Repository::create(&directory.path().to_string_lossy(), || Ok(Key::from_secret([1; 32])))?;
-        Ok(Self { directory, repository, snapshots: Mutex::default() })
+        Ok(Self { directory, repository, snapshots: Mutex::default(), check: PackCheck::Content })
     }
 
     fn start_backup(&self, volume_id: u64, content: &Content) -> Result<Backup> {
@@ -112,7 +118,8 @@ impl Fixture {
         let volume = &backup.volumes[0];
         let base = volume.base.as_ref().map(|base| self.get_content(&base.snapshot));
         let source = Source { content: &self.get_content(&volume.snapshot), base: base.as_ref(), before_read };
-        let data_bytes = self.repository.upload_volume(backup.id, volume, &source, true, &ProgressBar::hidden())?;
+        let options = UploadOptions { is_resumed: true, check: self.check };
+        let data_bytes = self.repository.upload_volume(backup.id, volume, &source, options, &ProgressBar::hidden())?;
         self.repository.finish_backup(backup, &[data_bytes])
     }
 
@@ -282,7 +289,7 @@ fn report_each_damaged_missing_or_swapped_object() -> Result<()> {
         for replacement in [None, Some(Vec::new()), Some(flipped)].into_iter().chain(others) {
             replacement.map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes))?;
             let damage = fixture.repository.verify_backups(&backups, &ProgressBar::hidden())?.damage;
-            assert!(damage.values().next().unwrap().contains(path.file_name().unwrap().to_str().unwrap()));
+            assert!(damage.values().flatten().next().unwrap().contains(path.file_name().unwrap().to_str().unwrap()));
             for backup in &backups {
                 let error = fixture.check_restore(backup, &Target::default()).err();
                 assert_eq!(error.is_some_and(|error| error.is::<DamagedObject>()), damage.contains_key(&backup.id));

@@ -42,6 +42,11 @@ pub fn print_verbatim(text: &str) -> Result<()> {
     }
 }
 
+/// Prints a line to stderr. Unlike `eprintln!`, it does not panic if that is unwritable.
+pub fn print_note(text: impl Display) {
+    _ = writeln!(io::stderr(), "{text}");
+}
+
 pub fn format_table(header: &str, rows: impl IntoIterator<Item = String>) -> String {
     std::iter::once(header.to_owned()).chain(rows).collect::<Vec<_>>().join("\n")
 }

@@ -1,8 +1,11 @@
 //! The list of backups. It alone decides which objects are needed, and each change is one atomic update.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::{Context, Result, ensure};
 use minicbor::{Decode, Encode};
 
+use crate::repository::error::{RemovedBackup, WriteRefusal};
 use crate::repository::index::{BackupId, VolumePrefix};
 use crate::repository::{Metadata, Repository};
 
@@ -12,7 +15,7 @@ pub struct Catalog {
     pub repository_id: u32,
     #[n(1)]
     pub version: u64,
-    /// In the order of their starts.
+    /// Oldest first: see `sort_backups`.
     #[n(2)]
     pub backups: Vec<Backup>,
 }
@@ -23,7 +26,7 @@ pub struct Backup {
     pub id: BackupId,
     #[n(1)]
     pub name: String,
-    /// When the snapshots were taken. Only retention policies and reports use it.
+    /// When the snapshots were taken. It does not order the backups of one series.
     #[n(2)]
     pub unix_seconds: u64,
     #[n(3)]
@@ -86,7 +89,24 @@ impl VolumeBackup {
     }
 }
 
+/// The `cluster_id`, `volume_id` and name of each volume. A retention policy applies to each series separately.
+pub(crate) type Series = BTreeSet<(u64, u64, String)>;
+
 impl Backup {
+    pub(crate) fn build_series(&self) -> Series {
+        self.volumes.iter().map(|volume| (volume.cluster_id, volume.volume_id, volume.name.clone())).collect()
+    }
+
+    /// Of two backups of the same volumes, the one with the later content has the higher result.
+    fn find_last_snapshot_id(&self) -> Option<u64> {
+        self.volumes.iter().map(|volume| volume.snapshot.snapshot_id).max()
+    }
+
+    /// All volumes of a backup belong to one cluster.
+    pub fn get_cluster_id(&self) -> u64 {
+        self.volumes[0].cluster_id
+    }
+
     pub fn list_volume_names(&self) -> Vec<&str> {
         self.volumes.iter().map(|volume| volume.name.as_str()).collect()
     }
@@ -99,6 +119,21 @@ impl Backup {
 }
 
 impl Catalog {
+    /// Sorts by time, and each series by its snapshots, because a clock can be wrong. The order in which concurrent commands
+    /// have added their entries says nothing about their content.
+    pub(super) fn sort_backups(&mut self) {
+        self.backups.sort_by_key(|backup| backup.unix_seconds);
+        let mut indexes_by_series = BTreeMap::<_, Vec<_>>::new();
+        for (index, backup) in self.backups.iter().enumerate() {
+            indexes_by_series.entry(backup.build_series()).or_default().push(index);
+        }
+        for indexes in indexes_by_series.into_values() {
+            let mut backups = Vec::from_iter(indexes.iter().map(|index| self.backups[*index].clone()));
+            backups.sort_by_key(Backup::find_last_snapshot_id);
+            indexes.into_iter().zip(backups).for_each(|(index, backup)| self.backups[index] = backup);
+        }
+    }
+
     pub fn find_backup(&self, name: &str) -> Result<&Backup> {
         let backup = self.backups.iter().find(|backup| backup.name == name);
         backup.with_context(|| format!("backup {name:?} does not exist: see `tervol backup list`"))
@@ -112,15 +147,16 @@ impl Catalog {
 
     fn find_entry(&mut self, backup: &Backup) -> Result<&mut Backup> {
         let entry = self.backups.iter_mut().find(|entry| entry.id == backup.id);
-        entry.with_context(|| format!("backup {:?} was pruned or superseded by another command", backup.name))
+        Ok(entry.ok_or_else(|| RemovedBackup { name: backup.name.clone() })?)
     }
 
     fn find_base(&self, volume: &VolumeBackup, snapshots: &[SnapshotIdentity]) -> Option<Base> {
-        self.backups.iter().rev().filter(|backup| backup.is_complete).find_map(|backup| {
+        let bases = self.backups.iter().filter(|backup| backup.is_complete).filter_map(|backup| {
             let earlier = backup.volumes.iter().find(|earlier| earlier.get_prefix() == volume.get_prefix())?;
             (earlier.size_bytes <= volume.size_bytes && snapshots.contains(&earlier.snapshot))
                 .then(|| Base { backup_id: backup.id, snapshot: earlier.snapshot.clone() })
-        })
+        });
+        bases.max_by_key(|base| base.snapshot.snapshot_id)
     }
 
     fn generate_name(&self, volume_name: &str, unix_seconds: u64) -> String {
@@ -162,7 +198,9 @@ impl Repository {
     pub fn finish_backup(&self, backup: &Backup, data_bytes: &[u64]) -> Result<Backup> {
         assert_eq!(backup.volumes.len(), data_bytes.len());
         self.update_catalog(|catalog| {
-            let is_superseded = |other: &Backup| other.id < backup.id && other.has_volumes(&backup.volumes);
+            let is_superseded = |other: &Backup| {
+                other.has_volumes(&backup.volumes) && other.find_last_snapshot_id() < backup.find_last_snapshot_id()
+            };
             catalog.backups.retain(|other| other.is_complete || !is_superseded(other));
             let entry = catalog.find_entry(backup)?;
             entry.is_complete = true;
@@ -171,10 +209,10 @@ impl Repository {
         })
     }
 
-    pub(crate) fn remove_incomplete_backup(&self, id: BackupId) -> Result<()> {
+    /// Returns false if the backup is complete, or was removed before.
+    pub(crate) fn remove_incomplete_backup(&self, id: BackupId) -> Result<bool> {
         self.update_catalog(|catalog| {
-            catalog.backups.retain(|backup| backup.is_complete || backup.id != id);
-            Ok(())
+            Ok(catalog.backups.extract_if(.., |backup| !backup.is_complete && backup.id == id).count() > 0)
         })
     }
 
@@ -185,11 +223,19 @@ impl Repository {
 
     /// Starts or ends the protection of `backup` for the restore with `token`.
     pub fn set_restoring(&self, backup: &Backup, token: u64, is_restoring: bool) -> Result<()> {
-        self.update_catalog(|catalog| {
-            let tokens = &mut catalog.find_entry(backup)?.restore_tokens;
-            tokens.retain(|other| *other != token);
-            tokens.extend(is_restoring.then_some(token));
-            Ok(())
-        })
+        let update_tokens = || {
+            self.update_catalog(|catalog| {
+                let tokens = &mut catalog.find_entry(backup)?.restore_tokens;
+                tokens.retain(|other| *other != token);
+                tokens.extend(is_restoring.then_some(token));
+                Ok(())
+            })
+        };
+        match update_tokens() {
+            Err(error) if matches!(error.downcast_ref(), Some(WriteRefusal::Full(_))) => {
+                self.release_reserve_during(update_tokens)
+            }
+            result => result,
+        }
     }
 }

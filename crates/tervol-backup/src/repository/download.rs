@@ -9,6 +9,7 @@ use indicatif::ProgressBar;
 use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE};
 
 use crate::repository::catalog::{Backup, VolumeBackup};
+use crate::repository::error::is_object_failure;
 use crate::repository::index::*;
 use crate::repository::{DamagedObject, Repository};
 use crate::workers::{flatten_batches, run_store_workers};
@@ -26,8 +27,8 @@ pub trait RestoreTarget: Sync {
 
 #[derive(Debug, Default)]
 pub struct Verification {
-    /// The first damaged object of each backup that has one.
-    pub damage: BTreeMap<BackupId, String>,
+    /// For each backup that has damaged or unreadable objects, one message per object.
+    pub damage: BTreeMap<BackupId, BTreeSet<String>>,
 }
 
 /// For each key, the backups that need it.
@@ -70,7 +71,7 @@ impl Repository {
         })
     }
 
-    fn read_pack(&self, name: &str, block_count: u64) -> Result<Vec<u8>> {
+    pub(super) fn read_pack(&self, name: &str, block_count: u64) -> Result<Vec<u8>> {
         let content = self.read_object(name)?;
         let cause = format!("it has content_bytes={} for block_count={block_count}", content.len());
         ensure!(content.len() as u64 == block_count * BLOCK_BYTES, DamagedObject { name: name.into(), cause });
@@ -100,14 +101,15 @@ struct Verifier<'a> {
 }
 
 impl Verifier<'_> {
-    /// Returns `None` after it has recorded a damaged object for `backup_ids`.
+    /// Returns `None` after it has recorded a damaged or unreadable object for `backup_ids`.
     fn record_damage<T>(&self, result: Result<T>, backup_ids: &[BackupId]) -> Result<Option<T>> {
         let damage = match result {
             Ok(value) => return Ok(Some(value)),
-            Err(error) => error.downcast::<DamagedObject>()?,
+            Err(error) if is_object_failure(&error) => error,
+            Err(error) => return Err(error),
         };
         let mut result = self.result.lock().expect("no worker panicked");
-        backup_ids.iter().for_each(|id| _ = result.damage.entry(*id).or_insert_with(|| damage.to_string()));
+        backup_ids.iter().for_each(|id| _ = result.damage.entry(*id).or_default().insert(damage.to_string()));
         Ok(None)
     }
 

@@ -67,13 +67,13 @@ impl Metadata for Root {
 }
 
 /// A block is live in at most one pack, so packs can be restored in any order. All other blocks are zero.
-#[derive(Debug, Default, PartialEq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct Index {
     #[n(0)]
     pub packs: Vec<Pack>,
 }
 
-#[derive(Debug, PartialEq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub(crate) struct Pack {
     #[n(0)]
     pub creator_id: BackupId,

@@ -12,10 +12,11 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use object_store::ObjectMeta;
 
+use crate::repository::Repository;
 use crate::repository::catalog::{Backup, Catalog};
+use crate::repository::error::is_object_failure;
 use crate::repository::index::{BackupId, Index, Root, VolumePrefix, WINDOW_BYTES};
 use crate::repository::retention::RetentionPolicy;
-use crate::repository::{DamagedObject, Repository};
 use crate::workers::run_store_workers;
 
 #[derive(Clone, Debug, Default)]
@@ -23,7 +24,9 @@ pub struct PruneRequest {
     pub policy: RetentionPolicy,
     /// If not empty, `policy` applies only to the backups of exactly these volumes.
     pub volume_names: Vec<String>,
-    /// Removed regardless of `policy`.
+    /// If set, `policy` applies only to this cluster's backups. Required if `volume_names` occur in several clusters.
+    pub cluster_id: Option<u64>,
+    /// Removed regardless of `policy`, which does not count them.
     pub backup_names: Vec<String>,
     /// Lets `backup_names` include backups that are incomplete or are being restored.
     pub is_forced: bool,
@@ -37,19 +40,36 @@ pub struct PruneSummary {
     pub restoring_names: Vec<String>,
     pub remaining_count: usize,
     pub deleted_bytes: u64,
-    /// A damaged root or index. The objects that it may refer to were kept.
-    pub damage: Option<DamagedObject>,
+    /// A damaged or unreadable root or index. The objects that it may refer to were kept.
+    pub damage: Option<anyhow::Error>,
 }
 
 impl PruneRequest {
-    fn remove_backups(&self, catalog: &mut Catalog) -> Result<PruneSummary> {
+    /// Returns the backups that `policy` applies to.
+    fn select_backups<'a>(&self, catalog: &'a Catalog) -> Result<Vec<&'a Backup>> {
         let volume_names = BTreeSet::from_iter(self.volume_names.iter().map(String::as_str));
-        let is_selected = |backup: &&Backup| {
-            volume_names.is_empty() || BTreeSet::from_iter(backup.list_volume_names()) == volume_names
-        };
-        let has_selection = volume_names.is_empty() || catalog.backups.iter().any(|backup| is_selected(&backup));
-        ensure!(has_selection, "no backup has exactly the volumes {volume_names:?}");
-        let expired_ids = self.policy.list_expired(catalog.backups.iter().filter(is_selected));
+        let mut backups = Vec::from_iter(&catalog.backups);
+        if let Some(cluster_id) = self.cluster_id {
+            backups.retain(|backup| backup.get_cluster_id() == cluster_id);
+            ensure!(!backups.is_empty(), "no backup has cluster_id={cluster_id}");
+        }
+        if !volume_names.is_empty() {
+            backups.retain(|backup| BTreeSet::from_iter(backup.list_volume_names()) == volume_names);
+            ensure!(!backups.is_empty(), "no backup has exactly the volumes {volume_names:?}");
+            let cluster_ids = BTreeSet::from_iter(backups.iter().map(|backup| backup.get_cluster_id()));
+            ensure!(
+                cluster_ids.len() == 1,
+                "the clusters {cluster_ids:?} all have backups of the volumes {volume_names:?}: pass --cluster local, or \
+                 --cluster ID"
+            );
+        }
+        Ok(backups)
+    }
+
+    fn remove_backups(&self, catalog: &mut Catalog) -> Result<PruneSummary> {
+        let counted_backups = self.select_backups(catalog)?.into_iter();
+        let expired_ids =
+            self.policy.list_expired(counted_backups.filter(|backup| !self.backup_names.contains(&backup.name)));
         for name in &self.backup_names {
             let backup = catalog.find_backup(name)?;
             ensure!(
@@ -91,7 +111,7 @@ impl Repository {
     }
 
     /// `catalog` may be outdated. Returns the fields `deleted_bytes` and `damage` of a [`PruneSummary`].
-    pub fn delete_garbage(&self, catalog: &Catalog, bar: &ProgressBar) -> Result<(u64, Option<DamagedObject>)> {
+    pub fn delete_garbage(&self, catalog: &Catalog, bar: &ProgressBar) -> Result<(u64, Option<anyhow::Error>)> {
         let mut root_ids = BTreeMap::<_, BTreeSet<_>>::new();
         for backup in &catalog.backups {
             for volume in &backup.volumes {
@@ -117,13 +137,14 @@ struct Sweep<'a> {
     repository: &'a Repository,
     catalog: &'a Catalog,
     deleted_bytes: AtomicU64,
-    damage: Mutex<Option<DamagedObject>>,
+    damage: Mutex<Option<anyhow::Error>>,
 }
 
 impl Sweep<'_> {
     fn record_damage(&self, result: Result<()>) -> Result<()> {
-        if let Err(error) = result {
-            *self.damage.lock().expect("no worker panicked") = Some(error.downcast()?);
+        match result {
+            Err(error) if is_object_failure(&error) => *self.damage.lock().expect("no worker panicked") = Some(error),
+            result => result?,
         }
         Ok(())
     }
@@ -180,7 +201,7 @@ impl Sweep<'_> {
         self.deleted_bytes.fetch_add(objects.iter().map(|object| object.size).sum(), Ordering::Relaxed);
         self.repository.delete_objects(objects.into_iter().map(|object| object.location).collect())?;
         // A killed process leaves its partial files as `NAME#N`, which `object_store` neither lists nor deletes.
-        let entries = self.repository.directory.iter().flat_map(|directory| directory.join(prefix).read_dir());
+        let entries = self.repository.directory.iter().flat_map(|directory| directory.join_path(prefix).read_dir());
         for entry in entries.flatten().flatten() {
             if entry.file_name().to_str().is_some_and(|name| name.contains('#') && self.has_creator_ended(name)) {
                 _ = std::fs::remove_file(entry.path());

@@ -18,12 +18,11 @@ pub struct RetentionPolicy {
 }
 
 impl RetentionPolicy {
-    /// Treats each cluster's set of volume names separately. `backups` are in the catalog's order. The default policy keeps all.
+    /// Treats each series separately. `backups` are in the catalog's order. The default policy keeps all.
     pub(crate) fn list_expired<'a>(&self, backups: impl Iterator<Item = &'a Backup>) -> BTreeSet<BackupId> {
-        let mut series = BTreeMap::<BTreeSet<_>, Vec<_>>::new();
+        let mut series = BTreeMap::<_, Vec<_>>::new();
         for backup in backups.filter(|backup| backup.is_complete && *self != Self::default()) {
-            let volumes = backup.volumes.iter().map(|volume| (volume.cluster_id, &volume.name));
-            series.entry(volumes.collect()).or_default().push(backup);
+            series.entry(backup.build_series()).or_default().push(backup);
         }
         let limits = [self.daily_count, self.weekly_count, self.monthly_count];
         let mut expired_ids = BTreeSet::new();

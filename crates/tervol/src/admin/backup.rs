@@ -1,6 +1,8 @@
 //! `tervol backup`
 
 mod listing;
+mod metrics;
+mod protection;
 mod prune;
 mod restore;
 
@@ -8,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use tervol_backup::{BackupJob, Key, Repository};
+use tervol_backup::{BackupJob, Key, PackCheck, Repository};
 
 use self::listing::{BackupStatus, ListCommand};
 use super::Client;
@@ -60,6 +62,9 @@ struct CreateCommand {
     /// Store all data again, instead of the changes since the last backup
     #[arg(long)]
     full: bool,
+    /// Only check that the data shared with earlier backups exists, without downloading it. Its damage is then inherited
+    #[arg(long)]
+    no_verify_base: bool,
     #[command(flatten)]
     rate: RateArgument,
     /// A gateway of the client configuration [default: the first]
@@ -70,19 +75,27 @@ struct CreateCommand {
 }
 
 impl BackupCommand {
-    /// Only `create` and `restore` need a cluster.
+    /// Only `create`, `restore`, `list --volumes` and `prune --cluster local` need a cluster.
     pub async fn run_command(self, load_client: impl FnOnce() -> Result<Client>) -> Result<()> {
-        let location = self.repository.filter(|location| !location.is_empty());
-        let location = location.context("--repository or TERVOL_BACKUP_REPOSITORY is required")?;
-        let key_path = self.key_file.context("--key-file or TERVOL_BACKUP_KEY_FILE is required")?;
-        let repository = open_repository(location.clone(), key_path.clone());
+        let get_paths = || {
+            let location = self.repository.clone().filter(|location| !location.is_empty());
+            let location = location.context("--repository or TERVOL_BACKUP_REPOSITORY is required")?;
+            anyhow::Ok((location, self.key_file.clone().context("--key-file or TERVOL_BACKUP_KEY_FILE is required")?))
+        };
+        let repository = async {
+            let (location, key_path) = get_paths()?;
+            open_repository(location, key_path).await
+        };
         match self.action {
-            BackupAction::Init => run_interruptibly(move || create_repository(&location, &key_path)).await,
+            BackupAction::Init => {
+                let (location, key_path) = get_paths()?;
+                run_interruptibly(move || create_repository(&location, &key_path)).await
+            }
             BackupAction::Create(command) => command.run_command(repository.await?, &load_client()?).await,
-            BackupAction::List(command) => command.run_command(repository.await?).await,
+            BackupAction::List(command) => command.run_command(repository.await, load_client).await,
             BackupAction::Verify { names, format } => verify_backups(repository.await?, names, format).await,
             BackupAction::Restore(command) => command.run_command(repository.await?, &load_client()?).await,
-            BackupAction::Prune(command) => command.run_command(repository.await?).await,
+            BackupAction::Prune(command) => command.run_command(repository.await?, load_client).await,
         }
     }
 }
@@ -123,6 +136,7 @@ impl CreateCommand {
                 volume_names: &self.volumes,
                 name: self.name.as_deref(),
                 is_full: self.full,
+                check: if self.no_verify_base { PackCheck::Existence } else { PackCheck::Content },
                 rate_limit: &self.rate.create_limit(),
                 bar,
             };
@@ -145,7 +159,10 @@ async fn verify_backups(repository: Repository, names: Vec<String>, format: Form
     #[derive(serde::Serialize)]
     struct Verdict {
         name: String,
+        /// The first of `damaged_objects`.
         damage: Option<String>,
+        /// One message for each damaged or unreadable object.
+        damaged_objects: Vec<String>,
     }
     let verdicts: Vec<_> = run_with_progress("Verifying".into(), move |bar| {
         let mut catalog = repository.load_catalog()?;
@@ -158,20 +175,23 @@ async fn verify_backups(repository: Repository, names: Vec<String>, format: Form
         {
             ensure!(names.is_empty(), "backup {:?} was pruned during its verification", backup.name);
         }
-        Ok(catalog
-            .backups
-            .into_iter()
-            .map(|backup| Verdict { damage: damage.remove(&backup.id), name: backup.name })
-            .collect())
+        let build_verdict = |backup: tervol_backup::Backup| {
+            let damaged_objects = Vec::from_iter(damage.remove(&backup.id).unwrap_or_default());
+            Verdict { name: backup.name, damage: damaged_objects.first().cloned(), damaged_objects }
+        };
+        Ok(catalog.backups.into_iter().map(build_verdict).collect())
     })
     .await?;
-    let format_row = |verdict: &Verdict| format!("{}\t{}", verdict.name, verdict.damage.as_deref().unwrap_or("intact"));
-    format.print_value(&verdicts, |verdicts| format_table("BACKUP\tRESULT", verdicts.iter().map(format_row)))?;
+    let format_rows = |Verdict { name, damaged_objects, .. }: &Verdict| match &damaged_objects[..] {
+        [] => vec![format!("{name}\tintact")],
+        messages => messages.iter().map(|message| format!("{name}\t{message}")).collect(),
+    };
+    format.print_value(&verdicts, |verdicts| format_table("BACKUP\tRESULT", verdicts.iter().flat_map(format_rows)))?;
     let mut damages = verdicts.iter().filter_map(|verdict| verdict.damage.as_ref()).peekable();
     let Some(first_damage) = damages.peek().copied() else { return Ok(()) };
     anyhow::bail!(
-        "{} of {} backups cannot be restored, the first because {first_damage}. Later backups can inherit the damage \
-         until you run `tervol backup create --full`",
+        "{} of {} backups cannot be restored, the first because {first_damage}. The next `tervol backup create` \
+         without --no-verify-base stores that data again",
         damages.count(),
         verdicts.len()
     )

@@ -1,5 +1,7 @@
 //! `tervol backup`, with a directory and with MinIO.
 
+mod failures;
+
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -204,9 +206,19 @@ fn run_script(cluster: &LocalCluster, script: &str) -> Result<String> {
     run_command(command.args(["-c", &script]).arg(cluster.get_scratch_directory()))
 }
 
+fn read_file(path: &str) -> std::io::Result<String> {
+    fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path))
+}
+
+/// Returns the commands of the packaged service, which write their metrics to `db.prom`.
+fn list_service_commands() -> Result<Vec<String>> {
+    let unit = read_file("packaging/systemd/tervol-backup@.service")?.replace("/var/lib/tervol-backup/%i", "db");
+    let lines = unit.lines().filter(|line| line.starts_with("Exec"));
+    Ok(lines.filter_map(|line| Some(line.split_once("/usr/bin/")?.1.into())).collect())
+}
+
 #[test]
 fn run_the_commands_of_the_manual_and_the_service() -> Result<()> {
-    let read_file = |path: &str| fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path));
     let repository = TestRepository::new(true)?;
     let cluster = repository.start_cluster(3)?;
     let _minio = repository.start_minio(&cluster)?;
@@ -216,12 +228,9 @@ fn run_the_commands_of_the_manual_and_the_service() -> Result<()> {
     cluster.check_export("db-copy", &cluster.read_export("db")?)?;
 
     run_line(&cluster, "backup init")?;
-    let (unit, settings) =
-        (read_file("packaging/systemd/tervol-backup@.service")?, read_file("packaging/examples/backup.env")?);
+    let (commands, settings) = (list_service_commands()?, read_file("packaging/examples/backup.env")?);
     let settings = settings.lines().filter(|line| !line.starts_with("AWS_") && !line.starts_with("TERVOL_"));
-    let commands =
-        unit.lines().filter(|line| line.starts_with("Exec")).filter_map(|line| Some(line.split_once("/usr/bin/")?.1));
-    let script = Vec::from_iter(settings.chain(commands)).join("\n").replace("/var/lib/tervol-backup/%i", "db");
+    let script = Vec::from_iter(settings.chain(commands.iter().map(String::as_str))).join("\n");
     run_script(&cluster, &format!("{script}\n{script}\npromtool check metrics <db.prom"))?;
     let time =
         &read_json(&cluster, "backup list")?.as_array().and_then(|list| list.last().cloned()).unwrap()["unix_seconds"];

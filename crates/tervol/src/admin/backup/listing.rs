@@ -1,24 +1,26 @@
 //! `tervol backup list`
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use serde::Serialize;
-use tervol_backup::{Backup, Catalog, Repository};
+use tervol_backup::{Backup, Repository};
 
+use super::metrics::MetricsFile;
+use crate::admin::Client;
 use crate::admin::image::progress::run_interruptibly;
 use crate::output::{Format, format_bytes, format_table};
-
-const METRIC_NAME: &str = "tervol_backup_timestamp_seconds";
 
 #[derive(clap::Args)]
 pub struct ListCommand {
     /// Also write the time of each volume's latest backup, for the textfile collector of Prometheus's node exporter
     #[arg(long, value_name = "FILE")]
     metrics_file: Option<PathBuf>,
+    /// Write the metrics of exactly these volumes of the configured cluster, even without a backup or after an error
+    #[arg(long, value_name = "VOLUME", num_args = 1.., requires = "metrics_file")]
+    volumes: Vec<String>,
     #[command(flatten)]
     format: Format,
 }
@@ -34,6 +36,8 @@ pub struct BackupStatus {
     /// The restores that are running or were interrupted.
     restore_count: usize,
     volumes: Vec<VolumeStatus>,
+    /// In decimal digits, because it can exceed 2^53.
+    cluster_id: String,
 }
 
 #[derive(Serialize)]
@@ -58,49 +62,52 @@ impl From<&Backup> for BackupStatus {
             data_bytes: backup.volumes.iter().map(|volume| volume.data_bytes).sum(),
             restore_count: backup.restore_tokens.len(),
             volumes: volumes.collect(),
+            cluster_id: backup.get_cluster_id().to_string(),
         }
     }
 }
 
 impl BackupStatus {
     fn format_row(&self) -> String {
-        let Self { name, state, time, volumes, .. } = self;
+        let Self { name, state, time, volumes, cluster_id, .. } = self;
         let suffix = if self.restore_count > 0 { ", restoring" } else { "" };
         let [size, data] = [volumes.iter().map(|volume| volume.size_bytes).sum(), self.data_bytes].map(format_bytes);
         let volume_names = Vec::from_iter(volumes.iter().map(|volume| volume.name.as_str())).join(" ");
-        format!("{name}\t{time}\t{state}{suffix}\t{size}\t{data}\t{volume_names}")
+        format!("{name}\t{time}\t{state}{suffix}\t{size}\t{data}\t{volume_names}\t{cluster_id}")
     }
 }
 
 impl ListCommand {
-    pub async fn run_command(self, repository: Repository) -> Result<()> {
-        let catalog = run_interruptibly(move || repository.load_catalog()).await?;
-        if let Some(path) = &self.metrics_file {
-            crate::files::replace_file(
-                &std::path::absolute(path)?,
-                &format_metrics(&catalog, &path.file_stem().unwrap_or_default().to_string_lossy()),
-            )?;
-            std::fs::set_permissions(path, PermissionsExt::from_mode(0o644))?;
-        }
+    pub async fn run_command(
+        self,
+        repository: Result<Repository>,
+        load_client: impl FnOnce() -> Result<Client>,
+    ) -> Result<()> {
+        let catalog = run_interruptibly(move || repository?.load_catalog()).await;
+        let catalog = match self.metrics_file.as_deref().map(|path| MetricsFile { path }) {
+            None => catalog?,
+            Some(file) if self.volumes.is_empty() => {
+                catalog.and_then(|catalog| file.write_all_volumes(&catalog).map(|()| catalog))?
+            }
+            Some(file) => {
+                let mut volumes = BTreeMap::from_iter(self.volumes.iter().map(|name| (name.as_str(), None)));
+                let identify_volumes = async {
+                    let client = load_client()?;
+                    for (name, identity) in &mut volumes {
+                        *identity = Some(client.api.get_volume_identity(name, None).await?);
+                    }
+                    anyhow::Ok(())
+                };
+                let result = identify_volumes.await;
+                file.write_volumes(catalog.as_ref().ok(), &volumes)?;
+                catalog.and_then(|catalog| result.map(|()| catalog))?
+            }
+        };
         self.format.print_value(&Vec::from_iter(catalog.backups.iter().map(BackupStatus::from)), |backups| {
-            format_table("BACKUP\tTIME\tSTATE\tSIZE\tDATA\tVOLUMES", backups.iter().map(BackupStatus::format_row))
+            format_table(
+                "BACKUP\tTIME\tSTATE\tSIZE\tDATA\tVOLUMES\tCLUSTER",
+                backups.iter().map(BackupStatus::format_row),
+            )
         })
     }
-}
-
-/// The collector refuses a series that two files contain, so each has the label `file_stem`.
-fn format_metrics(catalog: &Catalog, file_stem: &str) -> String {
-    let mut times = BTreeMap::new();
-    for backup in &catalog.backups {
-        for volume in &backup.volumes {
-            let time = times.entry(&volume.name).or_insert(0);
-            *time = if backup.is_complete { backup.unix_seconds } else { *time };
-        }
-    }
-    let repository_id = catalog.repository_id;
-    let format_sample = |(volume, time)| {
-        format!("{METRIC_NAME}{{file={file_stem:?},repository=\"{repository_id:08x}\",volume=\"{volume}\"}} {time}\n")
-    };
-    let samples: String = times.into_iter().map(format_sample).collect();
-    format!("# HELP {METRIC_NAME} Time of the latest complete backup, or 0\n# TYPE {METRIC_NAME} gauge\n{samples}")
 }

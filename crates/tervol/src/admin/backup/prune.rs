@@ -5,12 +5,13 @@ use std::num::NonZeroUsize;
 use anyhow::{Context, Result};
 use tervol_backup::{PruneRequest, PruneSummary, Repository, RetentionPolicy};
 
+use crate::admin::Client;
 use crate::admin::image::progress::run_with_progress;
 use crate::output::{Format, format_bytes};
 
 #[derive(clap::Args)]
 pub struct PruneCommand {
-    /// Backups to remove, besides those that the --keep options do not keep
+    /// Backups to remove. The --keep options then apply to the others
     #[arg(value_name = "BACKUP")]
     names: Vec<String>,
     /// Keep the latest N backups of each volume or group
@@ -28,6 +29,9 @@ pub struct PruneCommand {
     /// Apply the --keep options only to the backups of exactly these volumes
     #[arg(long, value_name = "VOLUME", num_args = 1..)]
     volumes: Vec<String>,
+    /// Apply the --keep options only to this cluster's backups: an ID of `backup list`, or `local` for the configured cluster
+    #[arg(long, value_name = "ID")]
+    cluster: Option<String>,
     /// Remove a named backup even if it is incomplete or is being restored
     #[arg(long, requires = "names")]
     force: bool,
@@ -39,12 +43,27 @@ pub struct PruneCommand {
 }
 
 impl PruneCommand {
-    pub async fn run_command(self, repository: Repository) -> Result<()> {
+    async fn resolve_cluster_id(&self, load_client: impl FnOnce() -> Result<Client>) -> Result<Option<u64>> {
+        let text = match self.cluster.as_deref() {
+            None => return Ok(None),
+            Some("local") => {
+                let volume = self.volumes.first().context("--cluster local needs --volumes")?;
+                load_client()?.api.get_volume_identity(volume, None).await?.cluster_id
+            }
+            Some(text) => text.to_owned(),
+        };
+        text.parse()
+            .map(Some)
+            .with_context(|| format!("cluster={text:?} is neither `local` nor an ID of `backup list`"))
+    }
+
+    pub async fn run_command(self, repository: Repository, load_client: impl FnOnce() -> Result<Client>) -> Result<()> {
         let [last_count, daily_count, weekly_count, monthly_count] =
             [self.keep_last, self.keep_daily, self.keep_weekly, self.keep_monthly]
                 .map(|count| count.map_or(0, usize::from));
         let request = PruneRequest {
             policy: RetentionPolicy { last_count, daily_count, weekly_count, monthly_count },
+            cluster_id: self.resolve_cluster_id(load_client).await?,
             volume_names: self.volumes,
             backup_names: self.names,
             is_forced: self.force,

@@ -7,15 +7,17 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use tervol_api::client::ClientError;
 use tervol_api::{AbortImportQuery, ApiError, FinishImportRequest};
-use tervol_backup::{Backup, DamagedObject, NbdTarget, Repository, VolumeBackup};
+use tervol_backup::{Backup, DamagedObject, NbdTarget, RemovedBackup, Repository, UnreadableObject, VolumeBackup};
 use tervol_protocol::AttachmentGeneration;
 
+use super::protection::Protection;
 use crate::admin::Client;
 use crate::admin::image::import::is_refusal;
 use crate::admin::image::lock::VolumeLock;
 use crate::admin::image::progress::{print_summary, run_interruptibly, run_with_progress};
 use crate::admin::image::transfer::RateArgument;
 use crate::admin::image::wait_until_detached;
+use crate::output::print_note;
 
 #[derive(clap::Args)]
 pub struct RestoreCommand {
@@ -23,6 +25,9 @@ pub struct RestoreCommand {
     /// One name for each volume of the backup, in its order, or VOLUME=NEW_VOLUME for some [default: the original names]
     #[arg(value_name = "NEW_VOLUME")]
     targets: Vec<String>,
+    /// Do not write to the repository. A concurrent prune can then remove the backup
+    #[arg(long)]
+    no_protection: bool,
     #[command(flatten)]
     rate: RateArgument,
     /// A gateway of the client configuration [default: the first]
@@ -49,36 +54,53 @@ struct Target {
 impl RestoreCommand {
     pub async fn run_command(self, repository: Repository, client: &Client) -> Result<()> {
         let start_time = Instant::now();
-        // Distinguishes concurrent restores into different clusters.
-        let destination =
-            (rustix::system::uname().nodename().to_owned(), client.get_socket_path(self.gateway.as_deref())?);
+        let socket_path = client.get_socket_path(self.gateway.as_deref())?;
         let (catalog, repository) =
             run_interruptibly(|| Ok((repository.load_catalog()?, Arc::new(repository)))).await?;
         let backup = catalog.find_complete_backup(&self.backup)?;
         let targets = self.inspect_targets(&repository, backup, client).await?;
         let names = Vec::from_iter(targets.iter().map(|target| target.name.as_str())).join(", ");
-        let token = repository.derive_restore_token(backup, &format!("{names} {destination:?}"));
-        let set_restoring = async |is_restoring| {
-            let (repository, backup) = (repository.clone(), backup.clone());
-            run_interruptibly(move || repository.set_restoring(&backup, token, is_restoring)).await
+        let are_complete = targets.iter().all(|target| target.state == TargetState::Complete);
+        let mut result = create_targets(&targets, client).await;
+        let identity = client.api.get_volume_identity(&targets[0].name, None).await;
+        let mut protection = match identity {
+            Ok(identity) => Some(Protection::new(&repository, backup, &names, &identity.cluster_id, socket_path)),
+            Err(error) => {
+                result = result.and(Err(error.into()));
+                None
+            }
         };
-        // A read-only repository must be restorable. A concurrent prune can then fail the restore, but not falsify it.
-        let protection = set_restoring(true).await;
-        if let Err(error) = &protection {
-            eprintln!("warning: cannot protect backup {:?} from pruning: {error:#}", backup.name);
+        if are_complete {
+            let conflict = ApiError::VolumeExists { name: targets[0].name.clone() };
+            if let Some(protection) = protection
+                && protection.end_protection().await
+            {
+                bail!("{conflict}: an earlier restore to {names} has ended");
+            }
+            bail!(conflict);
         }
-        let result = self.restore_targets(&repository, backup, &targets, client).await;
+        if let (Ok(()), Some(protection), false) = (&result, &mut protection, self.no_protection) {
+            result = protection.start_protection().await;
+        }
+        if result.is_ok() {
+            result = self.restore_targets(&repository, backup, &targets, client).await;
+        }
         if let Err(error) = &result {
-            if !error.is::<DamagedObject>() && !error.is::<CreationRefusal>() {
+            if error.is::<UnreadableObject>() {
+                return result.context(format!(
+                    "the restore to {names} is incomplete. Repeat the command once the object is readable, or else delete \
+                     those volumes and run `tervol backup prune --force {}`",
+                    backup.name
+                ));
+            }
+            if !error.is::<DamagedObject>() && !error.is::<CreationRefusal>() && !error.is::<RemovedBackup>() {
                 return result
                     .context(format!("the restore to {names} is incomplete; repeat the command to resume it"));
             }
             delete_targets(&targets, client).await;
         }
-        if protection.is_ok()
-            && let Err(error) = set_restoring(false).await
-        {
-            eprintln!("warning: cannot record the end of the restore: {error:#}");
+        if let Some(protection) = protection {
+            protection.end_protection().await;
         }
         result.with_context(|| format!("cannot restore backup {:?}", backup.name))?;
         let size_bytes = targets.iter().map(|target| target.source.size_bytes).sum();
@@ -104,7 +126,7 @@ impl RestoreCommand {
         Ok(backup.volumes.iter().zip(self.targets.iter().map(String::as_str)).collect())
     }
 
-    /// Fails if a volume exists that no interrupted attempt of this restore has created.
+    /// Fails if a volume exists that no interrupted attempt of this restore has created, unless all exist and are complete.
     async fn inspect_targets(&self, repository: &Repository, backup: &Backup, client: &Client) -> Result<Vec<Target>> {
         let mut targets = Vec::new();
         let mut names = BTreeSet::new();
@@ -118,6 +140,9 @@ impl RestoreCommand {
                 Ok(_) => TargetState::Complete,
             };
             targets.push(Target { source: source.clone(), name: name.into(), import_token, state });
+        }
+        if targets.iter().all(|target| target.state == TargetState::Complete) {
+            return Ok(targets);
         }
         let is_resumed = targets.iter().any(|target| target.state == TargetState::Incomplete);
         for Target { name, import_token, state, .. } in &targets {
@@ -143,18 +168,6 @@ impl RestoreCommand {
         targets: &[Target],
         client: &Client,
     ) -> Result<()> {
-        for Target { source, name, import_token, .. } in
-            targets.iter().filter(|target| target.state == TargetState::Absent)
-        {
-            match client.api.create_incomplete_volume(name, source.size_bytes, *import_token).await {
-                Err(error)
-                    if is_refusal(&error) && !matches!(error, ClientError::Api(ApiError::VolumeExists { .. })) =>
-                {
-                    bail!(CreationRefusal(error))
-                }
-                result => drop(result?),
-            }
-        }
         let mut locks = Vec::new();
         for target in targets.iter().filter(|target| target.state != TargetState::Complete) {
             locks.push((
@@ -185,6 +198,19 @@ impl RestoreCommand {
     }
 }
 
+async fn create_targets(targets: &[Target], client: &Client) -> Result<()> {
+    for Target { source, name, import_token, .. } in targets.iter().filter(|target| target.state == TargetState::Absent)
+    {
+        match client.api.create_incomplete_volume(name, source.size_bytes, *import_token).await {
+            Err(error) if is_refusal(&error) && !matches!(error, ClientError::Api(ApiError::VolumeExists { .. })) => {
+                bail!(CreationRefusal(error))
+            }
+            result => drop(result?),
+        }
+    }
+    Ok(())
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
 struct CreationRefusal(ClientError);
@@ -194,7 +220,7 @@ async fn delete_targets(targets: &[Target], client: &Client) {
     for Target { name, import_token, .. } in targets {
         match client.api.abort_import(name, *import_token, AbortImportQuery { base_snapshot_id: None }).await {
             Ok(()) | Err(ClientError::Api(ApiError::UnknownVolume { .. })) => {}
-            Err(error) => eprintln!("warning: cannot delete volume {name:?}: {error}"),
+            Err(error) => print_note(format_args!("warning: cannot delete volume {name:?}: {error}")),
         }
     }
 }

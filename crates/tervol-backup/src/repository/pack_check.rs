@@ -1,0 +1,50 @@
+//! Finds the packs of a window that a restore could not read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+
+use anyhow::Result;
+
+use crate::repository::Repository;
+use crate::repository::error::is_object_failure;
+use crate::repository::index::{Index, VolumePrefix};
+use crate::workers::run_store_workers;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PackCheck {
+    /// Downloads and authenticates each pack.
+    Content,
+    /// Downloads only a pack that the store does not list.
+    Existence,
+}
+
+impl Repository {
+    /// Returns the error of each damaged or unreadable pack, by its position in `index.packs`.
+    pub(super) fn check_packs(
+        &self,
+        prefix: &VolumePrefix,
+        window: u32,
+        index: &Index,
+        check: PackCheck,
+    ) -> Result<BTreeMap<usize, anyhow::Error>> {
+        let mut skipped_names = BTreeSet::<String>::new();
+        if check == PackCheck::Existence {
+            let objects = self.list_children(&prefix.format_window_prefix(window))?.objects;
+            skipped_names
+                .extend(objects.into_iter().filter(|object| object.size > 0).map(|object| object.location.into()));
+        }
+        let packs = index.packs.iter().map(|pack| (prefix.format_pack_name(&self.key, window, pack), pack));
+        let errors = Mutex::new(BTreeMap::new());
+        let tasks = packs.enumerate().filter(|(_, (name, _))| !skipped_names.contains(name));
+        run_store_workers(tasks, |(position, (name, pack))| {
+            match self.read_pack(&name, pack.stored_blocks.len()) {
+                Err(error) if is_object_failure(&error) => {
+                    errors.lock().expect("no worker panicked").insert(position, error);
+                }
+                result => drop(result?),
+            }
+            Ok(())
+        })?;
+        Ok(errors.into_inner().expect("no worker panicked"))
+    }
+}

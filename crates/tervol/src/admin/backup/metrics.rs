@@ -1,0 +1,83 @@
+//! The file of `tervol backup list --metrics-file`.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use anyhow::Result;
+use tervol_api::VolumeIdentity;
+use tervol_backup::{Catalog, VolumeBackup};
+
+const METRIC_NAME: &str = "tervol_backup_timestamp_seconds";
+
+pub struct MetricsFile<'a> {
+    pub path: &'a Path,
+}
+
+/// Yields the time of each volume of each backup, or 0 for an incomplete one.
+fn iter_times(catalog: &Catalog) -> impl Iterator<Item = (&VolumeBackup, u64)> {
+    catalog.backups.iter().flat_map(|backup| {
+        backup.volumes.iter().map(|volume| (volume, if backup.is_complete { backup.unix_seconds } else { 0 }))
+    })
+}
+
+impl MetricsFile<'_> {
+    /// Writes one sample for each cluster's volume name in `catalog`.
+    pub fn write_all_volumes(&self, catalog: &Catalog) -> Result<()> {
+        let mut times = BTreeMap::new();
+        for (volume, time) in iter_times(catalog) {
+            let last_time = times.entry((volume.cluster_id.to_string(), &volume.name)).or_insert(0);
+            *last_time = time.max(*last_time);
+        }
+        self.write_samples(
+            times.iter().map(|((cluster, name), time)| self.format_sample(Some((catalog, cluster)), name, *time)),
+        )
+    }
+
+    /// Writes one sample for each of `volumes`. If `catalog` or a volume's identity is unknown, that is its previous sample,
+    /// which then ages, or else 0.
+    pub fn write_volumes(
+        &self,
+        catalog: Option<&Catalog>,
+        volumes: &BTreeMap<&str, Option<VolumeIdentity>>,
+    ) -> Result<()> {
+        let previous_text = std::fs::read_to_string(self.path).unwrap_or_default();
+        let build_sample = |(name, identity): (&&str, &Option<VolumeIdentity>)| {
+            let Some((catalog, identity)) = catalog.zip(identity.as_ref()) else {
+                let label = format!(",volume={name:?}}} ");
+                let mut lines =
+                    previous_text.lines().filter(|line| line.contains(",cluster=") && line.contains(&label));
+                return lines.next().map_or_else(|| self.format_sample(None, name, 0), |line| format!("{line}\n"));
+            };
+            let times = iter_times(catalog).filter(|(volume, _)| {
+                volume.cluster_id.to_string() == identity.cluster_id && volume.volume_id == identity.volume_id.0
+            });
+            self.format_sample(
+                Some((catalog, &identity.cluster_id)),
+                name,
+                times.map(|(_, time)| time).max().unwrap_or(0),
+            )
+        };
+        self.write_samples(volumes.iter().map(build_sample))
+    }
+
+    /// `source` has the cluster's ID. The collector refuses a series that two files contain, so each has the label `file`.
+    fn format_sample(&self, source: Option<(&Catalog, &str)>, volume: &str, time: u64) -> String {
+        let file = self.path.file_stem().unwrap_or_default().to_string_lossy();
+        let (repository, cluster) =
+            source.map(|(catalog, cluster)| (format!("{:08x}", catalog.repository_id), cluster)).unwrap_or_default();
+        format!(
+            "{METRIC_NAME}{{file={file:?},repository={repository:?},cluster={cluster:?},volume={volume:?}}} {time}\n"
+        )
+    }
+
+    fn write_samples(&self, samples: impl Iterator<Item = String>) -> Result<()> {
+        let header =
+            format!("# HELP {METRIC_NAME} Time of the latest complete backup, or 0\n# TYPE {METRIC_NAME} gauge\n");
+        crate::files::replace_file(
+            &std::path::absolute(self.path)?,
+            &String::from_iter([header].into_iter().chain(samples)),
+        )?;
+        Ok(std::fs::set_permissions(self.path, PermissionsExt::from_mode(0o644))?)
+    }
+}
