@@ -100,6 +100,12 @@ pub struct ResumptionPlan {
     pub volumes_without_quorum: Vec<String>,
     /// The restarts of these servers are not committed yet, and can add volumes.
     pub registering_server_count: usize,
+    /// These servers may still be dialing a new leader. The plan is provisional until there are none.
+    #[serde(default)]
+    pub unheard_server_count: usize,
+    /// They have one in-sync replica, and no server can take a second one, so they stay unavailable. The other lists may name them too.
+    #[serde(default)]
+    pub volumes_without_target: Vec<String>,
 }
 
 /// A volume that is not reconstructed, or has replicas outside its config. Their servers keep them.

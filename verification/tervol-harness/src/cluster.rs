@@ -2,6 +2,7 @@
 
 pub(crate) mod nbd_export;
 mod replica_export;
+mod resumption;
 
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};

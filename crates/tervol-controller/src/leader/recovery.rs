@@ -81,6 +81,23 @@ impl VolumeView<'_> {
         catch_ups.max_by_key(|(_, complete_lsn)| *complete_lsn).map(|(location, _)| location)
     }
 
+    /// Returns why a server that this leader does not reach may still run. A backup that has lost its primary starts an
+    /// election, so a primary that an online backup has not reported may still be acknowledging writes.
+    fn describe_unproved_absence(&self) -> Option<String> {
+        let get_name = |location: &ReplicaLocation| self.state.get_server_name(location.server_id);
+        if let Some(location) = self.config.iter_locations().find(|location| self.get_server(location).is_unheard()) {
+            return Some(format!("{} may still be connecting to the new leader", get_name(location)));
+        }
+        let primary = self.config.find_primary_location().filter(|primary| self.get_server(primary).is_unreachable)?;
+        let backup = self.iter_voters().find(|voter| self.get_server(voter).is_online())?;
+        Some(format!(
+            "{} still reaches the primary on {}, which may be saving writes; restore that server's link to the \
+             controllers, or stop it",
+            get_name(backup),
+            get_name(primary)
+        ))
+    }
+
     fn check_recovery_need(&self) -> Result<(), String> {
         match self.count_online_voters() {
             voter_count @ 2.. if self.has_current_replica() => {
@@ -184,6 +201,12 @@ impl RecoveryPlanner {
             let result = match server_ids.first() {
                 // An inspection suspends the repairs that a guest may need.
                 _ if let Err(reason) = view.check_recovery_need() => Err(reason),
+                _ if let Some(reason) = view.describe_unproved_absence() => {
+                    if context.now - recovery.progressed_at <= timeouts.unconfirmed_silence {
+                        return Some(context.now + timeouts.report_poll_interval);
+                    }
+                    Err(reason)
+                }
                 None => recovery.build_plan(&view),
                 Some(server_id) if context.now - recovery.progressed_at > timeouts.report => {
                     Err(format!("server {:?} is online but does not report", context.state.get_server_name(*server_id)))

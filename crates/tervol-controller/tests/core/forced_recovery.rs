@@ -36,6 +36,7 @@ fn kill_two_servers(fixture: &mut Fixture) -> [ServerId; 3] {
     let mut servers: Vec<_> = fixture.servers.keys().copied().collect();
     servers.sort_by_key(|server_id| Some(*server_id) != fixture.find_primary());
     servers[..2].iter().rev().for_each(|server_id| fixture.kill_server(*server_id));
+    fixture.suspect_primary(NodeId::Server(servers[2]));
     fixture.run_for(TIMEOUT * 3);
     servers.try_into().unwrap()
 }
@@ -86,7 +87,39 @@ fn state_unknown_loss_after_outage_of_controllers() {
     fixture.replace_leader();
     fixture.restart_server(survivor, |_| ());
     fixture.run_for(TIMEOUT * 10);
+    fixture.suspect_primary(NodeId::Server(survivor));
     assert_eq!(plan_recovery(&mut fixture, survivor).1, WriteLoss::SinceDeparture { unix_milliseconds: None });
+}
+
+#[test]
+fn plan_no_recovery_while_backup_reaches_primary_that_leader_does_not() {
+    let (mut fixture, [primary, backup, survivor]) = Fixture::with_volume(4);
+    [primary, backup].into_iter().for_each(|server_id| fixture.get_server(server_id).is_running = false);
+    fixture.replace_leader();
+    fixture.run_for(TIMEOUT);
+    assert_eq!(fixture.core.read_status(fixture.now).unwrap().get_resumption_plan().unheard_server_count, 2);
+    let reply = fixture.execute(AdminRequest::PlanRecovery { name: "db".into(), server: None });
+    let Ok(AdminReply::Recovery(status)) = reply else { panic!("reply={reply:?}") };
+    fixture.run_for(TIMEOUT * 6);
+    let reader = fixture.core.read_status(fixture.now).unwrap();
+    assert_eq!(reader.get_resumption_plan().unheard_server_count, 0);
+    let outcome = reader.get_recovery_plan(status.plan_id).unwrap().outcome;
+    let Some(RecoveryOutcome::Refused { reason }) = outcome else { panic!("outcome={outcome:?}") };
+    assert!(reason.contains("still reaches the primary"), "reason={reason}");
+
+    fixture.suspect_primary(NodeId::Server(survivor));
+    plan_recovery(&mut fixture, survivor);
+}
+
+#[test]
+fn list_volume_whose_second_replica_has_no_target() {
+    for (server_count, expected) in [(3, &["db"][..]), (4, &[])] {
+        let (mut fixture, [primary, backup, _]) = Fixture::with_volume(server_count);
+        [primary, backup].into_iter().for_each(|server_id| fixture.kill_server(server_id));
+        let plan = fixture.core.read_status(fixture.now).unwrap().get_resumption_plan();
+        assert_eq!(plan.volumes_without_quorum, ["db"]);
+        assert_eq!(plan.volumes_without_target, expected, "server_count={server_count}");
+    }
 }
 
 #[test]

@@ -5,15 +5,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
+use serde::Serialize;
 use tervol_api::{ControllerLock, ReplicaState, ResumptionPlan, WriteLoss, format_server_names};
 
 use super::Client;
 use super::recovery::wait_for_plan;
+use super::server::list_unavailable_volumes;
 use crate::output::{Format, create_spinner, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Covers the registration of the connected servers, and the elections.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(120);
+/// The command names the volumes whose second replica takes longer.
+const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+const PLAN_ID_LENGTH: usize = 12;
 /// Each plan reads a whole replica.
 const CONCURRENT_RECOVERY_COUNT: usize = 16;
 const OUTDATED_PLAN_ADVICE: &str =
@@ -21,9 +26,9 @@ const OUTDATED_PLAN_ADVICE: &str =
 
 #[derive(clap::Args)]
 pub struct ResumeCommand {
-    /// Resume, and accept the losses that the command prints without this option
-    #[arg(long, conflicts_with = "json")]
-    confirm: bool,
+    /// Execute the plan that this command printed, and accept its losses
+    #[arg(long, value_name = "PLAN_ID", conflicts_with = "json", num_args = 0..=1, default_missing_value = "")]
+    confirm: Option<String>,
     /// Only unlock the controllers. Volumes keep waiting for their absent replicas
     #[arg(long, requires = "confirm")]
     controllers_only: bool,
@@ -31,56 +36,135 @@ pub struct ResumeCommand {
     format: Format,
 }
 
+#[derive(Serialize)]
+struct IdentifiedPlan {
+    /// A digest of everything that [`format_plan`] states.
+    plan_id: String,
+    #[serde(flatten)]
+    plan: ResumptionPlan,
+}
+
+impl IdentifiedPlan {
+    fn new(plan: ResumptionPlan) -> Result<Self> {
+        let content = serde_json::to_vec(&ResumptionPlan { registering_server_count: 0, ..plan.clone() })?;
+        Ok(Self { plan_id: blake3::hash(&content).to_hex()[..PLAN_ID_LENGTH].into(), plan })
+    }
+
+    fn is_empty(&self) -> bool {
+        self.plan.lock.is_none() && iter_volume_names(&self.plan).next().is_none()
+    }
+}
+
 impl ResumeCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
-        let plan = client.api.get_resumption_plan().await?;
-        if !self.confirm {
-            return self.format.print_value(&plan, format_plan);
+        let current = IdentifiedPlan::new(fetch_final_plan(client).await?)?;
+        let Some(confirmed_id) = self.confirm else { return self.format.print_value(&current, format_plan) };
+        if confirmed_id != current.plan_id {
+            print_line(format_plan(&current))?;
+            ensure!(
+                current.is_empty(),
+                "--confirm has plan_id={confirmed_id:?}, which is not the ID of the current plan. Nothing has changed: \
+                 read that plan, and confirm it with its ID"
+            );
+            return Ok(());
         }
-        if let Some(ControllerLock { absent_servers, changed_disk_servers, contradicting_servers }) = plan.lock {
+        let plan = current.plan;
+        if let Some(ControllerLock { absent_servers, changed_disk_servers, contradicting_servers }) = plan.lock.clone()
+        {
             client
                 .api
                 .resume_controllers([absent_servers, changed_disk_servers, contradicting_servers].concat())
                 .await?;
             print_line("The controllers are unlocked")?;
         }
-        if self.controllers_only {
-            return Ok(());
-        }
-        let names = resume_waiting_volumes(client, &plan.absent_servers).await?;
-        let planned_names = BTreeSet::from_iter(&plan.volumes_without_quorum);
-        if let Some(name) = names.iter().find(|name| !planned_names.contains(name)) {
-            bail!("volume {name:?} has no quorum either, {OUTDATED_PLAN_ADVICE}");
-        }
-        let recoveries = futures::stream::iter(&names).map(async |name| (name, recover_volume(client, name).await));
-        let mut results = recoveries.buffer_unordered(CONCURRENT_RECOVERY_COUNT);
-        let mut failure_count = 0;
-        while let Some((name, result)) = results.next().await {
-            failure_count += usize::from(result.is_err());
-            print_line(result.unwrap_or_else(|error| format!("{name} stays unavailable: {error:#}")))?;
-        }
-        ensure!(
-            failure_count == 0,
-            "volume_count={failure_count} stay unavailable: start their servers, or run `tervol volume recover` for each"
-        );
-        print_line("No volume waits for an absent server")
+        if self.controllers_only { Ok(()) } else { resume_volumes(client, &plan).await }
     }
 }
 
-/// Returns the names of the volumes that lack a quorum. Locked controllers have checked no disk, so this fails if more than
-/// `absent_servers` turn out to be absent.
-async fn resume_waiting_volumes(client: &Client, absent_servers: &[String]) -> Result<Vec<String>> {
-    let _spinner = create_spinner("Waiting for the elections");
+fn iter_volume_names(plan: &ResumptionPlan) -> impl Iterator<Item = &String> {
+    plan.waiting_volumes.iter().chain(&plan.volumes_without_quorum).chain(&plan.volumes_without_target)
+}
+
+/// Returns once the leader has heard each server, or has declared it lost.
+async fn fetch_final_plan(client: &Client) -> Result<ResumptionPlan> {
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     loop {
         let plan = client.api.get_resumption_plan().await?;
+        let unheard_server_count = plan.unheard_server_count;
+        if unheard_server_count == 0 {
+            return Ok(plan);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the leader still waits for unheard_server_count={unheard_server_count} after timeout={ELECTION_TIMEOUT:?}"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Succeeds only once every volume of `confirmed` serves I/O.
+async fn resume_volumes(client: &Client, confirmed: &ResumptionPlan) -> Result<()> {
+    let remaining = resume_waiting_volumes(client, &confirmed.absent_servers).await?;
+    let planned_names = BTreeSet::from_iter(&confirmed.volumes_without_quorum);
+    if let Some(name) = remaining.volumes_without_quorum.iter().find(|name| !planned_names.contains(name)) {
+        bail!("volume {name:?} has no quorum either, {OUTDATED_PLAN_ADVICE}");
+    }
+    let mut failed_names = BTreeSet::from_iter(&remaining.volumes_without_target);
+    for name in &failed_names {
+        print_line(format_args!("{name} stays unavailable: no server can take its second replica"))?;
+    }
+    // The operator was told that these keep their replicas.
+    let excluded_names = &failed_names | &BTreeSet::from_iter(&confirmed.volumes_without_target);
+    let names = remaining.volumes_without_quorum.iter().filter(|name| !excluded_names.contains(name));
+    let recoveries = futures::stream::iter(names).map(async |name| (name, recover_volume(client, name).await));
+    let mut results = recoveries.buffer_unordered(CONCURRENT_RECOVERY_COUNT);
+    while let Some((name, result)) = results.next().await {
+        failed_names.extend(result.is_err().then_some(name));
+        print_line(result.unwrap_or_else(|error| format!("{name} stays unavailable: {error:#}")))?;
+    }
+    let awaited_names = iter_volume_names(confirmed).filter(|name| !failed_names.contains(name)).collect();
+    let failure_count = failed_names.len() + wait_until_available(client, &awaited_names).await?;
+    ensure!(
+        failure_count == 0,
+        "volume_count={failure_count} stay unavailable: start their servers, or see `tervol status`"
+    );
+    print_line("No volume waits for an absent server")
+}
+
+/// Prints the volumes among `names` that are still unavailable after [`COPY_TIMEOUT`], and returns their number.
+async fn wait_until_available(client: &Client, names: &BTreeSet<&String>) -> Result<usize> {
+    let spinner = create_spinner("Waiting for two in-sync replicas of each volume");
+    let deadline = Instant::now() + COPY_TIMEOUT;
+    let volumes = loop {
+        let mut volumes = list_unavailable_volumes(client, None).await?;
+        volumes.retain(|volume| names.contains(&volume.name));
+        if volumes.is_empty() || Instant::now() >= deadline {
+            break volumes;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    drop(spinner);
+    for volume in &volumes {
+        let end = if volume.rebuilds.is_empty() { "" } else { " until the rebuild of its second replica ends" };
+        print_line(format_args!("{} stays unavailable{end}", volume.name))?;
+    }
+    Ok(volumes.len())
+}
+
+/// Returns the plan that remains once no volume with a quorum waits. Locked controllers have checked no disk, so this fails
+/// if more than `absent_servers` turn out to be absent.
+async fn resume_waiting_volumes(client: &Client, absent_servers: &[String]) -> Result<ResumptionPlan> {
+    let _spinner = create_spinner("Waiting for the elections");
+    let deadline = Instant::now() + ELECTION_TIMEOUT;
+    loop {
+        let plan = fetch_final_plan(client).await?;
         if plan.registering_server_count == 0
             && let Some(server) = plan.absent_servers.iter().find(|server| !absent_servers.contains(server))
         {
             bail!("{server} is offline or runs without its disk, {OUTDATED_PLAN_ADVICE}");
         }
         if plan.waiting_volumes.is_empty() && plan.registering_server_count == 0 {
-            return Ok(plan.volumes_without_quorum);
+            return Ok(plan);
         }
         ensure!(
             Instant::now() < deadline,
@@ -112,7 +196,7 @@ async fn recover_volume(client: &Client, name: &str) -> Result<String> {
     Ok(format!("Recovered {name} from {}{}", plan.server, super::attachment::format_fence_suffix(&volume)))
 }
 
-fn format_plan(plan: &ResumptionPlan) -> String {
+fn format_plan(IdentifiedPlan { plan_id, plan }: &IdentifiedPlan) -> String {
     let mut lines = Vec::from_iter(plan.lock.iter().map(|lock| {
         format!(
             "Lock:\t{lock}\n\tIf they were restored from a copy, resuming UNDOES EVERY CHANGE since then: removed grants, \
@@ -133,6 +217,11 @@ fn format_plan(plan: &ResumptionPlan) -> String {
             "Each continues from its last in-sync replica, if one is online. ALL WRITES that the others saved without it ARE \
              LOST,\n\tand its guest must restart. The others' files stay until `tervol volume discard-replicas`",
         ),
+        (
+            "No target",
+            &plan.volumes_without_target,
+            "No server can take a second replica, so each STAYS UNAVAILABLE, and no recovery is forced. Start or add a server",
+        ),
     ];
     for (label, names, consequence) in sections.into_iter().filter(|(_, names, _)| !names.is_empty()) {
         lines.push(format!("{label}:\t{}\n\t{consequence}", format_server_names(names)));
@@ -141,6 +230,6 @@ fn format_plan(plan: &ResumptionPlan) -> String {
         return "Nothing waits for an absent server".into();
     }
     lines.push("\nNothing has changed yet. If the servers can return, start them instead.".into());
-    lines.push("To continue without them: tervol recovery resume --confirm".into());
+    lines.push(format!("To continue without them: tervol recovery resume --confirm {plan_id}"));
     lines.join("\n")
 }

@@ -4,7 +4,9 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use tervol_api::{Health, RebalanceStatus, ServerDetails, ServerMode, ServerStatus, VolumeQuery, describe_usage};
+use tervol_api::{
+    Health, RebalanceStatus, ServerDetails, ServerMode, ServerStatus, VolumeQuery, VolumeStatus, describe_usage,
+};
 
 use super::Client;
 use crate::output::{Format, create_spinner, format_bytes, format_table, print_line};
@@ -109,11 +111,16 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
     })
 }
 
-async fn check_volumes_available(client: &Client, server: &str) -> Result<()> {
-    let query =
-        VolumeQuery { server: Some(server.into()), health: Some(Health::Unavailable), ..VolumeQuery::default() };
+/// Omits the volumes that only wait for the end of an import.
+pub(super) async fn list_unavailable_volumes(client: &Client, server: Option<String>) -> Result<Vec<VolumeStatus>> {
+    let query = VolumeQuery { server, health: Some(Health::Unavailable), ..VolumeQuery::default() };
     let mut volumes = client.api.search_volumes(query).await?;
     volumes.retain(|volume| !volume.is_incomplete || volume.primary.is_none());
+    Ok(volumes)
+}
+
+async fn check_volumes_available(client: &Client, server: &str) -> Result<()> {
+    let volumes = list_unavailable_volumes(client, Some(server.into())).await?;
     let Some(first_volume) = volumes.first() else { return Ok(()) };
     bail!(
         "unavailable_volume_count={} of its volumes serve no I/O, such as {:?}: `tervol status` names the next command",

@@ -41,7 +41,7 @@ fn resume_without(cluster: &LocalCluster, servers: &[String]) -> Result<()> {
         ensure!(output.contains(&expected) && output.contains("UNDOES EVERY CHANGE"), "output={output:?}");
         Ok(())
     })?;
-    run_line(cluster, "recovery resume --confirm --controllers-only").map(drop)
+    cluster.unlock_controllers()
 }
 
 #[test]
@@ -55,15 +55,12 @@ fn lock_restored_controllers_that_lack_a_grant_removal_and_a_purge() -> Result<(
     cluster.kill_all_nodes()?;
     controllers.iter().try_for_each(|name| cluster.restore_node_data(name))?;
     start_nodes(&cluster, &servers[..4])?;
-    for line in [
-        "volume create other --size 1MiB",
-        "grant add gateway-2 *",
-        "grant list",
-        "volume list",
-        "recovery resume --confirm",
-    ] {
+    for line in ["volume create other --size 1MiB", "grant add gateway-2 *", "grant list", "volume list"] {
         wait_for_refusal(&cluster, line, "newer state")?;
     }
+    wait_until(TIMEOUT, || {
+        cluster.check_refusal(&["recovery", "resume", "--confirm", &cluster.read_resumption_id()?], "newer state")
+    })?;
     let status = String::from_utf8(cluster.create_tervol_command().arg("status").output()?.stdout)?;
     ensure!(status.contains("tervol recovery start"), "status={status:?} names no next command");
     cluster.close();

@@ -87,7 +87,7 @@ fn check_pending_resize(stop_controller: fn(&LocalCluster, &str) -> Result<()>) 
         }
     }
     cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.start_node(name))?;
-    run_line(&cluster, "recovery resume --confirm --controllers-only")?;
+    cluster.unlock_controllers()?;
     wait_until_detached(&cluster, "db")?;
     let later_size_bytes = volume.connect()?.get_size_bytes();
     ensure!(later_size_bytes >= size_bytes, "the volume shrank from size_bytes={size_bytes} to {later_size_bytes}");

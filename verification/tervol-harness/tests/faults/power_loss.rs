@@ -33,7 +33,7 @@ pub fn resume_without_servers(scenario: &Scenario, omitted_servers: &[&str]) -> 
         let mut absent_servers = plan["lock"]["absent_servers"].as_array().into_iter().flatten();
         Ok(absent_servers.all(|name| omitted_servers.iter().any(|omitted| name == omitted)))
     })?;
-    scenario.run_tervol(&["recovery", "resume", "--confirm", "--controllers-only"]).map(drop)
+    scenario.unlock_controllers()
 }
 
 /// Ends the election's wait for the offline member on `server`: removes `server` until a primary is elected.

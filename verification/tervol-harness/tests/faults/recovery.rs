@@ -21,7 +21,7 @@ fn plan_recovery(scenario: &Scenario) -> Result<(String, Value)> {
 /// `recovery resume` must fail with `expected_cause`, and force no recovery.
 fn check_resumption_refused(scenario: &Scenario, expected_cause: &str) -> Result<()> {
     plan_recovery(scenario)?;
-    let output = scenario.create_tervol_command().args(["recovery", "resume", "--confirm"]).output()?;
+    let output = scenario.confirm_resumption(&[])?;
     let expected_line = format!("{VOLUME} stays unavailable: {expected_cause}");
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&expected_line), "{output:?}");
     assert!(scenario.get_status()?.retained_replicas.is_empty());
@@ -43,8 +43,12 @@ fn corrupt_stored_block(scenario: &Scenario, server: &str, block: &[u8]) -> Resu
 
 /// Three servers, so that the lost ones must take part again.
 fn start_scenario() -> Result<Scenario> {
+    start_with_servers(3)
+}
+
+fn start_with_servers(server_count: usize) -> Result<Scenario> {
     let cluster =
-        FaultOptions { server_count: 3, replacement_delay: Duration::from_secs(600), ..FaultOptions::default() };
+        FaultOptions { server_count, replacement_delay: Duration::from_secs(600), ..FaultOptions::default() };
     Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })
 }
 
@@ -125,7 +129,8 @@ fn export_and_discard_retained_replica(scenario: &Scenario, server: &str, offset
 
 #[test]
 fn name_and_discard_damaged_blocks_of_survivor() -> Result<()> {
-    let mut scenario = start_scenario()?;
+    // Without a spare server, `recovery resume` would not inspect the survivor.
+    let mut scenario = start_with_servers(4)?;
     let (survivor, lost_servers) =
         (scenario.backups[0].clone(), [scenario.primary.clone(), scenario.backups[1].clone()]);
     let (extra_offset, mut expected) = (scenario.volume.size_bytes, generate_data(1, MIB));

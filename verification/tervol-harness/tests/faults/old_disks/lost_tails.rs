@@ -138,8 +138,9 @@ fn resume_all_volumes_with_one_command_and_let_absent_servers_return() -> Result
     assert!(plan.contains("ARE LOST") && absent_servers.iter().all(|server| plan.contains(server)), "plan={plan}");
     scenario.check_refusal(&["volume", "list"], "locked")?;
 
-    let output = scenario.run_tervol(&["recovery", "resume", "--confirm"])?;
-    assert!(output.contains(&format!("Recovered {VOLUME} from")), "output={output}");
+    let output = scenario.confirm_resumption(&[])?;
+    let is_recovered = String::from_utf8_lossy(&output.stdout).contains(&format!("Recovered {VOLUME} from"));
+    assert!(output.status.success() && is_recovered, "output={output:?}");
     assert!(scenario.run_tervol(&["recovery", "resume"])?.contains("Nothing waits"));
     absent_servers.iter().try_for_each(|server| scenario.start_node(server))?;
     assert_eq!(scenario.wait_for_health()?.retained_replicas.len(), 2);
@@ -163,9 +164,36 @@ fn force_no_recovery_that_the_plan_has_not_shown() -> Result<()> {
     wait_for_condition("two servers are connected", || {
         Ok(scenario.run_tervol(&["recovery", "status"]).is_ok_and(|output| output.contains("2 connected")))
     })?;
-    scenario.check_refusal(&["recovery", "resume", "--confirm"], "which the plan did not show")?;
+    let output = scenario.confirm_resumption(&[])?;
+    let is_refused = String::from_utf8_lossy(&output.stderr).contains("which the plan did not show");
+    assert!(!output.status.success() && is_refused, "output={output:?}");
     assert!(scenario.get_status()?.retained_replicas.is_empty());
     assert!(scenario.run_tervol(&["recovery", "resume"])?.contains("ARE LOST"));
+    Ok(())
+}
+
+#[test]
+fn confirm_only_the_plan_that_was_read_and_fail_for_unavailable_volume() -> Result<()> {
+    let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    scenario.wait_for_health()?;
+    let healthy_plan_id = scenario.read_resumption_id()?;
+    scenario.list_node_names("controller")?.iter().try_for_each(|name| scenario.kill_node(name))?;
+    scenario.kill_all_nodes()?;
+    start_nodes(&scenario, "controller")?;
+    scenario.start_node(&scenario.backups[0])?;
+    wait_for_condition("one server is connected", || {
+        Ok(scenario.run_tervol(&["recovery", "status"]).is_ok_and(|output| output.contains("1 connected")))
+    })?;
+    for arguments in [&["--confirm", &healthy_plan_id][..], &["--confirm"], &["--confirm", "--controllers-only"]] {
+        scenario.check_refusal(&[&["recovery", "resume"], arguments].concat(), "not the ID of the current plan")?;
+    }
+    scenario.check_refusal(&["volume", "list"], "locked")?;
+
+    let output = scenario.confirm_resumption(&[])?;
+    let expected_line = format!("{VOLUME} stays unavailable: no server can take its second replica");
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&expected_line), "{output:?}");
+    assert!(scenario.get_status()?.retained_replicas.is_empty());
     Ok(())
 }
 
