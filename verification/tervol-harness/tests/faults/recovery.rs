@@ -47,8 +47,7 @@ fn start_scenario() -> Result<Scenario> {
 }
 
 fn start_with_servers(server_count: usize) -> Result<Scenario> {
-    let cluster =
-        FaultOptions { server_count, replacement_delay: Duration::from_secs(600), ..FaultOptions::default() };
+    let cluster = FaultOptions { server_count, replacement_delay: Duration::from_secs(600), ..FaultOptions::default() };
     Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })
 }
 
