@@ -1,6 +1,6 @@
 //! When injected faults have hit each page of one shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ pub(crate) struct DamageLog {
     /// The last damage by file and page index.
     damage_times: BTreeMap<(FileName, u64), Duration>,
     read_error_times: BTreeMap<FileName, Duration>,
+    /// The pages that have lost a write of the bytes which the volatile cache already had. No proof can detect that.
+    hidden_pages: BTreeSet<(FileName, u64)>,
 }
 
 fn get_pages(bytes: Range<u64>) -> Range<u64> {
@@ -23,12 +25,23 @@ impl DamageLog {
         self.damage_times.extend(get_pages(bytes).map(|page| ((file, page), now)));
     }
 
+    pub fn record_hidden_damage(&mut self, file: FileName, bytes: Range<u64>) {
+        self.hidden_pages.extend(get_pages(bytes).map(|page| (file, page)));
+    }
+
+    pub fn remove_hidden_damage(&mut self, file: FileName, replaced_bytes: Range<u64>) {
+        let pages = get_pages(replaced_bytes);
+        self.hidden_pages.retain(|(other, page)| *other != file || !pages.contains(page));
+    }
+
     pub fn record_read_error(&mut self, now: Duration, file: FileName) {
         self.read_error_times.insert(file, now);
     }
 
     pub fn has_byte_damage(&self, since: Duration, file: FileName, bytes: Range<u64>) -> bool {
-        get_pages(bytes).any(|page| self.damage_times.get(&(file, page)) >= Some(&since))
+        get_pages(bytes)
+            .map(|page| (file, page))
+            .any(|key| self.damage_times.get(&key) >= Some(&since) || self.hidden_pages.contains(&key))
     }
 
     pub fn has_file_damage(&self, since: Duration, is_selected: impl Fn(FileName) -> bool) -> bool {
@@ -37,5 +50,20 @@ impl DamageLog {
 
     pub fn has_read_error(&self, since: Duration, is_selected: impl Fn(FileName) -> bool) -> bool {
         self.read_error_times.iter().any(|(file, time)| *time >= since && is_selected(*file))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_hidden_damage_at_any_time_until_its_page_is_replaced() {
+        let (mut log, page_bytes) = (DamageLog::default(), PAGE_SIZE as u64);
+        log.record_hidden_damage(FileName::Wal, 0..2 * page_bytes);
+        log.remove_hidden_damage(FileName::Wal, page_bytes..u64::MAX);
+        let has_damage =
+            |page| log.has_byte_damage(Duration::MAX, FileName::Wal, page * page_bytes..page * page_bytes + 1);
+        assert_eq!([0, 1].map(has_damage), [true, false]);
     }
 }

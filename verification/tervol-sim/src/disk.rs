@@ -49,6 +49,8 @@ struct WalWrite {
     request_id: u64,
     entries: Vec<(ReplicaId, WalEntry)>,
     is_flushed: bool,
+    /// The write has failed at this offset for lack of space. Its repetition takes its turn.
+    failed_offset: Option<u64>,
 }
 
 /// The store sets high bits in the ID of a replica's files and WAL entries while its predecessor still uses that ID.
@@ -172,12 +174,16 @@ impl SimulatedDisk {
                 }
             }
             // Of a wrapped batch, the second part takes the first one's turn.
-            match self.wal_writes.iter_mut().find(|write| write.request_id == u64::MAX).filter(|_| *offset == 0) {
-                Some(write) => (write.request_id, write.entries) = (request_id, entries),
+            let is_continued = |write: &&mut WalWrite| match write.failed_offset {
+                Some(failed_offset) => failed_offset == *offset,
+                None => write.request_id == u64::MAX && *offset == 0,
+            };
+            match self.wal_writes.iter_mut().find(is_continued) {
+                Some(write) => *write = WalWrite { request_id, entries, is_flushed: false, failed_offset: None },
                 None => {
                     let is_wrapped = self.wrapped_part.as_ref().is_some_and(|part| part.as_ptr() == data.as_ptr());
                     let request_id = if is_wrapped { u64::MAX } else { request_id };
-                    self.wal_writes.push_back(WalWrite { request_id, entries, is_flushed: false });
+                    self.wal_writes.push_back(WalWrite { request_id, entries, is_flushed: false, failed_offset: None });
                 }
             }
         }
@@ -239,6 +245,7 @@ impl SimulatedDisk {
             DiskOperation::Write { file: file @ FileName::Manifest { .. }, .. } => Some(file),
             _ => None,
         };
+        let is_redundant = self.write_fault.is_some() && self.is_already_cached(&request);
         if let Some(ranges) =
             self.write_fault.as_mut().and_then(|fault| fault.execute_request(&mut self.content, &request))
         {
@@ -246,6 +253,9 @@ impl SimulatedDisk {
             for DamagedRange { file, byte_range } in ranges.iter().filter(|range| range.file.get_replica_id().is_some())
             {
                 self.flipped_offsets.extend(byte_range.clone().step_by(PAGE_SIZE).map(|offset| (*file, offset)));
+            }
+            if let Some(DamagedRange { file, byte_range }) = ranges.first().filter(|_| is_redundant) {
+                self.damage_log.record_hidden_damage(*file, byte_range.clone());
             }
             self.new_damage.extend(ranges);
             self.stale_manifests.extend(written_manifest);
@@ -260,6 +270,9 @@ impl SimulatedDisk {
         };
         self.flipped_offsets
             .retain(|(file, offset)| Some(*file) != request.operation.get_file() || !replaced_bytes.contains(offset));
+        if let Some(file) = request.operation.get_file() {
+            self.damage_log.remove_hidden_damage(file, replaced_bytes.clone());
+        }
         self.stale_manifests.retain(|file| Some(*file) != written_manifest);
         if self.stale_manifests.len() == 2
             && let DiskOperation::Write { file, .. } | DiskOperation::PunchHole { file, .. } = request.operation
@@ -272,8 +285,18 @@ impl SimulatedDisk {
         let completion = self.content.execute(request);
         if let Ok(DiskOutput::Done) = completion.result {
             self.record_completed_write(id);
+        } else if let Some(write) = self.wal_writes.iter_mut().find(|write| write.request_id == id) {
+            write.failed_offset = Some(replaced_bytes.start);
         }
         completion
+    }
+
+    /// Returns whether `request` writes the bytes that a read already returns.
+    fn is_already_cached(&mut self, request: &DiskRequest) -> bool {
+        let DiskOperation::Write { file, offset, ref data, .. } = request.operation else { return false };
+        let operation = DiskOperation::Read { file, offset, length: data.len() };
+        let completion = self.content.execute(DiskRequest { id: request.id, operation });
+        matches!(completion.result, Ok(DiskOutput::Data(cached)) if cached == *data)
     }
 
     fn record_completed_write(&mut self, request_id: u64) {

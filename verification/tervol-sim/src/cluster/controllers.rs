@@ -289,10 +289,18 @@ impl Simulation {
         self.controllers.is_unlocked = leader.find_authority_report().is_some();
         if !self.controllers.is_unlocked && self.controllers.is_resumed_by_operator {
             let lock = self.find_controller_recovery().and_then(|status| status.lock);
-            commands.extend(lock.and_then(|lock| self.plan_resumption(&lock.changed_disk_servers)));
+            commands.extend(lock.and_then(|lock| self.plan_resumption(&self.list_omitted_witnesses(lock))));
         }
         self.propose_commands(commands);
         self.send_outputs(Address::Controller, outputs);
         Some(deadline.map_or(leader_deadline, |deadline| leader_deadline.min(deadline)))
+    }
+
+    /// Three or more witnesses must unlock the controllers without one of them, so the operator omits a destroyed one only from fewer.
+    fn list_omitted_witnesses(&self, mut lock: tervol_api::ControllerLock) -> Vec<String> {
+        let needs_all = self.get_cluster_state().collect_witness_ids().len() < tervol_protocol::REPLICA_COUNT;
+        let destroyed = (0..self.servers.len()).filter(|server| needs_all && self.servers[*server].is_destroyed);
+        lock.changed_disk_servers.extend(destroyed.map(|server| Address::Server(server).to_string()));
+        lock.changed_disk_servers
     }
 }

@@ -271,7 +271,9 @@ impl Simulation {
                             || open_audit()
                                 .is_ok_and(|mut audit| audit.can_read_versions_after(replica_id, *block, lsn))
                     });
-                    let proof_time = if is_trusted { Duration::ZERO } else { proof_time };
+                    // That checkpoint may also refer to a damaged version which the session has replaced unread.
+                    let is_replaced = is_checkpoint_stale && history.received_blocks.contains(block);
+                    let proof_time = if is_trusted || is_replaced { Duration::ZERO } else { proof_time };
                     let is_hit = |dependency| history.is_hit_after_proof(&disk.damage_log, proof_time, dependency);
                     if !dependencies.iter().any(is_hit) {
                         return Err(Difference::Detected(format!(
