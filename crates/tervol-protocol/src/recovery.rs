@@ -36,6 +36,9 @@ pub struct InspectionReport {
     /// The replica holds every write through this LSN: its last record, or in the middle of a rebuild its lowest watermark.
     #[n(9)]
     pub complete_lsn: crate::Lsn,
+    /// The snapshots whose creation the replica has logged, but does not know to be committed.
+    #[cbor(n(10), default, skip_if = "Vec::is_empty")]
+    pub uncommitted_snapshot_ids: Vec<crate::SnapshotId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tervol_protocol::{
     BLOCKS_PER_REGION, ConfigVersion, ControlRequest, Damage, InspectionReport, Lsn, MAX_DAMAGED_RANGE_COUNT,
-    REGION_BYTES, SnapshotRef, Timestamp,
+    REGION_BYTES, SnapshotId, SnapshotRef, Timestamp,
 };
 
 use crate::local_state::LocalState;
@@ -50,6 +50,12 @@ fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotRef> {
         .collect()
 }
 
+fn list_uncommitted_snapshots(local: &LocalState) -> Vec<SnapshotId> {
+    let catalog = local.log.compute_state(local.log.get_last_lsn()).catalog;
+    let snapshots = catalog.iter_named_snapshots().filter(|snapshot| snapshot.lsn > local.log.get_commit_lsn());
+    snapshots.map(|snapshot| snapshot.id.get_content_id()).collect()
+}
+
 impl Inspection {
     /// Starts the inspection `id` unless it or a later one exists, and reports its state.
     ///
@@ -90,6 +96,7 @@ impl Inspection {
             is_complete: local.coverage.is_complete,
             is_suspect: local.header.is_suspect,
             complete_lsn: compute_complete_lsn(local),
+            uncommitted_snapshot_ids: list_uncommitted_snapshots(local),
             completed_bytes: inspection.region_count * REGION_BYTES,
             total_bytes: context.io.count_allocated_regions().max(inspection.region_count) * REGION_BYTES,
             damage: is_finished.then(|| Damage {

@@ -1,12 +1,13 @@
 //! The state of a replica that both roles use.
 
+mod forced_recovery;
 mod held_regions;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};
 
+use crate::Context;
 use crate::log::Log;
-use crate::{Context, Job, JobTag};
 
 /// The state that outlives a change of role.
 pub(crate) struct LocalState {
@@ -29,7 +30,7 @@ pub(crate) struct LocalState {
 
 impl LocalState {
     pub fn can_vote(&self) -> bool {
-        self.coverage.is_complete && !self.header.is_suspect
+        (self.coverage.is_complete || self.is_accepted_survivor()) && !self.header.is_suspect
     }
 
     pub fn get_lineage_id(&self) -> tervol_protocol::LineageId {
@@ -56,20 +57,6 @@ impl LocalState {
         if !self.header.is_suspect {
             self.header.is_suspect = true;
             self.log.write_header(context, &self.header);
-        }
-    }
-
-    /// Restores the vote of the survivor of a forced recovery, because the operator has accepted whatever it lacks.
-    /// The caller then seals the config's epoch, which writes the header.
-    pub fn accept_recovery(&mut self, context: &mut Context) {
-        let is_voter = self.config.find_member(self.replica_id).is_some_and(|member| member.has_vote);
-        let Some(recovery) = self.config.recovery.as_ref().filter(|_| is_voter) else { return };
-        self.header.is_suspect &= self.header.sealed_epoch >= recovery.epoch;
-        if !self.coverage.is_complete && self.log.get_position(self.log.get_last_lsn()) == recovery.position {
-            self.coverage = Coverage { session: self.coverage.session, ..Coverage::new_complete() };
-            self.is_quarantined = false;
-            context.io.set_coverage(self.coverage.clone());
-            context.io.start_job(JobTag::RepairCheckpoint, Job::Checkpoint);
         }
     }
 }

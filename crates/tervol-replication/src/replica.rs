@@ -127,7 +127,7 @@ impl Replica {
     }
 
     fn apply_config(&mut self, context: &mut Context) {
-        self.local.accept_recovery(context);
+        self.local.accept_recovery();
         let LocalState { header, config, log, .. } = &mut self.local;
         let has_reported_ranges =
             header.unreported_regions.remove_ranges(|range| config.held_regions.covers_range(range));

@@ -52,7 +52,11 @@ impl SnapshotReads {
             *attempt = tag.attempt.max(*attempt);
             return;
         }
+        let is_base_damaged =
+            matches!(operation, Operation::GetChanges { base_id, .. } if local.is_snapshot_damaged(base_id));
         let is_available = (is_readable || has_intact_snapshot(local, snapshot_id))
+            && !local.is_snapshot_damaged(snapshot_id)
+            && !is_base_damaged
             && local.config.readers.contains(&gateway.gateway_id)
             && local.config.find_member(local.replica_id).is_some()
             && self.attempts.len() < MAX_STREAM_REQUESTS

@@ -42,6 +42,7 @@ impl SnapshotConfirmations {
 /// After a restart, the disk may be ahead of the applied LSN. Only a snapshot's own deletion frees versions that it reads.
 pub(crate) fn has_intact_snapshot(local: &LocalState, id: SnapshotId) -> bool {
     local.can_vote()
+        && !local.is_snapshot_damaged(id)
         && local.log.iter_unapplied().all(|record| record.body != RecordBody::DeleteSnapshot { id: id.into() })
 }
 

@@ -332,7 +332,7 @@ impl PlannedRecovery {
         };
         let config = view.config;
         let server = view.state.get_server_name(survivor.server_id).to_owned();
-        let damage = report.damage.clone().unwrap_or_default();
+        let damage = view.record.collect_damage(report);
         let write_loss = if !report.is_complete {
             WriteLoss::Arbitrary
         } else if view.has_current_replica() {

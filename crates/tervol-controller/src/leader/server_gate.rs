@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tervol_protocol::{
     ClusterId, ControlCommand, ControlRequest, Heartbeat, Holdings, Message, NetworkOutput, NodeId, Registration,
-    ServerId, Timestamp,
+    Revocation, ServerId, Timestamp,
 };
 
 use super::lock::Lock;
@@ -157,8 +157,9 @@ impl ServerGate {
                 Some(request)
             }
             _ if self.refused_servers.contains_key(&server_id) => None,
-            ControlRequest::Inventory(inventory) => {
+            ControlRequest::Inventory(mut inventory) => {
                 if state.is_inventory_required(server_id) {
+                    propose_missing_revocations(state, outbox, std::mem::take(&mut inventory.revocations));
                     outbox.propose(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
                 }
                 None
@@ -283,7 +284,25 @@ impl ServerGate {
         let revisions =
             holdings.map(|holdings| holdings.revision).chain(surviving_state.map(ClusterState::get_revision));
         let generation = revisions.max().unwrap_or_default().compute_next_generation();
-        Ok(RecoveryCommand::Start { cluster_id, generation, server_count })
+        let proved_state =
+            surviving_state.filter(|other| state.has_corrected_transitions() && self.is_state_current(other));
+        let proved_revision = proved_state.map(ClusterState::get_revision);
+        Ok(RecoveryCommand::Start { cluster_id, generation, server_count, proved_revision })
+    }
+
+    /// Returns whether the refused servers prove that `surviving_state` has every acknowledged change.
+    fn is_state_current(&self, surviving_state: &ClusterState) -> bool {
+        let mut lock = Lock::new(surviving_state, Timestamp::default());
+        for (&server_id, holdings) in &self.refused_servers {
+            if is_foreign(surviving_state, holdings) {
+                continue;
+            }
+            match surviving_state.is_behind_server(server_id, holdings) {
+                true => lock.record_contradiction(server_id),
+                false => lock.record_proof(server_id),
+            }
+        }
+        lock.is_state_proved(Timestamp::default())
     }
 
     pub(crate) fn build_resume_command(
@@ -307,6 +326,16 @@ impl ServerGate {
             required_server_count: state.find_required_server_count(),
             missing_servers: state.iter_missing_servers().cloned().collect(),
             unclaimed_volumes: state.list_unclaimed_volumes(),
+        }
+    }
+}
+
+/// They precede the server's inventory, so revoked credentials never reach a reconstructed volume.
+fn propose_missing_revocations(state: &ClusterState, outbox: &mut Outbox, revocations: Vec<Revocation>) {
+    let min_serials = BTreeMap::from_iter(state.iter_revocations().map(|known| (&known.holder, known.min_serial)));
+    for Revocation { holder, min_serial, .. } in revocations {
+        if min_serials.get(&holder) < Some(&min_serial) {
+            outbox.propose(Command::RevokeCredentials { holder, min_serial });
         }
     }
 }

@@ -252,6 +252,13 @@ pub(super) fn send_snapshot_list(
     name: &str,
 ) {
     let record = state.find_volume(name).filter(|_| state.is_granted(gateway_id, name));
+    // An empty listing would end the gateway's readers, whose grant or volume a controller recovery has yet to restore.
+    if record.is_none()
+        && (state.is_recovery_open() && !state.is_granted(gateway_id, name)
+            || state.is_granted(gateway_id, name) && state.validate_unreserved_name(name).is_err())
+    {
+        return;
+    }
     if let Some(record) = record.filter(|record| !record.config.readers.contains(&gateway_id)) {
         outbox.propose(Command::AddReader { volume_id: record.config.volume_id, gateway_id });
     }

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    DivergenceResolution, Epoch, HeldRange, HeldRegions, HoldCause, LineageId, REGION_BYTES, ReplicaId, ServerId,
-    VolumeId,
+    ClusterVersion, DivergenceResolution, Epoch, HeldRange, HeldRegions, HoldCause, LineageId, REGION_BYTES, ReplicaId,
+    ServerId, VolumeId,
 };
 
 use super::{ClusterState, Transaction, VolumeRecord};
@@ -87,6 +87,15 @@ impl ClusterState {
         }
         related_ids.retain(|id| *id != volume_id && self.volumes.contains_key(id));
         related_ids
+    }
+
+    /// For the leader only. Before [`ClusterVersion::CORRECTED_TRANSITIONS`], a snapshot keeps its `content_id` although
+    /// the resolution may change its content.
+    pub(crate) fn validate_resolution(&self, record: &VolumeRecord) -> Result<(), ApiError> {
+        if record.registry.snapshots.is_empty() {
+            return Ok(());
+        }
+        self.require_version(ClusterVersion::CORRECTED_TRANSITIONS, "resolutions of volumes with snapshots")
     }
 
     pub(crate) fn describe_replica(&self, record: &VolumeRecord, replica_id: ReplicaId) -> String {
@@ -170,6 +179,22 @@ impl Transaction<'_> {
             detail,
         );
         self.publish_volume(record)
+    }
+
+    /// A backup may have copied a divergent region from any replica before it was held. So the snapshots count as changed
+    /// whenever such a region becomes readable again.
+    pub(super) fn renew_resolved_snapshots(&mut self, record: &mut VolumeRecord) {
+        let config = &record.config;
+        let is_still_held = |range: &HeldRange| {
+            config.held_regions.iter_divergent_ranges().any(|held| held.contains_regions(&range.regions))
+        };
+        let has_changed = self.state.volumes.get(&config.volume_id).is_some_and(|previous| {
+            config.resolution.is_some() && config.resolution != previous.config.resolution
+                || !previous.config.held_regions.iter_divergent_ranges().all(is_still_held)
+        });
+        if has_changed && self.state.has_corrected_transitions() {
+            self.renew_content_ids(record);
+        }
     }
 
     /// Releases the divergent regions once no rejected member or former member remains. If no member has the chosen

@@ -10,6 +10,7 @@ mod migration;
 mod names;
 mod resolution;
 mod survivor;
+mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,6 +40,9 @@ pub enum RecoveryCommand {
         generation: u64,
         #[n(2)]
         server_count: usize,
+        /// That of the imported state, if the witnesses prove that it has every acknowledged change.
+        #[n(3)]
+        proved_revision: Option<Revision>,
     },
     /// A server has seen the generation that is being started.
     #[n(3)]
@@ -121,6 +125,9 @@ pub(super) struct Reconstruction {
     /// No volume is proved to have had one of these names last, so none gets it when it is reconstructed.
     #[n(13)]
     contested_names: BTreeSet<String>,
+    /// See [`RecoveryCommand::Start`].
+    #[n(14)]
+    proved_revision: Option<Revision>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -131,6 +138,9 @@ struct ResolvedVolume {
     /// The replicas of its first config.
     #[n(1)]
     claimed_ids: Vec<ReplicaId>,
+    /// The members, learners and retained replicas of its last config before the recovery, if that is known.
+    #[n(2)]
+    configured_ids: Option<Vec<ReplicaId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -258,14 +268,17 @@ impl ClusterState {
         let evidence = self.collect_evidence(volume_id);
         let name = evidence.find_name().filter(|_| !self.is_collecting_inventories());
         let name = name.ok_or(ApiError::UnknownUnclaimedVolume { volume_id })?;
-        let has_diverged = |history: &History| {
-            let mut entries = evidence.replicas.iter().map(|replica| &replica.entry);
-            entries.any(|entry| {
-                entry.last_position > history.last_position || self.reconstruction.may_have_other_writes(history, entry)
-            })
+        let may_lack_content = self.volumes.get(&volume_id).is_some_and(|VolumeRecord { config, .. }| {
+            config.held_regions.has_divergence()
+                || config.retained_replicas.iter().any(|replica| replica.requires_discard)
+        });
+        let has_diverged = |resolved: &ResolvedVolume| {
+            let entries = evidence.replicas.iter().map(|replica| &replica.entry);
+            let mut entries = entries.filter(|entry| entry.last_position.lsn.0 > 0);
+            entries.any(|entry| may_lack_content || !self.reconstruction.is_obsolete(resolved, entry))
         };
         let state = match self.reconstruction.resolved_volumes.get(&volume_id) {
-            Some(resolved) if has_diverged(&resolved.history) => UnclaimedState::Diverged,
+            Some(resolved) if has_diverged(resolved) => UnclaimedState::Diverged,
             Some(_) => UnclaimedState::Obsolete,
             None if evidence.replicas.is_empty() => UnclaimedState::Missing,
             None => UnclaimedState::Unconfirmed,
@@ -296,8 +309,8 @@ impl Transaction<'_> {
         match command {
             RecoveryCommand::ImportSettings(settings) => self.import_settings(settings),
             RecoveryCommand::ImportVolumes(records) => self.import_volumes(records),
-            RecoveryCommand::Start { cluster_id, generation, server_count } => {
-                self.start_reconstruction(*cluster_id, *generation, *server_count)
+            RecoveryCommand::Start { cluster_id, generation, server_count, proved_revision } => {
+                self.start_reconstruction(*cluster_id, *generation, *server_count, *proved_revision)
             }
             RecoveryCommand::RaiseGeneration { generation } => self.raise_generation(*generation),
             RecoveryCommand::RecordInventory { server_id, inventory } => self.record_inventory(*server_id, inventory),
@@ -328,11 +341,18 @@ impl Transaction<'_> {
         self.reconstruct_volume(volume_id, replica_id, &self.state.collect_name_claims())
     }
 
-    fn start_reconstruction(&mut self, cluster_id: ClusterId, generation: u64, server_count: usize) -> Option<()> {
+    fn start_reconstruction(
+        &mut self,
+        cluster_id: ClusterId,
+        generation: u64,
+        server_count: usize,
+        proved_revision: Option<Revision>,
+    ) -> Option<()> {
         self.state.validate_recovery_start().ok()?;
         (2..=MAX_GENERATION).contains(&generation).then_some(())?;
         if !self.state.is_collecting_inventories() {
             self.state.cluster_id = Some(cluster_id);
+            self.state.reconstruction.proved_revision = proved_revision;
             self.state.witnesses =
                 Witnesses { revision: Revision::from_generation(generation), ..Witnesses::default() };
         }

@@ -8,8 +8,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    CloneOrigin, GatewayId, Lsn, MAX_INTERVAL_COUNT, MAX_SNAPSHOT_COUNT, Revision, SnapshotAction, SnapshotId,
-    SnapshotOperation, SnapshotReport, VolumeId,
+    CloneOrigin, Damage, GatewayId, InspectionReport, Lsn, MAX_INTERVAL_COUNT, MAX_SNAPSHOT_COUNT, Position, Revision,
+    SnapshotAction, SnapshotId, SnapshotOperation, SnapshotReport, VolumeId,
 };
 
 use super::retention::Retention;
@@ -156,6 +156,26 @@ impl VolumeRecord {
             return Err(ApiError::TooManyRollbacks { volume, interval_limit: MAX_INTERVAL_COUNT });
         }
         Ok(())
+    }
+
+    /// Returns whether a primary may have replaced the uncommitted records of a log that ends at `position`. It then has
+    /// taken their snapshots again, under the same IDs, but before or after other writes.
+    pub(super) fn may_have_replaced_records(&self, position: Position) -> bool {
+        position.epoch.0 + u64::from(self.config.primary.is_none()) < self.config.epoch.0
+    }
+
+    /// Returns what a forced recovery from the inspected replica must discard: its damage, and each snapshot that may differ
+    /// from the registered one.
+    pub(crate) fn collect_damage(&self, report: &InspectionReport) -> Damage {
+        let mut damage = report.damage.clone().unwrap_or_default();
+        for snapshot in self.registry.snapshots.iter().filter(|_| self.may_have_replaced_records(report.position)) {
+            if report.uncommitted_snapshot_ids.contains(&snapshot.id)
+                && !damage.snapshot_ids.contains(&snapshot.id.into())
+            {
+                damage.snapshot_ids.push(snapshot.id.into());
+            }
+        }
+        damage
     }
 
     /// Returns the origin of a clone that has had no primary yet. Its replicas may still have to copy from it.
@@ -313,6 +333,14 @@ impl Transaction<'_> {
         record.set_snapshot_operation(Revision(self.allocate_id()), SnapshotAction::Synchronize);
     }
 
+    /// Keeps backups and streams from taking the snapshots of `record` for the base that they have copied.
+    pub(super) fn renew_content_ids(&mut self, record: &mut VolumeRecord) {
+        for snapshot in &mut record.registry.snapshots {
+            let unused_id = SnapshotId(self.allocate_id());
+            snapshot.content_id = self.state.derive_content_id(unused_id);
+        }
+    }
+
     /// Hides the new snapshot `id`, and starts the second operation of `command`. Fails if either snapshot is missing.
     fn start_retained_rollback(
         &mut self,
@@ -360,7 +388,10 @@ impl Transaction<'_> {
         let command = registry.pending.take();
         let previous = std::mem::take(&mut registry.snapshots);
         for saved in &report.snapshots {
-            let known = previous.iter().find(|snapshot| snapshot.id == saved.id).cloned();
+            // A snapshot at another LSN is of another history, and has other content.
+            let has_lsn =
+                |snapshot: &&SnapshotRecord| snapshot.lsn == saved.lsn || !self.state.has_corrected_transitions();
+            let known = previous.iter().find(|snapshot| snapshot.id == saved.id).filter(has_lsn).cloned();
             registry.snapshots.push(known.unwrap_or_else(|| {
                 let creation = command.as_ref().filter(|_| action == SnapshotAction::Create(saved.id));
                 // Forced recovery from a stale replica revives the snapshots that were deleted since.

@@ -186,6 +186,7 @@ impl Transaction<'_> {
     pub(super) fn publish_volume(&mut self, mut record: VolumeRecord) -> Option<()> {
         self.resolve_handoff(&mut record);
         self.finish_resolution(&mut record);
+        self.renew_resolved_snapshots(&mut record);
         let volume_id = record.config.volume_id;
         let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
         record.config.revision = Revision(self.allocate_id());

@@ -4,6 +4,7 @@ mod absent_members;
 mod histories;
 mod names;
 mod restored_controllers;
+mod restored_state;
 mod unresolved_volumes;
 
 use tervol_api::{RetentionSettings, UnclaimedState};
@@ -13,6 +14,13 @@ use tervol_protocol::*;
 use crate::fixture::*;
 
 const GENERATION: u64 = 2;
+
+/// Empty controllers start at the newest version.
+const FINALIZATION: Command = Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS };
+
+fn build_start(server_count: usize) -> RecoveryCommand {
+    RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count, proved_revision: None }
+}
 
 /// A complete replica whose whole log is applied.
 fn build_entry(epoch: u64, lsn: u64) -> InventoryEntry {
@@ -52,10 +60,10 @@ fn recover_with_imports(entries: &[InventoryEntry], imports: Vec<RecoveryCommand
 }
 
 fn recover_fixture(mut fixture: Fixture, entries: &[InventoryEntry], imports: Vec<RecoveryCommand>) -> Fixture {
+    fixture.commit(FINALIZATION);
     fixture.is_seal_automatic = false;
     fixture.sent.clear();
-    let start =
-        RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count: entries.len() };
+    let start = build_start(entries.len());
     let mut commands = Vec::from_iter(imports.into_iter().chain([start]).map(Command::Recover));
     for (((&server_id, server), entry), id) in fixture.servers.iter().zip(entries).zip(10..) {
         let boot_id = BootId(2);
@@ -65,7 +73,7 @@ fn recover_fixture(mut fixture: Fixture, entries: &[InventoryEntry], imports: Ve
             previous_wal_positions: Default::default(),
         });
         let replicas = vec![InventoryEntry { replica_id: ReplicaId(id), ..entry.clone() }];
-        let inventory = Inventory { boot_id, generation: GENERATION, replicas };
+        let inventory = Inventory { boot_id, generation: GENERATION, replicas, revocations: Vec::new() };
         commands.push(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
     commands.iter().for_each(|command| fixture.core.apply(fixture.now, command));
@@ -93,7 +101,7 @@ fn admit_only_equal_logs_and_leave_out_dropped_lineage() {
     let replica_ids: Vec<_> = config.iter_locations().map(|location| location.replica_id.0).collect();
     assert_eq!((replica_ids, config.members.len()), (vec![11, 10], 1));
     assert_eq!(config.epoch, Epoch(4).with_generation(GENERATION));
-    assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Obsolete]);
+    assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Diverged]);
 }
 
 #[test]
@@ -247,7 +255,7 @@ fn reuse_no_volume_id_after_a_restore() {
 fn measure_reconstruction_at_fleet_size() {
     let (server_count, volume_count) = (2400, 40_000);
     let mut fixture = Fixture::new(server_count);
-    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count };
+    let start = build_start(server_count);
     fixture.commit(Command::Recover(start));
     let mut longest_duration = std::time::Duration::ZERO;
     for (index, &server_id) in fixture.servers.keys().enumerate() {
@@ -258,7 +266,7 @@ fn measure_reconstruction_at_fleet_size() {
             ..add_default_members(&build_entry(1, 5), id / 3 * 3..id / 3 * 3 + 3)
         };
         let replicas = (index as u64..3 * volume_count).step_by(server_count).map(build_replica).collect();
-        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas };
+        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas, revocations: Vec::new() };
         let start_time = std::time::Instant::now();
         fixture.core.apply(fixture.now, &Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
         longest_duration = longest_duration.max(start_time.elapsed());

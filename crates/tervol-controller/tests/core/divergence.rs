@@ -1,8 +1,8 @@
 use tervol_api::{ApiError, CloneRequest, ServerMode, VerifyResult};
 use tervol_controller::{AdminReply, AdminRequest, SnapshotCommandKind, VolumeUpdate};
 use tervol_protocol::{
-    ControlRequest, Digest, HeldRange, HeldRegions, HoldCause, Lsn, REGION_BYTES, ServerId, SessionEndReason,
-    VerifyOutcome, VerifyReport,
+    ClusterVersion, ControlRequest, Digest, HeldRange, HeldRegions, HoldCause, Lsn, REGION_BYTES, ServerId,
+    SessionEndReason, VerifyOutcome, VerifyReport,
 };
 
 use crate::fixture::*;
@@ -116,4 +116,19 @@ fn name_divergence_in_refusal_of_clone() {
         matches!(&result, Err(ApiError::PlacementImpossible { reason, .. }) if reason.contains("differ")),
         "{result:?}"
     );
+}
+
+#[test]
+fn renew_content_id_of_snapshot_at_resolution() {
+    let (mut fixture, members) = Fixture::with_volume(3);
+    crate::retention::change_snapshots(&mut fixture, SnapshotCommandKind::Create, "base").unwrap();
+    let get_content_id =
+        |fixture: &Fixture| fixture.core.get_state().find_volume("db").unwrap().registry.snapshots[0].content_id;
+    let first_id = get_content_id(&fixture);
+    report_divergence(&mut fixture, members, 0);
+    assert!(matches!(resolve_divergence(&mut fixture, members[1]), Err(ApiError::ClusterVersionTooLow { .. })));
+    fixture.commit(tervol_controller::Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
+    assert_eq!(get_content_id(&fixture), first_id);
+    resolve_divergence(&mut fixture, members[1]).unwrap();
+    assert_ne!(get_content_id(&fixture), first_id);
 }

@@ -20,6 +20,7 @@ fn plan_recovery(fixture: &mut Fixture, survivor: ServerId) -> (u64, WriteLoss) 
         is_complete: true,
         is_suspect: false,
         complete_lsn: Lsn(0),
+        uncommitted_snapshot_ids: Vec::new(),
         completed_bytes: 0,
         total_bytes: 0,
         damage: Some(Damage::default()),

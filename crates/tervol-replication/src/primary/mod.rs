@@ -101,7 +101,7 @@ impl Primary {
         context.server.counters.elections_won += 1;
         local.led_epoch = Some(epoch);
         let accounted_bytes = local.log.get_retained_bytes();
-        let epoch_start_lsn = local.log.sequence_record(context, epoch, RecordBody::EpochStart);
+        let epoch_start_lsn = local.start_epoch(context);
         let backups = local.config.members.iter().filter(|member| member.location.replica_id != local.replica_id);
         let session = Session { epoch, id: SessionId(0) };
         let create_link = |location| {
@@ -141,10 +141,6 @@ impl Primary {
             accounted_bytes,
         };
         primary.standby.reads = reads::ReadQueue::new_standby();
-        for body in local.config.recovery.iter().flat_map(|recovery| recovery.damage.list_records()).collect::<Vec<_>>()
-        {
-            local.log.sequence_record(context, epoch, body);
-        }
         primary.apply_config(local, context);
         primary
     }
@@ -337,6 +333,7 @@ impl Primary {
     }
 
     pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
+        local.finish_recovery(context, self.epoch_start_lsn);
         let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
         self.update_bypass(context.server);
         self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local, context.server);

@@ -50,6 +50,7 @@ pub(super) fn merge_inventories(merged: Inventory, part: Inventory) -> Inventory
         boot_id: merged.boot_id,
         generation: merged.generation.min(part.generation),
         replicas: concatenate_lists(merged.replicas, part.replicas),
+        revocations: part.revocations,
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tervol_metrics::{MetricsEndpoint, Scrape};
-use tervol_protocol::{Node, Timestamp};
+use tervol_protocol::{ControlRequest, Message, Node, Timestamp};
 use tervol_storage::{DataDirectory, StoreError};
 use tervol_transport::Network;
 use tokio::sync::{mpsc, oneshot};
@@ -183,7 +183,12 @@ pub async fn run_server(
                 network_events.drain(..).for_each(|event| event.deliver_to(&mut coordinator, now));
             }
             event = shards.receive_event() => {
-                if let (shard, ShardEvent::ToController(message)) = event? {
+                if let (shard, ShardEvent::ToController(mut message)) = event? {
+                    if let Message::ControlRequest(request) = &mut message
+                        && let ControlRequest::Inventory(inventory) = &mut **request
+                    {
+                        inventory.revocations = network.list_enforced_revocations();
+                    }
                     coordinator.handle_shard_message(shard, message);
                 }
             }

@@ -25,6 +25,13 @@ pub(crate) struct AccessMonitor {
     next_expiry: Option<SystemTime>,
 }
 
+impl super::Network {
+    /// Returns what this node refuses, including the revocations that an earlier process has stored.
+    pub fn list_enforced_revocations(&self) -> Vec<tervol_protocol::Revocation> {
+        self.access.credentials.trust.list_enforced_revocations()
+    }
+}
+
 impl AccessMonitor {
     pub fn start(credentials: Credentials, tasks: &mut JoinSet<()>) -> Self {
         let (sender, signals) = mpsc::channel(1);

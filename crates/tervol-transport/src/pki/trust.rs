@@ -143,6 +143,14 @@ impl Trust {
         (changed.cloned().collect(), state.revocation_version)
     }
 
+    /// Returns the received revocations and the restored ones. A holder may have one of each.
+    pub fn list_enforced_revocations(&self) -> Vec<Revocation> {
+        let state = self.read_state();
+        let restored = state.restored_min_serials.clone().into_iter();
+        let restored = restored.map(|(holder, min_serial)| Revocation { holder, min_serial, version: 0 });
+        state.revocations.values().cloned().chain(restored).collect()
+    }
+
     pub fn restore_revocations<'a>(&self, revocations: impl Iterator<Item = &'a Revocation>) {
         let min_serials = revocations.map(|revocation| (revocation.holder.clone(), revocation.min_serial));
         self.update_state(|state| state.restored_min_serials = min_serials.collect());

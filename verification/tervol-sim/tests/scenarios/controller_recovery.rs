@@ -1,6 +1,7 @@
 //! The controllers lose their state, and reconstruct it from the servers.
 
 mod absent_members;
+mod forced_recoveries;
 mod returning_disks;
 
 use rand::prelude::*;

@@ -16,7 +16,8 @@ define_tests!(
     abandoned_plan_does_not_block_rebuild,
     sole_survivor_discards_damage,
     recover_from_sole_survivor_with_damaged_index,
-    sole_survivor_discards_damage_in_branch_point
+    sole_survivor_discards_damage_in_branch_point,
+    delete_snapshot_that_successor_has_taken_again
 );
 
 /// C has missed writes when A and B are cut off. They go on saving writes, with stamps that C reuses, and return.
@@ -277,5 +278,33 @@ fn unfinished_rebuild_drops_zeros_of_its_snapshots(seed: u64) -> Outcome {
     simulation.release_client(client);
     simulation.change_snapshots(0, Kind::Rollback, "second")?;
     recover_from_unfinished_rebuild(&mut simulation, members)?;
+    simulation.finish().map(drop)
+}
+
+/// A logs a write and then a snapshot, and crashes before it has replicated them. Its successor takes that snapshot
+/// without the write.
+fn delete_snapshot_that_successor_has_taken_again(seed: u64) -> Outcome {
+    let mut config = SimulationConfig::new(seed);
+    config.server_count = 3;
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    simulation.change_snapshots(0, Kind::Create, "committed")?;
+    let rules = [b, c].map(|server| simulation.drop_appends_to(server));
+    simulation.submit_write(client, get_block_bytes(0));
+    simulation.run_for(SETTLE_DURATION / 3)?;
+    let request = simulation.build_snapshot_request(0, Kind::Create, "retaken");
+    assert!(simulation.submit_admin_request(request));
+    simulation.run_for(SETTLE_DURATION / 3)?;
+    simulation.crash_server(a, CrashKind::Process);
+    simulation.restart_gateway();
+    rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
+    simulation.wait_until(TIMEOUT, "the snapshot is saved", |simulation| simulation.list_snapshots(0).len() == 2)?;
+    [b, c].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.start_server(a);
+    simulation.run_for(TIMEOUT / 10)?;
+
+    let plan = simulation.recover_volume("volume-0")?.expect("two replicas are lost");
+    assert_eq!(plan.damaged_snapshots, ["retaken"]);
+    simulation.end_faults();
+    simulation.wait_until(TIMEOUT, "the snapshot is deleted", |simulation| simulation.list_snapshots(0).len() == 1)?;
     simulation.finish().map(drop)
 }

@@ -104,7 +104,11 @@ impl Leader {
         let find_volume =
             |name: &str| state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.into() });
         let build_update_goal = |name: &str, update, token| {
-            let volume_id = find_volume(name)?.config.volume_id;
+            let record = find_volume(name)?;
+            if matches!(update, VolumeUpdate::ResolveDivergence { .. }) {
+                state.validate_resolution(record)?;
+            }
+            let volume_id = record.config.volume_id;
             Ok::<_, ApiError>(Goal::Update { volume_id, token, update, is_applied: false, requires_flattening: false })
         };
         let build_recovery_goal = |name: &str, plan_id, token| {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{InventoryEntry, Position, ReplicaId, TimelineId, TimelinePosition};
 
-use super::{Reconstruction, ReportedReplica};
+use super::{Reconstruction, ReportedReplica, ResolvedVolume};
 
 /// The replicas whose logs are proved to belong to the history of one config.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -66,6 +66,18 @@ impl Reconstruction {
         entry.last_position.lsn.0 > 0
             && !self.is_in_history(history, entry)
             && (!is_alone || entry.last_position > history.last_position)
+    }
+
+    /// Returns true only if the volume has the whole log of `entry`, or the lost controllers had ordered its deletion. A log
+    /// that ends in an earlier epoch may have writes which a failover or a forced recovery has dropped.
+    pub(super) fn is_obsolete(&self, resolved: &ResolvedVolume, entry: &InventoryEntry) -> bool {
+        let history = &resolved.history;
+        // No config names a replica that an earlier recovery has left unclaimed.
+        let was_removed = resolved.configured_ids.as_ref().is_some_and(|ids| !ids.contains(&entry.replica_id))
+            && entry.config_revision.get_generation() == history.config_position.revision.get_generation();
+        (entry.last_position.epoch == history.last_position.epoch || was_removed)
+            && entry.last_position <= history.last_position
+            && !self.may_have_other_writes(history, entry)
     }
 
     /// Iterates over those of `replicas` whose config is not proved to precede that of another.

@@ -20,7 +20,7 @@ impl Convert<Reconstruction> for legacy::Reconstruction {
                 history.config_position = TimelinePosition { revision, timeline_id };
                 history.replica_ids = stored.replica_ids.convert();
             }
-            (volume_id.convert(), ResolvedVolume { history, claimed_ids: Vec::new() })
+            (volume_id.convert(), ResolvedVolume { history, claimed_ids: Vec::new(), configured_ids: None })
         });
         // The survivor's revision was not stored, but it follows the creation of each volume that it has purged.
         let purged_ids = self.purged_volume_ids.into_iter().map(Convert::convert);

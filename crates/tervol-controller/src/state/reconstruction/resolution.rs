@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tervol_protocol::{
-    Epoch, InventoryEntry, Learner, Member, REPLICA_COUNT, ReplicaId, Revision, Sharing, TimelinePosition,
-    VolumeConfig, VolumeId, VolumeName,
+    Epoch, ForcedRecovery, InventoryEntry, Learner, Lsn, Member, Position, REPLICA_COUNT, ReplicaId, Revision, Sharing,
+    TimelinePosition, VolumeConfig, VolumeId, VolumeName,
 };
 
 use super::history::History;
@@ -25,8 +25,8 @@ pub(super) struct Evidence<'a> {
     pub replicas: Vec<&'a ReportedReplica>,
     /// `None` if only the operator can choose one.
     pub history: Option<History>,
-    surviving_record: Option<&'a VolumeRecord>,
-    reconstruction: &'a Reconstruction,
+    pub surviving_record: Option<&'a VolumeRecord>,
+    pub reconstruction: &'a Reconstruction,
 }
 
 impl<'a> Evidence<'a> {
@@ -103,17 +103,17 @@ impl<'a> Evidence<'a> {
         matches!(mark, Some((revision, true)) if entries.all(|entry| entry.attachment_generation.0 <= revision.0))
     }
 
-    fn iter_reported_configs(&self) -> impl Iterator<Item = &'a VolumeConfig> {
+    pub fn iter_reported_configs(&self) -> impl Iterator<Item = &'a VolumeConfig> {
         let entries = self.replicas.iter().map(|replica| &replica.entry).filter(|entry| self.is_in_history(entry));
         entries.filter_map(|entry| entry.config.as_deref())
     }
 
-    fn is_earlier_config(&self, earlier: &VolumeConfig, later: &VolumeConfig) -> bool {
+    pub fn is_earlier_config(&self, earlier: &VolumeConfig, later: &VolumeConfig) -> bool {
         self.reconstruction.is_ancestor(earlier.get_timeline_position(), later.get_timeline_position())
     }
 
     /// Takes the surviving config only if it is proved to follow the reported ones.
-    fn find_newest_config(&self) -> Option<&'a VolumeConfig> {
+    pub fn find_newest_config(&self) -> Option<&'a VolumeConfig> {
         let reported = self.iter_reported_configs().max_by_key(|config| config.revision);
         let surviving = self.surviving_record.map(|record| &record.config);
         surviving
@@ -174,24 +174,28 @@ impl<'a> Evidence<'a> {
             && self.replicas.iter().all(|replica| replica.entry.applied <= best.entry.last_position)
     }
 
-    /// Returns the config whose holder may go on writing. Had its attachment ended, the primary or all other replicas but
-    /// one would have a newer config, and had another begun, the log would have its generation.
-    fn find_attached_config(&self) -> Option<&'a VolumeConfig> {
-        let config = self.iter_reported_configs().max_by_key(|config| config.revision)?;
-        // The surviving controller may have a later config that reached no server.
-        let is_current = config.epoch.get_election_count() >= self.count_elections()
-            && config.attachment == self.find_newest_config()?.attachment
-            && self.replicas.iter().filter_map(|replica| replica.entry.config.as_deref()).all(|other| {
-                (other.attachment, &other.writer) == (config.attachment, &config.writer)
-                    || self.is_earlier_config(other, config)
-            });
-        let has_config = |replica: &&&ReportedReplica| replica.entry.config.as_deref() == Some(config);
-        let witness_ids: Vec<_> =
-            self.replicas.iter().filter(has_config).map(|replica| replica.entry.replica_id).collect();
-        let is_witnessed =
-            witness_ids.len() >= 2 || config.primary.is_some_and(|primary| witness_ids.contains(&primary.replica_id));
-        let is_latest = config.attachment?.generation >= self.replicas.first()?.entry.attachment_generation;
-        (is_current && is_witnessed && is_latest).then_some(config)
+    /// Returns the forced recovery that `config` must continue: its sole member is the survivor, and has logged nothing since.
+    fn find_pending_recovery(&self, config: &VolumeConfig) -> Option<ForcedRecovery> {
+        let (previous, best) = (self.find_newest_config()?, &self.replicas.first()?.entry);
+        let recovery = previous.recovery.as_ref().filter(|recovery| recovery.position == best.last_position)?;
+        let is_survivor = previous.find_member(best.replica_id).is_some_and(|member| member.has_vote);
+        (is_survivor && config.members.len() == 1).then(|| ForcedRecovery { epoch: config.epoch, ..recovery.clone() })
+    }
+
+    /// Returns whether no replica has applied a later config than `config`.
+    pub fn is_latest_config(&self, config: &VolumeConfig) -> bool {
+        self.replicas.iter().all(|replica| replica.entry.config_revision <= config.revision)
+    }
+
+    /// Returns the newest config, unless a replica has applied a later one.
+    pub fn find_latest_config(&self) -> Option<&'a VolumeConfig> {
+        self.find_newest_config().filter(|config| self.is_latest_config(config))
+    }
+
+    fn list_configured_ids(&self) -> Option<Vec<ReplicaId>> {
+        let config = self.find_latest_config()?;
+        let retained_ids = config.retained_replicas.iter().map(|replica| replica.replica_id);
+        Some(config.iter_locations().map(|location| location.replica_id).chain(retained_ids).collect())
     }
 
     /// Returns a config for the first election. Pending operations are dropped: each is in the log, or never happens.
@@ -213,24 +217,85 @@ impl<'a> Evidence<'a> {
             }
         }
         if let Some(previous) = self.find_newest_config() {
-            config.limits = previous.limits;
-            config.held_regions = previous.held_regions.clone();
-            config.is_multi_writer = previous.is_multi_writer;
-            config.has_rebuild_priority = previous.has_rebuild_priority;
-            config.origin = previous.origin;
-            config.ancestor_ids = previous.ancestor_ids.clone();
-            config.sharing = if best.has_image { previous.sharing } else { previous.sharing.max(Sharing::NoImage) };
+            let VolumeConfig {
+                limits,
+                held_regions,
+                is_multi_writer,
+                has_rebuild_priority,
+                origin,
+                ancestor_ids,
+                sharing,
+                has_failed_proof,
+                // From the replicas, or new.
+                cluster_id: _,
+                volume_id: _,
+                lineage_id: _,
+                name: _,
+                size_bytes: _,
+                revision: _,
+                epoch: _,
+                config_version: _,
+                primary: _,
+                is_new: _,
+                members: _,
+                learners: _,
+                timeline_id: _,
+                has_unfinished_import: _,
+                // Restored below, if they are proved current.
+                attachment: _,
+                takeover: _,
+                writer: _,
+                recovery: _,
+                // These stay unclaimed, so only the operator discards them.
+                retained_replicas: _,
+                // Pending operations.
+                pending_size_bytes: _,
+                retiring_member: _,
+                standby: _,
+                standby_writer: _,
+                snapshot_operation: _,
+                resolution: _,
+                // They need their grants again.
+                readers: _,
+            } = previous.clone();
+            let sharing = if best.has_image { sharing } else { sharing.max(Sharing::NoImage) };
+            let has_failed_proof = has_failed_proof && state.has_corrected_transitions();
+            config = VolumeConfig {
+                limits,
+                held_regions,
+                is_multi_writer,
+                has_rebuild_priority,
+                origin,
+                ancestor_ids,
+                sharing,
+                has_failed_proof,
+                ..config
+            };
         }
+        config.recovery = self.find_pending_recovery(&config).filter(|_| state.has_corrected_transitions());
+        config.members[0].has_vote |= config.recovery.is_some();
         // A restarted server has no config, and the surviving config may predate a hold.
         if let Some((_, stored)) = self.find_stored_membership() {
             stored.held_regions.iter_ranges().for_each(|range| _ = config.held_regions.insert_range(range.clone()));
         }
-        if let Some(previous) = self.find_attached_config().filter(|_| is_confirmed) {
-            config.attachment = previous.attachment;
-            config.takeover = previous.takeover;
-            config.writer = previous.writer.clone();
+        if is_confirmed {
+            self.restore_writer(state, &mut config);
         }
         Some(config)
+    }
+}
+
+impl VolumeRecord {
+    /// The members, whose logs end at `position`, may have other content under the ID of a snapshot after `commit_lsn`. A
+    /// sole member deletes it. That of several members is saved, and is registered as `recovered-ID`.
+    fn discard_uncommitted_snapshots(&mut self, commit_lsn: Lsn, position: Position) {
+        let snapshots = self.registry.snapshots.extract_if(.., |snapshot| snapshot.lsn > commit_lsn);
+        let snapshot_ids = Vec::from_iter(snapshots.map(|snapshot| tervol_protocol::SnapshotRef::from(snapshot.id)));
+        let config = &mut self.config;
+        if config.members.len() == 1 && !snapshot_ids.is_empty() {
+            let recovery = ForcedRecovery { epoch: config.epoch, position, damage: Default::default() };
+            config.recovery.get_or_insert(recovery).damage.snapshot_ids.extend(snapshot_ids);
+        }
     }
 }
 
@@ -271,12 +336,22 @@ impl Transaction<'_> {
         let evidence = self.state.collect_evidence(volume_id);
         let is_confirmed = evidence.is_confirmed(self.state);
         let evidence = evidence.choose_history(replica_id)?;
-        let history = evidence.history.clone()?;
+        let mut history = evidence.history.clone()?;
         let generation = history.config_position.revision.get_generation();
-        let position = evidence.replicas.first()?.entry.last_position;
+        let InventoryEntry { last_position: position, applied, .. } = evidence.replicas.first()?.entry;
         let names = evidence.collect_names().into_iter().map(|(name, _)| name.to_string()).collect();
         let config = evidence.build_config(self.state, is_confirmed)?;
         let has_unfinished_import = evidence.has_unfinished_import(&history);
+        let configured_ids =
+            evidence.list_configured_ids().filter(|_| is_confirmed && self.state.has_corrected_transitions());
+        let lost_token = evidence.find_lost_token(self.state, &config).filter(|_| is_confirmed);
+        // A later config may have resolved a divergence, which changes the content of snapshots.
+        let is_registry_current =
+            is_confirmed && evidence.surviving_record.is_some_and(|record| evidence.is_latest_config(&record.config));
+        if config.recovery.is_some() {
+            // The survivor may lack blocks of any log.
+            history.last_position = Default::default();
+        }
         if !is_confirmed {
             self.fence_unresolved_names(volume_id);
         }
@@ -288,11 +363,20 @@ impl Transaction<'_> {
 
         let reconstruction = &mut self.state.reconstruction;
         reconstruction.remove_replicas(volume_id, &replica_ids);
-        reconstruction.resolved_volumes.insert(volume_id, ResolvedVolume { history, claimed_ids: replica_ids });
+        reconstruction
+            .resolved_volumes
+            .insert(volume_id, ResolvedVolume { history, claimed_ids: replica_ids, configured_ids });
         if let Some(surviving) = reconstruction.surviving_volumes.remove(&volume_id) {
             record.creation_token = surviving.creation_token;
             record.is_protected = surviving.is_protected;
+            let may_have_other_records = !is_confirmed && surviving.may_have_replaced_records(position);
             record.registry.snapshots = surviving.registry.snapshots;
+            if self.state.has_corrected_transitions() && !is_registry_current {
+                if may_have_other_records {
+                    record.discard_uncommitted_snapshots(applied.lsn, position);
+                }
+                self.renew_content_ids(&mut record);
+            }
             // An intervening recovery may have shown a hidden snapshot to its users, as `recovered-ID`.
             let may_be_visible = surviving.config.revision.get_generation() < generation;
             for snapshot in &mut record.registry.snapshots {
@@ -300,6 +384,9 @@ impl Transaction<'_> {
             }
         }
         record.fences.fence_all_gateways(record.config.attachment.map(|holder| holder.gateway_id));
+        if let Some(issued) = lost_token {
+            self.replace_lost_token(&mut record, issued);
+        }
         self.start_synchronization(&mut record);
         let name = self.assign_recovered_name(&mut record, &names, name_claims);
         self.state.reconstruction.fenced_names.insert(name.clone());

@@ -114,7 +114,7 @@ fn prefer_stored_members_to_those_of_an_older_directory() {
 fn keep_holder_of_accepted_volume_without_lost_write() {
     let config = Fixture::with_volume(3).0.get_config();
     let mut fixture = Fixture::new(3);
-    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count: 3 };
+    let start = build_start(3);
     fixture.commit(Command::Recover(start));
     for &ReplicaLocation { server_id, replica_id, .. } in config.iter_locations() {
         let entry = InventoryEntry {
@@ -126,7 +126,7 @@ fn keep_holder_of_accepted_volume_without_lost_write() {
             ..build_entry(1, 5)
         };
         let replicas = Vec::from_iter((config.primary.unwrap().replica_id != replica_id).then_some(entry));
-        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas };
+        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas, revocations: Vec::new() };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
     assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Unconfirmed]);

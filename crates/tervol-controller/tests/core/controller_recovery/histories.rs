@@ -28,16 +28,21 @@ fn build_pairs(original: (u64, u64), moved: (u64, u64)) -> Vec<InventoryEntry> {
 
 fn recover_state(survivor: Option<&ClusterState>, entries: Vec<InventoryEntry>) -> ClusterState {
     let server_count = entries.len();
-    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count };
+    let start = build_start(server_count);
     apply_recovery(survivor.into_iter().flat_map(ClusterState::list_import_commands).chain([start]).collect(), entries)
 }
 
 fn apply_recovery(mut commands: Vec<RecoveryCommand>, entries: Vec<InventoryEntry>) -> ClusterState {
     let mut state = Fixture::new(entries.len()).core.get_state().clone();
+    state.apply(&FINALIZATION);
     state.apply(&Command::StartTimeline { timeline_id: TimelineId(1) });
     for ((&server_id, server), entry) in state.get_servers().iter().zip(entries) {
-        let inventory =
-            Inventory { boot_id: server.registration.boot_id, generation: GENERATION, replicas: vec![entry] };
+        let inventory = Inventory {
+            boot_id: server.registration.boot_id,
+            generation: GENERATION,
+            replicas: vec![entry],
+            revocations: Vec::new(),
+        };
         commands.push(RecoveryCommand::RecordInventory { server_id, inventory });
     }
     commands.into_iter().for_each(|command| drop(state.apply(&Command::Recover(command))));
@@ -129,7 +134,7 @@ fn report_writes_under_restored_controllers_with_lower_epoch() {
         (2, 3, (UnclaimedState::Diverged, 1)),
         (3, 3, (UnclaimedState::Unconfirmed, 3)),
     ] {
-        let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count };
+        let start = build_start(server_count);
         let state = apply_recovery(vec![start], entries[..entry_count].to_vec());
         assert_eq!(list_states(&state), [expected], "server_count={server_count}");
     }
@@ -157,8 +162,23 @@ fn list_replaced_replica_as_obsolete_after_leader_change() {
     for (revision, member_ids) in [(45, [10, 40, 41]), (40, [40, 10, 11])] {
         let mut entries = build_pairs((45, 2), (50, 3));
         entries.splice(..2, [build_replica(10, revision, 2, &member_ids)]);
-        let states = list_states(&recover_state(None, entries));
-        assert_eq!(states, [(UnclaimedState::Obsolete, 1)], "member_ids={member_ids:?}");
+        // Only a config shows that no forced recovery has dropped it.
+        let retained = RetainedReplica { replica_id: ReplicaId(10), server_id: ServerId(1), requires_discard: true };
+        let build_config = |retained_replicas| VolumeConfig {
+            revision: Revision(50),
+            epoch: Epoch(3),
+            retained_replicas,
+            ..VolumeConfig::new(ClusterId(7), VolumeId(1), "db".into(), VOLUME_BYTES, Vec::new())
+        };
+        for (config, expected) in [
+            (Some(build_config(Vec::new())), UnclaimedState::Obsolete),
+            (Some(build_config(vec![retained])), UnclaimedState::Diverged),
+            (None, UnclaimedState::Diverged),
+        ] {
+            entries[1].config = config.map(Box::new);
+            let states = list_states(&recover_state(None, entries.clone()));
+            assert_eq!(states, [(expected, 1)], "member_ids={member_ids:?}");
+        }
     }
 }
 

@@ -9,8 +9,9 @@ const TENANT: &str = "tenant";
 /// Returns a recovery that ends once `server_count` of three servers have reported.
 fn start_recovery(survivor: Option<&ClusterState>, server_count: usize) -> ClusterState {
     let mut state = Fixture::new(3).core.get_state().clone();
+    state.apply(&FINALIZATION);
     state.apply(&Command::StartTimeline { timeline_id: TimelineId(1) });
-    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count };
+    let start = build_start(server_count);
     for command in survivor.into_iter().flat_map(ClusterState::list_import_commands).chain([start]) {
         state.apply(&Command::Recover(command));
     }
@@ -29,7 +30,12 @@ fn report_entries(state: &mut ClusterState, server_indexes: std::ops::Range<usiz
             }
         };
         let replicas = entries.iter().map(assign_id).collect();
-        let inventory = Inventory { boot_id: server.registration.boot_id, generation: GENERATION, replicas };
+        let inventory = Inventory {
+            boot_id: server.registration.boot_id,
+            generation: GENERATION,
+            replicas,
+            revocations: Vec::new(),
+        };
         state.apply(&Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
 }

@@ -9,7 +9,7 @@ use crate::operations::{get_details, set_mode};
 fn recover_with_unconfirmed_volume() -> Fixture {
     let mut fixture = Fixture::new(6);
     fixture.commit(Command::StartTimeline { timeline_id: TimelineId(1) });
-    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count: 6 };
+    let start = build_start(6);
     fixture.commit(Command::Recover(start));
     fixture.is_seal_automatic = false;
     let mut entries = [(20, "db", 21), (1, "db~9", 2), (1, "db~9", 3)].into_iter().map(|(volume_id, name, id)| {
@@ -23,7 +23,7 @@ fn recover_with_unconfirmed_volume() -> Fixture {
     });
     for server_id in Vec::from_iter(fixture.servers.keys().copied()) {
         let replicas = Vec::from_iter(entries.next());
-        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas };
+        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas, revocations: Vec::new() };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
     fixture.run_for(TIMEOUT);

@@ -63,9 +63,9 @@ impl Simulation {
     /// Starts controllers with `log` in place of the destroyed ones. With an empty log, they found a new cluster.
     pub fn replace_controllers(&mut self, mut log: Vec<Command>) -> Result<(), Violation> {
         self.run_for(self.config.failure_timeout * 2)?;
-        log.push(Command::InitializeCluster {
-            cluster_id: ClusterId(if log.is_empty() { self.random.random() } else { 0 }),
-        });
+        let is_new = log.is_empty();
+        log.extend(is_new.then_some(Command::FinalizeUpgrade { version: self.config.initial_cluster_version }));
+        log.push(Command::InitializeCluster { cluster_id: ClusterId(if is_new { self.random.random() } else { 0 }) });
         let group = &mut self.controllers;
         group.committed = ClusterState::default();
         log.iter().for_each(|command| drop(group.committed.apply(command)));

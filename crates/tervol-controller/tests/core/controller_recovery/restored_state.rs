@@ -1,0 +1,228 @@
+//! What a recovery restores of a volume's state, and what it must not restore from stale evidence.
+
+use tervol_controller::{ClusterState, SnapshotCommandKind, VolumeRecord, VolumeUpdate};
+
+use super::*;
+use crate::retention::change_snapshots;
+
+const LAST_LSN: Lsn = Lsn(1000);
+
+fn get_record(fixture: &Fixture) -> &VolumeRecord {
+    fixture.core.get_state().find_volume("db").unwrap()
+}
+
+/// Returns the entries of three running members that have applied the current config, the primary's first.
+fn list_entries(lost: &Fixture) -> Vec<(ServerId, InventoryEntry)> {
+    let config = lost.get_config();
+    let build_member = |location: &ReplicaLocation| {
+        let entry = InventoryEntry {
+            replica_id: location.replica_id,
+            volume_id: config.volume_id,
+            config: Some(config.clone().into()),
+            config_revision: config.revision,
+            membership: Some(StoredMembership::from(&config).into()),
+            ..build_entry(config.epoch.0, LAST_LSN.0)
+        };
+        (location.server_id, entry)
+    };
+    let mut entries = Vec::from_iter(config.iter_locations().map(build_member));
+    entries.sort_by_key(|(server_id, _)| Some(*server_id) != lost.find_primary());
+    entries
+}
+
+/// The servers of `entries` are witnesses, and have stored the last position of `lost`.
+fn start_recovery(lost: &Fixture, survivor: Option<&ClusterState>, entries: &[(ServerId, InventoryEntry)]) -> Fixture {
+    let mut fixture = Fixture::new(3);
+    fixture.commit(FINALIZATION);
+    fixture.is_seal_automatic = false;
+    fixture.servers.values_mut().for_each(|server| server.is_running = false);
+    let (state, position) = (lost.core.get_state(), lost.core.get_state().get_position());
+    let holdings = Holdings {
+        cluster_id: Some(state.get_cluster_id()),
+        revision: position.revision,
+        position,
+        ..Holdings::default()
+    };
+    for server_id in Vec::from_iter(fixture.servers.keys().copied()) {
+        fixture.core.handle_disconnect(fixture.now, NodeId::Server(server_id));
+    }
+    for (server_id, _) in entries {
+        fixture
+            .send(*server_id, ControlRequest::Heartbeat(Heartbeat { holdings, ..fixture.build_heartbeat(*server_id) }));
+    }
+    let start = fixture.core.read_status(fixture.now).unwrap().plan_controller_recovery(survivor, entries.len());
+    for command in survivor.into_iter().flat_map(ClusterState::list_import_commands).chain([start.unwrap()]) {
+        fixture.commit(Command::Recover(command));
+    }
+    fixture
+}
+
+fn send_inventory(
+    fixture: &mut Fixture,
+    (server_id, entry): &(ServerId, InventoryEntry),
+    revocations: Vec<Revocation>,
+) {
+    let inventory =
+        Inventory { boot_id: BootId(1), generation: GENERATION, replicas: vec![entry.clone()], revocations };
+    fixture.send(*server_id, ControlRequest::Inventory(inventory));
+}
+
+fn recover_volume(lost: &Fixture, survivor: Option<&ClusterState>, entries: &[(ServerId, InventoryEntry)]) -> Fixture {
+    let mut fixture = start_recovery(lost, survivor, entries);
+    entries.iter().for_each(|entry| send_inventory(&mut fixture, entry, Vec::new()));
+    fixture
+}
+
+fn update_volume(fixture: &mut Fixture, update: VolumeUpdate) {
+    fixture.execute(AdminRequest::UpdateVolume { name: "db".into(), update }).unwrap();
+}
+
+fn issue_token(fixture: &mut Fixture, is_token_only: bool) -> IssuedToken {
+    let gateway = "hypervisor".to_owned();
+    let gateway_id = GatewayId::from_name(&gateway);
+    fixture.commit(Command::AddGrant { gateway_id, gateway: gateway.clone(), pattern: "*".into() });
+    update_volume(fixture, VolumeUpdate::Attach { gateway, is_forced: false, is_token_only });
+    fixture.get_config().writer.token.unwrap()
+}
+
+fn create_cluster() -> Fixture {
+    let mut lost = Fixture::new(3);
+    lost.create_volume("db").unwrap();
+    lost
+}
+
+#[test]
+fn restore_no_attachment_whose_end_only_the_primary_knew() {
+    let (mut lost, _) = Fixture::with_volume(3);
+    let stale_state = lost.core.get_state().clone();
+    let backups = list_entries(&lost).split_off(1);
+    update_volume(&mut lost, VolumeUpdate::Detach { is_forced: true });
+    let mut restarted_primary = list_entries(&lost).remove(0);
+    restarted_primary.1.config = None;
+    for entries in [[backups.clone(), vec![restarted_primary]].concat(), backups] {
+        for survivor in [None, Some(&stale_state)] {
+            assert_eq!(recover_volume(&lost, survivor, &entries).get_config().attachment, None);
+        }
+    }
+}
+
+#[test]
+fn keep_holder_that_the_primary_or_a_current_directory_proves() {
+    let (lost, _) = Fixture::with_volume(3);
+    let (entries, expected) = (list_entries(&lost), lost.get_config().attachment);
+    assert_eq!(recover_volume(&lost, None, &entries[..2]).get_config().attachment, expected);
+    assert_eq!(recover_volume(&lost, Some(lost.core.get_state()), &entries[1..]).get_config().attachment, expected);
+}
+
+#[test]
+fn restore_no_token_that_the_directory_has_replaced() {
+    let mut lost = create_cluster();
+    let gateway_id = issue_token(&mut lost, false).gateway_id;
+    lost.attach(NodeId::Gateway(gateway_id), 1, false).unwrap().unwrap();
+    let backups = list_entries(&lost).split_off(1);
+    let expected = issue_token(&mut lost, false);
+    assert_eq!(recover_volume(&lost, Some(lost.core.get_state()), &backups).get_config().writer.token, Some(expected));
+}
+
+#[test]
+fn keep_token_of_disconnected_guest_only_from_current_directory() {
+    let mut lost = create_cluster();
+    let ended = issue_token(&mut lost, true);
+    let (stale_state, entries) = (lost.core.get_state().clone(), list_entries(&lost));
+    let current = issue_token(&mut lost, true);
+    assert_eq!(recover_volume(&lost, Some(lost.core.get_state()), &entries).get_config().writer.token, Some(current));
+    for survivor in [None, Some(&stale_state)] {
+        let writer = recover_volume(&lost, survivor, &entries).get_config().writer;
+        assert!(writer.is_token_required() && !writer.has_token(ended.token), "writer={writer:?}");
+    }
+}
+
+#[test]
+fn restore_revocation_that_only_servers_have() {
+    let lost = create_cluster();
+    let entries = list_entries(&lost);
+    let mut fixture = start_recovery(&lost, Some(lost.core.get_state()), &entries);
+    for (entry, min_serial) in entries.iter().zip([5, 9, 7]) {
+        send_inventory(&mut fixture, entry, vec![Revocation { holder: "former.admin".into(), min_serial, version: 1 }]);
+    }
+    let revocations = fixture.core.get_state().iter_revocations();
+    assert_eq!(
+        Vec::from_iter(revocations.map(|found| (found.holder.as_str(), found.min_serial))),
+        [("former.admin", 9)]
+    );
+}
+
+#[test]
+fn call_only_prefix_of_undisputed_log_obsolete() {
+    let mut lost = create_cluster();
+    lost.suspect_primary(NodeId::Server(lost.find_primary().unwrap()));
+    let epoch = lost.get_config().epoch.0;
+    let cases = [
+        (epoch, false, UnclaimedState::Obsolete),
+        (epoch - 1, false, UnclaimedState::Diverged),
+        (epoch, true, UnclaimedState::Diverged),
+    ];
+    for (late_epoch, is_held, expected) in cases {
+        let mut entries = list_entries(&lost);
+        let mut late = entries.pop().unwrap();
+        late.1.last_position = Position { epoch: Epoch(late_epoch), lsn: Lsn(5) };
+        let replica_groups = vec![vec![entries[0].1.replica_id], vec![late.1.replica_id]];
+        let range = HeldRange { regions: 0..1, cause: HoldCause::Divergence { replica_groups } };
+        entries[0].1.config.as_mut().unwrap().held_regions = HeldRegions::from_iter(is_held.then_some(range));
+        entries[1].1.config = None;
+        let mut fixture = recover_volume(&lost, None, &entries);
+        send_inventory(&mut fixture, &late, Vec::new());
+        assert_eq!(list_unclaimed_states(&fixture), [expected], "late_epoch={late_epoch} is_held={is_held}");
+    }
+}
+
+#[test]
+fn keep_content_id_only_from_directory_with_latest_config() {
+    let mut lost = create_cluster();
+    change_snapshots(&mut lost, SnapshotCommandKind::Create, "base").unwrap();
+    let stale_state = lost.core.get_state().clone();
+    update_volume(&mut lost, VolumeUpdate::SetProtection(true));
+    for (survivor, expected) in [(lost.core.get_state(), true), (&stale_state, false)] {
+        let fixture = recover_volume(&lost, Some(survivor), &list_entries(&lost));
+        let [before, after] = [&lost, &fixture].map(|fixture| &get_record(fixture).registry.snapshots[0]);
+        assert_eq!((&after.name, after.content_id == before.content_id), (&before.name, expected));
+    }
+}
+
+/// The accepted replica is the first primary, and the second one has saved the snapshot `retaken`.
+#[test]
+fn delete_snapshot_that_accepted_replica_has_not_committed() {
+    let mut lost = create_cluster();
+    change_snapshots(&mut lost, SnapshotCommandKind::Create, "committed").unwrap();
+    let mut entry = list_entries(&lost).remove(0);
+    lost.suspect_primary(NodeId::Server(entry.0));
+    change_snapshots(&mut lost, SnapshotCommandKind::Create, "retaken").unwrap();
+    let [committed, retaken] = &get_record(&lost).registry.snapshots[..] else { panic!("two snapshots exist") };
+    entry.1.applied.lsn = committed.lsn;
+    let mut fixture = recover_volume(&lost, Some(lost.core.get_state()), &[entry]);
+    fixture.commit(build_acceptance(lost.get_config().volume_id));
+    let [kept] = &get_record(&fixture).registry.snapshots[..] else { panic!("one snapshot remains") };
+    assert!(kept.name == committed.name && kept.content_id != committed.content_id);
+    assert_eq!(fixture.get_config().recovery.unwrap().damage.snapshot_ids, [retaken.id.into()]);
+}
+
+#[test]
+fn send_no_empty_listing_to_reader_whose_grant_is_lost() {
+    let lost = create_cluster();
+    let mut fixture = recover_volume(&lost, None, &list_entries(&lost));
+    fixture.servers.values_mut().for_each(|server| server.is_running = true);
+    fixture.run_for(TIMEOUT);
+    let request_listings = |fixture: &mut Fixture| {
+        fixture.sent.clear();
+        fixture
+            .deliver(NodeId::Gateway(GatewayId(3)), ControlRequest::ListSnapshots { request_id: 1, name: "db".into() });
+        fixture.run_until_idle();
+        Vec::from_iter(fixture.sent.iter().filter_map(|(_, command)| match command {
+            ControlCommand::SnapshotList { listing, .. } => Some(listing.is_some()),
+            _ => None,
+        }))
+    };
+    assert!(request_listings(&mut fixture).is_empty());
+    fixture.commit(Command::AddGrant { gateway_id: GatewayId(3), gateway: "gateway-3".into(), pattern: "db".into() });
+    assert_eq!(request_listings(&mut fixture), [true]);
+}
