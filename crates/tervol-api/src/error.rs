@@ -47,7 +47,7 @@ pub enum ApiError {
     NoHandoffSource { name: String, gateway: String },
     #[error(
         "volume {name:?} has a pending handoff to gateway {gateway:?}: cancel it first, or if the guest already runs \
-         there, complete it with `tervol volume attach --force`"
+         there, complete it with `tervol volume handoff --complete`"
     )]
     HandoffPending { name: String, gateway: String },
     #[error("volume {name:?} has no pending handoff: the destination may already have taken over")]

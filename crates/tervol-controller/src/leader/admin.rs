@@ -161,6 +161,7 @@ impl Operation {
                     }) => {}
             Step::Propose(command, reservations) => {
                 context.state.validate_quotas(&command)?;
+                context.state.validate_writers(&command)?;
                 let first_index = context.outbox.count_commands();
                 self.pending = Some(volumes.propose_pending(context, command, reservations));
                 context.outbox.attribute_commands(first_index, self.actor.as_deref(), self.token, |_| true);

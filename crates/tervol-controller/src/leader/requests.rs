@@ -377,6 +377,9 @@ impl Leader {
                     // Tells the gateway that its request is delayed rather than lost, so that its clients keep waiting.
                     self.outbox.send(source, ControlCommand::VolumeList { request_id, volumes: Vec::new() });
                 }
+                // Only the operator ends a required token. Before cluster version 7, the command itself does not check that.
+                let has_required_token = |record: &VolumeRecord| record.iter_required_tokens().next().is_some();
+                let is_forced = is_forced && !state.find_volume(&name).is_some_and(has_required_token);
                 let command = AttachCommand {
                     gateway_id,
                     boot_id,

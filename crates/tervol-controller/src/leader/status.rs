@@ -187,7 +187,7 @@ impl<'a> StatusReader<'a> {
         let volume_ids = self.state.get_servers().get(&server_id).into_iter().flat_map(|server| &server.load.volumes);
         let is_dependent = |view: &VolumeView| {
             let mut members = view.config.members.iter();
-            view.config.attachment.is_some()
+            view.record.iter_client_gateways().next().is_some()
                 && view.count_in_sync() <= 2
                 && members.any(|member| member.location.server_id == server_id && view.is_in_sync(member))
         };
@@ -234,6 +234,19 @@ impl<'a> StatusReader<'a> {
             status.take_if(|_| issued.is_none_or(|issued| issued.update_token != update_token));
         }
         Ok(volume)
+    }
+
+    /// Omits each token but the one that `VolumeUpdate::EnsureToken` with `update_token` has issued or found for `gateway`.
+    pub fn get_volume_with_kept_token(
+        &self,
+        name: &str,
+        gateway: &str,
+        update_token: u64,
+    ) -> Result<VolumeStatus, ApiError> {
+        let record = self.state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.to_owned() })?;
+        let is_kept = record.had_token_at_update(tervol_protocol::GatewayId::from_name(gateway), update_token);
+        let volume = self.describe_volume(record);
+        Ok(VolumeStatus { token: volume.token.filter(|_| is_kept), handoff_token: None, ..volume })
     }
 
     fn describe_token(

@@ -99,11 +99,11 @@ impl ClusterState {
         grants.map(|grants| (grants.gateway.as_str(), grants.wildcards.union(&grants.names).cloned().collect()))
     }
 
-    /// Returns the names of the volumes that the gateway holds, in order.
+    /// Returns the names of the volumes on which the gateway has an attachment or a required token, in order.
     pub(crate) fn list_held_volumes(&self, gateway_id: GatewayId) -> Vec<String> {
-        let configs = self.iter_volumes_after("").map(|record| &record.config);
-        let held = configs.filter(|config| config.iter_attachments().any(|holder| holder.gateway_id == gateway_id));
-        held.map(|config| config.name.to_string()).collect()
+        let held =
+            self.iter_volumes_after("").filter(|record| record.iter_client_gateways().any(|id| id == gateway_id));
+        held.map(|record| record.config.name.to_string()).collect()
     }
 
     /// Returns the names of the volumes that the gateway holds through no grant but `pattern`.

@@ -80,8 +80,28 @@ impl VolumeRecord {
         Some(gateway)
     }
 
+    /// Resolves the unused token that a handoff has left without a reservation. Its first use reserves the volume. A process with
+    /// the plain name ends it, because it must not keep the volume on this gateway after that guest has stopped.
+    fn resolve_handoff_token(&mut self, gateway: Option<&str>) {
+        let writer = &mut self.config.writer;
+        let is_destination = writer.token.is_some_and(|issued| Some(issued.gateway_id) == self.handoff_destination_id);
+        if !is_destination || self.reserved_gateway.is_some() {
+            return;
+        }
+        if writer.is_token_required() {
+            self.reserved_gateway = gateway.map(str::to_owned);
+        } else if writer.has_writer() {
+            writer.token = None;
+        }
+    }
+
     /// `is_admitted` says that the operator vouches for the gateway after a controller recovery.
-    fn validate_attach(&self, command: &AttachCommand, is_admitted: bool) -> Result<(), AttachError> {
+    fn validate_attach(
+        &self,
+        command: &AttachCommand,
+        is_admitted: bool,
+        is_corrected: bool,
+    ) -> Result<(), AttachError> {
         let AttachCommand { gateway_id, ref name, is_forced, instance, lock_token, token, .. } = *command;
         let writer = self.config.get_writer_record(self.is_handoff_destination(gateway_id));
         let is_own_token = writer.token.is_some_and(|issued| issued.gateway_id == gateway_id);
@@ -91,7 +111,7 @@ impl VolumeRecord {
         if self.import_token.is_some() && self.import_token != lock_token {
             return Err(AttachError::Incomplete { name: name.clone() });
         }
-        if is_forced {
+        if is_forced && !(is_corrected && self.iter_required_tokens().next().is_some()) {
             return Ok(());
         }
         // A fence is against old clients, and none of them has the current token or the lock token of this import.
@@ -128,7 +148,8 @@ impl Transaction<'_> {
             return None;
         }
         let volume_id = record.config.volume_id;
-        let error = record.validate_attach(command, self.state.is_gateway_admitted(gateway_id, &record)).err();
+        let is_admitted = self.state.is_gateway_admitted(gateway_id, &record);
+        let error = record.validate_attach(command, is_admitted, self.state.has_corrected_transitions()).err();
         let is_granted = error.is_none();
         let refusal = Err(error.unwrap_or(AttachError::AttachedElsewhere { name: name.to_owned() }));
         let is_same_boot = |request: &AttachRequest| (request.gateway_id, request.boot_id) == (gateway_id, boot_id);
@@ -194,12 +215,14 @@ impl Transaction<'_> {
         self.publish_with_fences(record)
     }
 
-    /// Completes or cancels a handoff whose source has no guest, unless that source has a reservation and the destination has not attached.
+    /// Completes or cancels a handoff whose source has no guest, unless that source has a reservation and the destination has no client.
     pub(super) fn resolve_handoff(&mut self, record: &mut VolumeRecord) {
         if !record.is_handoff_source_detached() {
             return;
         }
-        if record.config.standby.is_some() {
+        let has_reconnecting_writer =
+            self.state.has_corrected_transitions() && record.config.standby_writer.has_writer();
+        if record.config.standby.is_some() || has_reconnecting_writer {
             self.complete_handoff(record);
         } else if record.reserved_gateway.is_none()
             && let Some(gateway) = record.cancel_handoff()
@@ -217,8 +240,9 @@ impl Transaction<'_> {
         config.writer = std::mem::take(&mut config.standby_writer);
         record.reserved_gateway =
             (record.reserved_gateway.is_some() || config.writer.is_token_required()).then_some(gateway);
-        // An unused token must not keep the volume on this gateway after its guest has stopped.
-        config.writer.token.take_if(|_| record.reserved_gateway.is_none());
+        // An unused token must not keep the volume on this gateway after its guest has stopped. But it may yet get its guest.
+        let may_be_used = record.handoff_destination_id.is_some() && !config.writer.has_writer();
+        config.writer.token.take_if(|_| record.reserved_gateway.is_none() && !may_be_used);
         config.attachment = None;
         let mut detail = "took over".to_owned();
         if let Some(standby) = config.standby.take() {
@@ -235,6 +259,15 @@ impl Transaction<'_> {
         Some(())
     }
 
+    /// After the operator has replaced or ended the writer, the last handoff can be neither completed nor cancelled again.
+    pub(super) fn forget_handoff(&self, record: &mut VolumeRecord) {
+        if self.state.has_corrected_transitions() && record.handoff_gateway.is_none() {
+            record.handoff_source_id = None;
+            record.handoff_destination_id = None;
+            record.cancelled_destination_id = None;
+        }
+    }
+
     pub(super) fn update_writer(
         &mut self,
         volume_id: VolumeId,
@@ -245,6 +278,7 @@ impl Transaction<'_> {
         let config = &mut record.config;
         let attachment = config.iter_attachments().find(|attachment| attachment.generation == generation)?;
         config.apply_writer_update(config.standby == Some(attachment), update).then_some(())?;
+        record.resolve_handoff_token(self.state.find_gateway_name(attachment.gateway_id));
         self.publish_volume(record)
     }
 

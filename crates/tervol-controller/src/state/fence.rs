@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{AttachError, GatewayId, GatewayInstance, VolumeConfig};
+use tervol_protocol::{AttachError, GatewayId, GatewayInstance, IssuedToken, VolumeConfig};
 
 use super::{Transaction, VolumeRecord};
 
@@ -152,11 +152,16 @@ impl Transaction<'_> {
             if has_gateway(config, gateway_id) {
                 continue;
             }
-            let previous_token = previous.get_writer_record(previous.standby == Some(attachment)).token;
+            let previous_writer = previous.get_writer_record(previous.standby == Some(attachment));
+            let previous_token = previous_writer.token;
             for writer in [&mut config.writer, &mut config.standby_writer] {
                 writer.token.take_if(|issued| Some(*issued) == previous_token);
             }
-            if config.writer.token.is_none_or(|issued| issued.gateway_id != gateway_id || issued.is_required) {
+            // The clients of a replaced token are refused without a fence, and no process could write beside them.
+            let is_token_replaced = previous_writer.is_token_required() && self.state.has_corrected_transitions();
+            let needs_fence =
+                |issued: IssuedToken| issued.gateway_id != gateway_id || issued.is_required && !is_token_replaced;
+            if config.writer.token.is_none_or(needs_fence) {
                 record.fences.add_fence(gateway_id);
             }
         }

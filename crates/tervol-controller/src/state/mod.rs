@@ -36,6 +36,7 @@ mod version;
 mod volume;
 mod volume_locks;
 mod witnesses;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;

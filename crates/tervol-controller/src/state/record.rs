@@ -141,6 +141,9 @@ pub struct VolumeRecord {
     /// The gateway that held the volume when the last handoff started.
     #[n(18)]
     pub(super) handoff_source_id: Option<tervol_protocol::GatewayId>,
+    /// The destination of the last handoff. `None` if that started before cluster version 7.
+    #[n(19)]
+    pub(super) handoff_destination_id: Option<tervol_protocol::GatewayId>,
     /// The epochs through this one may have had a primary in a history that a restore of the controllers has lost.
     #[n(30)]
     pub(super) max_used_epoch: Option<Epoch>,

@@ -29,6 +29,7 @@ impl Transaction<'_> {
         if record.is_held_by_other(gateway_id) || is_forced {
             record.revoke_gateways(Some(gateway_id));
         }
+        self.forget_handoff(record);
         let writer = &mut record.config.writer;
         // The primary then refuses the old writer, also if its gateway does not learn of the new token.
         if writer.is_token_required() || is_token_only && !writer.processes.is_empty() {

@@ -79,7 +79,8 @@ pub enum VolumeUpdate {
         #[n(0)]
         gateway: String,
     },
-    /// `Detach`, but it has no effect if another gateway holds the volume, or if its token is not `token_id`.
+    /// `Detach`, but it has no effect if another gateway holds the volume, or if its token is not `token_id`. Since cluster
+    /// version 7, it leaves the volume to a handoff's destination that has a client.
     #[n(22)]
     DetachGateway {
         #[n(0)]
@@ -116,25 +117,35 @@ impl VolumeRecord {
             || self.find_reserved_id().is_some_and(|reserved_id| reserved_id != gateway_id)
     }
 
-    fn has_other_writer(&self, gateway: &str, token_id: Option<u64>) -> bool {
+    pub(super) fn has_other_writer(&self, gateway: &str, token_id: Option<u64>) -> bool {
         self.is_held_by_other(GatewayId::from_name(gateway))
             || self.config.writer.token.is_some_and(|issued| Some(issued.token.revision.0) != token_id)
     }
 
-    fn can_source_resume(&self) -> bool {
+    /// Ends the holder's attachment, token and reservation, but not a handoff.
+    fn revoke_holder(&mut self) {
+        self.config.attachment = None;
+        self.config.writer.processes.clear();
+        self.config.writer.token = None;
+        self.reserved_gateway = None;
+    }
+
+    fn can_source_resume(&self, is_corrected: bool) -> bool {
         match self.handoff_source_id {
             Some(source_id) => {
-                !self.is_held_by_other(source_id) && self.fences.iter_gateways().all(|id| id != source_id)
+                let passes_fence = is_corrected && self.config.writer.is_token_required();
+                !self.is_held_by_other(source_id) && (passes_fence || !self.fences.is_fenced(source_id))
             }
             // Format 2 recorded no source, but a reservation for the destination implies its fence.
             None => self.handoff_gateway.is_none() || self.handoff_gateway != self.reserved_gateway,
         }
     }
 
-    pub(crate) fn validate_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
+    /// `is_corrected` is the result of `ClusterState::has_corrected_transitions`.
+    pub(crate) fn validate_update(&self, update: &VolumeUpdate, is_corrected: bool) -> Result<(), ApiError> {
         let config = &self.config;
         let name = self.config.name.to_string();
-        if *update == VolumeUpdate::CancelHandoff && !self.can_source_resume() {
+        if *update == VolumeUpdate::CancelHandoff && !self.can_source_resume(is_corrected) {
             return Err(ApiError::NoHandoff { name });
         }
         let identify_gateway = |gateway: &String| match validate_name(gateway) {
@@ -168,17 +179,22 @@ impl VolumeRecord {
             }
             VolumeUpdate::EnsureToken { ref gateway } => {
                 let gateway = gateway.clone();
-                self.validate_update(&VolumeUpdate::Attach { gateway, is_forced: false, is_token_only: true })?;
+                self.validate_update(
+                    &VolumeUpdate::Attach { gateway, is_forced: false, is_token_only: true },
+                    is_corrected,
+                )?;
             }
             VolumeUpdate::DetachGateway { ref gateway, token_id, is_forced } => {
                 identify_gateway(gateway)?;
-                if !self.has_other_writer(gateway, token_id) {
-                    self.validate_update(&VolumeUpdate::Detach { is_forced })?;
+                let is_connected = config.attachment.is_some() || config.standby.is_some() && !is_corrected;
+                if !self.has_other_writer(gateway, token_id) && is_connected && !is_forced {
+                    return Err(ApiError::VolumeInUse { name });
                 }
             }
             VolumeUpdate::CompleteHandoff => {
                 // The destination may have taken over by itself.
-                let is_completed = self.handoff_source_id.is_some_and(|source_id| self.is_held_by_other(source_id));
+                let is_completed = self.handoff_source_id.is_some_and(|source_id| self.is_held_by_other(source_id))
+                    && self.handoff_destination_id.is_none_or(|destination_id| !self.is_held_by_other(destination_id));
                 if self.handoff_gateway.is_none() && (self.cancelled_destination_id.is_some() || !is_completed) {
                     return Err(ApiError::NoHandoff { name });
                 }
@@ -248,7 +264,8 @@ impl Transaction<'_> {
     ) -> Option<()> {
         let mut record =
             self.state.find_live_volume(volume_id).filter(|record| record.update_token == previous_token)?.clone();
-        record.validate_update(update).ok()?;
+        let is_corrected = self.state.has_corrected_transitions();
+        record.validate_update(update, is_corrected).ok()?;
         record.update_token = token;
         record.recent_update_tokens.push_front(token);
         record.recent_update_tokens.truncate(UPDATE_HISTORY_CAPACITY);
@@ -290,8 +307,15 @@ impl Transaction<'_> {
             VolumeUpdate::DetachGateway { gateway, token_id, .. } if record.has_other_writer(gateway, *token_id) => {
                 return self.publish_volume(record);
             }
+            VolumeUpdate::DetachGateway { gateway, is_forced, .. }
+                if is_corrected && (record.config.standby.is_some() || record.config.standby_writer.has_writer()) =>
+            {
+                record.revoke_holder();
+                (EventKind::Detached, format!("gateway={gateway} by the operator, is_forced={is_forced}"))
+            }
             VolumeUpdate::Detach { is_forced } | VolumeUpdate::DetachGateway { is_forced, .. } => {
                 record.revoke_gateways(None);
+                self.forget_handoff(&mut record);
                 (EventKind::Detached, format!("by the operator, is_forced={is_forced}"))
             }
             VolumeUpdate::SetHandoff { gateway: Some(gateway) } => {
@@ -303,6 +327,7 @@ impl Transaction<'_> {
                 record.cancelled_destination_id = None;
                 let holder_id = record.config.attachment.map(|holder| holder.gateway_id);
                 record.handoff_source_id = holder_id.or(record.find_reserved_id());
+                record.handoff_destination_id = is_corrected.then(|| GatewayId::from_name(gateway));
                 (EventKind::Handoff, format!("gateway={gateway} may take over"))
             }
             VolumeUpdate::SetHandoff { gateway: None } => {

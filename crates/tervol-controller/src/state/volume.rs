@@ -37,6 +37,7 @@ impl VolumeRecord {
             cancelled_destination_id: None,
             recent_update_tokens: Default::default(),
             handoff_source_id: None,
+            handoff_destination_id: None,
             max_used_epoch: None,
             activity_revision: None,
             resumed_epoch: None,

@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 
 mod handoffs;
 pub mod retries;
+mod writer_model;
 
 use tervol_api::{ApiError, CreateVolumeRequest, RebuildLimits, VerifyResult};
 use tervol_controller::{AdminReply, AdminRequest};

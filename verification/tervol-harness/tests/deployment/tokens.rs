@@ -117,3 +117,14 @@ fn end_one_token_at_each_end_of_a_handoff() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn refuse_grant_removal_while_token_is_required() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let uri = run_line(&cluster, "volume attach db --token-only")?;
+    assert_error(run_line(&cluster, "grant remove gateway-1 *"), "--force");
+    write_block(&uri, 1)?;
+    cluster.close();
+    Ok(())
+}

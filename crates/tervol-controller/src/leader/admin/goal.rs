@@ -159,7 +159,10 @@ impl Goal {
                 match *update {
                     _ if !is_applied && !record.recent_update_tokens.contains(&token) => {
                         cluster.state.validate_gateway(&record.config.name, update)?;
-                        record.validate_update(update)?;
+                        if record.is_update_obsolete(update) {
+                            return Ok(finish_with_volume(record));
+                        }
+                        record.validate_update(update, cluster.state.has_corrected_transitions())?;
                         let reservations = match *update {
                             VolumeUpdate::Resize { size_bytes } => validate_growth(cluster, record, size_bytes)?,
                             _ => Vec::new(),

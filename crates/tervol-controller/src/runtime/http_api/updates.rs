@@ -67,7 +67,8 @@ async fn update_volume(
     query: TokenQuery,
 ) -> ApiResult {
     let is_attach = matches!(update, VolumeUpdate::Attach { .. });
-    let issues_token = is_attach || matches!(update, VolumeUpdate::SetHandoff { .. });
+    let kept_gateway = if let VolumeUpdate::EnsureToken { gateway } = &update { Some(gateway.clone()) } else { None };
+    let issues_token = is_attach || kept_gateway.is_some() || matches!(update, VolumeUpdate::SetHandoff { .. });
     let token = bind_token(query.idempotency_token, &update).or(issues_token.then(rand::random));
     let is_forced = matches!(
         update,
@@ -93,9 +94,12 @@ async fn update_volume(
         let volumes = AffectedVolumes { attached: vec![name.clone()], ..AffectedVolumes::default() };
         volumes.wait_for_enforcement(&context, "fence").await?;
     }
-    match token.filter(|_| issues_token) {
-        Some(token) => read_status(&context, |reader| reader.get_volume_with_own_token(&name, token)).await,
-        None => Ok(response),
+    match (token.filter(|_| issues_token), kept_gateway) {
+        (Some(token), Some(gateway)) => {
+            read_status(&context, |reader| reader.get_volume_with_kept_token(&name, &gateway, token)).await
+        }
+        (Some(token), None) => read_status(&context, |reader| reader.get_volume_with_own_token(&name, token)).await,
+        (None, _) => Ok(response),
     }
 }
 

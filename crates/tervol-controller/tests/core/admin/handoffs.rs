@@ -1,20 +1,21 @@
 //! The holder and the fences of a volume. Each handoff is from gateway 1 to gateway 2.
 
 use tervol_api::ApiError;
-use tervol_controller::{AdminRequest, Command, VolumeUpdate};
+use tervol_controller::{AdminRequest, Command, SnapshotCommandKind, VolumeUpdate};
 use tervol_protocol::*;
 
 use crate::fixture::*;
+use crate::retention::change_snapshots;
 
-fn format_gateway_name(index: u64) -> String {
+pub(super) fn format_gateway_name(index: u64) -> String {
     format!("hv{index}")
 }
 
-fn get_gateway_id(index: u64) -> GatewayId {
+pub(super) fn get_gateway_id(index: u64) -> GatewayId {
     GatewayId::from_name(&format_gateway_name(index))
 }
 
-fn create_fixture() -> Fixture {
+pub(super) fn create_fixture() -> Fixture {
     let mut fixture = Fixture::new(3);
     fixture.create_volume("db").unwrap();
     for index in 1..=3 {
@@ -33,7 +34,7 @@ fn detach_holder(fixture: &mut Fixture) {
     fixture.commit(Command::Detach { volume_id: config.volume_id, generation: config.attachment.unwrap().generation });
 }
 
-fn update_volume(fixture: &mut Fixture, update: VolumeUpdate) -> Result<(), ApiError> {
+pub(super) fn update_volume(fixture: &mut Fixture, update: VolumeUpdate) -> Result<(), ApiError> {
     fixture.execute(AdminRequest::UpdateVolume { name: "db".into(), update }).map(drop)
 }
 
@@ -146,7 +147,7 @@ fn accept_repeated_cancellation_until_destination_attaches() {
     assert_destination_is_holder(&mut fixture);
 }
 
-const PROCESS: ProcessId =
+pub(super) const PROCESS: ProcessId =
     ProcessId { kernel_boot_id: None, namespace_inode: 1, pid: 1, start_ticks: Some(1), pidfd_inode: None };
 
 fn attach_process(fixture: &mut Fixture, index: u64) -> AttachmentGeneration {
@@ -313,4 +314,221 @@ fn keep_current_token_through_late_conditional_updates() {
     let attachment = attach_gateway(fixture, 3).unwrap();
     detach_gateway(fixture, 1, None);
     assert_eq!(fixture.get_config().attachment, Some(attachment));
+}
+
+pub(super) fn finalize_upgrade(fixture: &mut Fixture) {
+    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
+}
+
+fn build_attach(index: u64, is_forced: bool) -> VolumeUpdate {
+    VolumeUpdate::Attach { gateway: format_gateway_name(index), is_forced, is_token_only: true }
+}
+
+fn build_pending_error() -> ApiError {
+    ApiError::HandoffPending { name: "db".into(), gateway: format_gateway_name(2) }
+}
+
+fn build_conditional_detach(fixture: &Fixture) -> VolumeUpdate {
+    let token_id = fixture.get_config().writer.token.map(|issued| issued.token.revision.0);
+    VolumeUpdate::DetachGateway { gateway: format_gateway_name(1), token_id, is_forced: true }
+}
+
+pub(super) fn request_attachment(fixture: &mut Fixture, index: u64, token: Option<AttachmentToken>, is_forced: bool) {
+    let request = ControlRequest::Attach {
+        boot_id: BootId(1),
+        request_id: fixture.log.len() as u64,
+        name: "db".into(),
+        is_forced,
+        instance: Default::default(),
+        lock_token: None,
+        token,
+        released_generation: None,
+    };
+    fixture.deliver(NodeId::Gateway(get_gateway_id(index)), request);
+    fixture.run_until_idle();
+}
+
+/// Connects a client with the token of gateway `index`, and returns the generation of its attachment.
+pub(super) fn connect_token(fixture: &mut Fixture, index: u64) -> Option<AttachmentGeneration> {
+    let (gateway_id, config) = (get_gateway_id(index), fixture.get_config());
+    let is_standby = config.standby_writer.token.is_some_and(|issued| issued.gateway_id == gateway_id);
+    let token = config.get_writer_record(is_standby).token.filter(|issued| issued.gateway_id == gateway_id)?.token;
+    request_attachment(fixture, index, Some(token), false);
+    record_writer(fixture, index, WriterUpdate { used_token: Some(token), ..WriterUpdate::default() })
+}
+
+/// Returns `None` unless gateway `index` has an attachment.
+pub(super) fn record_writer(fixture: &mut Fixture, index: u64, update: WriterUpdate) -> Option<AttachmentGeneration> {
+    let (gateway_id, config) = (get_gateway_id(index), fixture.get_config());
+    let generation = config.iter_attachments().find(|attachment| attachment.gateway_id == gateway_id)?.generation;
+    let update = WriterUpdate { version: fixture.log.len() as u64, ..update };
+    let request = ControlRequest::UpdateWriter { volume_id: config.volume_id, generation, update };
+    fixture.deliver(NodeId::Gateway(gateway_id), request);
+    fixture.run_until_idle();
+    Some(generation)
+}
+
+/// The guest on gateway 2 has used its token, and is reconnecting.
+fn disconnect_destination(fixture: &mut Fixture) {
+    set_handoff(fixture, Some(2)).unwrap();
+    let generation = connect_token(fixture, 2).unwrap();
+    fixture.commit(Command::Detach { volume_id: fixture.get_config().volume_id, generation });
+}
+
+#[test]
+fn refuse_commands_that_ignore_destination_before_finalization() {
+    let fixture = &mut create_fixture();
+    change_snapshots(fixture, SnapshotCommandKind::Create, "base").unwrap();
+    reserve_volume(fixture, 1, false);
+    attach_process(fixture, 1);
+    disconnect_destination(fixture);
+    detach_holder(fixture);
+    let config = fixture.get_config();
+    let gateway = format_gateway_name(1);
+    let plain_attach = VolumeUpdate::Attach { gateway: gateway.clone(), is_forced: false, is_token_only: false };
+    for update in
+        [build_attach(1, false), plain_attach, VolumeUpdate::EnsureToken { gateway }, build_conditional_detach(fixture)]
+    {
+        assert_eq!(update_volume(fixture, update), Err(build_pending_error()));
+    }
+    assert_eq!(change_snapshots(fixture, SnapshotCommandKind::Rollback, "base"), Err(build_pending_error()));
+    let result = fixture.attach(NodeId::Gateway(get_gateway_id(3)), 1, true);
+    assert_eq!(result, Some(Err(AttachError::AttachedElsewhere { name: "db".into() })));
+    assert_eq!(fixture.get_config(), config);
+}
+
+#[test]
+fn complete_handoff_to_reconnecting_destination() {
+    let fixture = &mut create_fixture();
+    finalize_upgrade(fixture);
+    attach_process(fixture, 1);
+    disconnect_destination(fixture);
+    let token = fixture.get_config().standby_writer.token;
+    detach_holder(fixture);
+    assert_eq!(
+        (fixture.get_config().writer.token, update_volume(fixture, VolumeUpdate::CompleteHandoff)),
+        (token, Ok(()))
+    );
+}
+
+#[test]
+fn keep_unused_token_of_completed_handoff_until_destination_has_a_writer() {
+    for uses_token in [false, true] {
+        let fixture = &mut create_fixture();
+        finalize_upgrade(fixture);
+        attach_process(fixture, 1);
+        set_handoff(fixture, Some(2)).unwrap();
+        update_volume(fixture, VolumeUpdate::CompleteHandoff).unwrap();
+        if uses_token {
+            connect_token(fixture, 2).unwrap()
+        } else {
+            attach_process(fixture, 2)
+        };
+        detach_holder(fixture);
+        assert_eq!(fixture.get_status().reserved_gateway, uses_token.then(|| format_gateway_name(2)));
+        assert_eq!(attach_gateway(fixture, 3).is_err(), uses_token);
+    }
+}
+
+#[test]
+fn leave_volume_to_destination_at_conditional_detach_of_source() {
+    let fixture = &mut create_fixture();
+    finalize_upgrade(fixture);
+    update_volume(fixture, build_attach(1, false)).unwrap();
+    connect_token(fixture, 1).unwrap();
+    set_handoff(fixture, Some(2)).unwrap();
+    let token = fixture.get_config().standby_writer.token;
+    update_volume(fixture, build_conditional_detach(fixture)).unwrap();
+    assert_eq!((fixture.get_config().writer.token, fixture.get_status().fenced_gateways), (token, vec!["hv1".into()]));
+}
+
+#[test]
+fn cancel_handoff_from_fenced_gateway_with_token() {
+    let fixture = &mut create_fixture();
+    finalize_upgrade(fixture);
+    attach_process(fixture, 1);
+    update_volume(fixture, build_attach(1, true)).unwrap();
+    assert_eq!(fixture.get_status().fenced_gateways, ["hv1"]);
+    set_handoff(fixture, Some(2)).unwrap();
+    cancel_handoff(fixture);
+    // The source's token ends, so it cannot resume.
+    update_volume(fixture, build_attach(1, false)).unwrap();
+    assert_eq!(update_volume(fixture, VolumeUpdate::CancelHandoff), Err(ApiError::NoHandoff { name: "db".into() }));
+}
+
+#[test]
+fn refuse_completion_if_third_gateway_holds_volume() {
+    let take_volume: [fn(&mut Fixture); 2] = [
+        |fixture| reserve_volume(fixture, 3, true),
+        |fixture| assert!(fixture.attach(NodeId::Gateway(get_gateway_id(3)), 1, true).unwrap().is_ok()),
+    ];
+    for run_step in take_volume {
+        let fixture = &mut create_fixture();
+        finalize_upgrade(fixture);
+        attach_process(fixture, 1);
+        set_handoff(fixture, Some(2)).unwrap();
+        run_step(fixture);
+        assert_eq!(
+            update_volume(fixture, VolumeUpdate::CompleteHandoff),
+            Err(ApiError::NoHandoff { name: "db".into() })
+        );
+    }
+}
+
+#[test]
+fn add_no_fence_when_token_replaces_token() {
+    for is_finalized in [false, true] {
+        let fixture = &mut create_fixture();
+        is_finalized.then(|| finalize_upgrade(fixture));
+        update_volume(fixture, build_attach(1, false)).unwrap();
+        connect_token(fixture, 1).unwrap();
+        update_volume(fixture, build_attach(1, false)).unwrap();
+        assert_eq!(
+            (fixture.get_config().attachment, fixture.get_status().fenced_gateways.is_empty()),
+            (None, is_finalized)
+        );
+    }
+}
+
+#[test]
+fn keep_plain_guest_at_late_detach_with_ended_token() {
+    let fixture = &mut create_fixture();
+    reserve_volume(fixture, 1, false);
+    let update = build_conditional_detach(fixture);
+    update_volume(fixture, update.clone()).unwrap();
+    let attachment = attach_gateway(fixture, 1).unwrap();
+    update_volume(fixture, update).unwrap();
+    assert_eq!(fixture.get_config().attachment, Some(attachment));
+}
+
+#[test]
+fn count_disconnected_token_as_guest() {
+    let fixture = &mut create_fixture();
+    update_volume(fixture, VolumeUpdate::SetMultiWriter(true)).unwrap();
+    update_volume(fixture, build_attach(1, false)).unwrap();
+    let result = update_volume(fixture, VolumeUpdate::SetMultiWriter(false));
+    assert_eq!(result, Err(ApiError::VolumeAttached { name: "db".into() }));
+    let server_ids = Vec::from_iter(fixture.get_config().iter_locations().map(|location| location.server_id));
+    fixture.kill_server(server_ids[2]);
+    fixture.run_for(TIMEOUT * 4);
+    assert_eq!(fixture.core.read_status(fixture.now).unwrap().list_dependent_volumes(server_ids[0]), ["db"]);
+}
+
+#[test]
+fn return_no_later_token_to_repeated_conditional_attach() {
+    for later_index in [1, 2] {
+        let fixture = &mut create_fixture();
+        update_volume(fixture, build_attach(1, false)).unwrap();
+        let execute_request = |fixture: &mut Fixture| {
+            let update = VolumeUpdate::EnsureToken { gateway: "hv1".into() };
+            fixture
+                .execute(AdminRequest::UpdateVolumeOnce { name: "db".into(), update, idempotency_token: 7 })
+                .unwrap();
+            fixture.core.read_status(fixture.now).unwrap().get_volume_with_kept_token("db", "hv1", 7).unwrap().token
+        };
+        let token = fixture.get_status().token;
+        assert_eq!([execute_request(fixture), execute_request(fixture)], [token.clone(), token]);
+        update_volume(fixture, build_attach(later_index, true)).unwrap();
+        assert_eq!(execute_request(fixture), None);
+    }
 }
