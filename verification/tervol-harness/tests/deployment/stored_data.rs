@@ -10,6 +10,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tervol_harness::process::{ChildGuard, run_command};
@@ -19,6 +20,8 @@ use tervol_nbd::client::{self, NbdClient};
 use crate::support::*;
 
 const EXPECTATION_FILE: &str = "expected.json";
+const BACKUP_OPTIONS: &str = "--repository ../backups --key-file ../backup.key";
+const GROUP_VOLUMES: [&str; 2] = ["shop.data", "shop.log"];
 const WINDOW_BYTES: usize = 16 << 20;
 /// More than the log entries between two snapshots of a controller.
 const LOG_ENTRY_COUNT: usize = 2100;
@@ -36,9 +39,12 @@ struct Expectation {
     /// These commands run after `outputs` are checked, and before `exports` are.
     #[serde(default)]
     undo_commands: Vec<String>,
+    /// By the name of a backup of the volume `archived`.
+    #[serde(default)]
+    backups: BTreeMap<String, Window>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Window {
     offset: u64,
     length: u32,
@@ -124,7 +130,68 @@ fn add_operator_state(cluster: &LocalCluster, prefix: &str, expected: &mut Expec
     Ok(())
 }
 
-fn build_fixture(archive_path: &Path) -> Result<()> {
+/// Adds a repository with a full and an incremental backup.
+fn add_backups(cluster: &LocalCluster, expected: &mut Expectation) -> Result<()> {
+    run_line(cluster, "volume create archived --size 1MiB")?;
+    run_line(cluster, &format!("backup init {BACKUP_OPTIONS}"))?;
+    let mut writer = Writer::connect(cluster, "archived", 0, vec![0; 1 << 20])?;
+    for (name, length, tag) in [("full", 1 << 19, 11), ("incremental", 8192, 12)] {
+        writer.write_range(4096, length, tag)?;
+        run_line(cluster, &format!("backup create archived --name {name} {BACKUP_OPTIONS}"))?;
+        expected.backups.insert(name.into(), writer.describe_window());
+    }
+    expected.exports.insert("archived".into(), writer.describe_window());
+    Ok(())
+}
+
+/// Adds a tenant, a pending handoff, and the snapshot group `pair`, whose volumes have changed since.
+fn add_handoff_and_group(cluster: &LocalCluster, expected: &mut Expectation) -> Result<()> {
+    for arguments in [
+        "tenant set shop --max-volumes 3",
+        "volume create migrating --size 1MiB",
+        "grant add other-gateway migrating",
+        "volume attach migrating --gateway gateway-1 --token-only",
+        "volume handoff migrating --to other-gateway",
+        "volume create shop.data --size 1MiB",
+        "volume create shop.log --size 1MiB",
+    ] {
+        run_line(cluster, arguments)?;
+    }
+    let volume = show_volume(cluster, "migrating")?;
+    let fields = ["handoff_gateway", "handoff_token", "token"].map(|field| (field, volume[field].clone()));
+    expected.outputs.insert("volume show migrating".into(), fields.into_iter().collect());
+
+    let mut writers = Vec::new();
+    for (name, tag) in GROUP_VOLUMES.into_iter().zip(13..) {
+        let mut writer = Writer::connect(cluster, name, 0, vec![0; 1 << 20])?;
+        writer.write_range(0, 8192, tag)?;
+        expected.exports.insert(format!("{name}@pair"), writer.describe_window());
+        writers.push((name, writer));
+    }
+    run_line(cluster, &format!("snapshot create-group pair {}", GROUP_VOLUMES.join(" ")))?;
+    for (name, mut writer) in writers {
+        writer.write_range(4096, 8192, 15)?;
+        expected.exports.insert(name.into(), writer.describe_window());
+        drop(writer);
+        wait_until_detached(cluster, name)?;
+    }
+    Ok(())
+}
+
+/// Pauses the servers, so that the rollback of `pair` is committed, but reaches no replica.
+fn start_group_rollback(cluster: &LocalCluster, expected: &mut Expectation) -> Result<()> {
+    let server_pids = cluster.list_node_names("server")?.into_iter().map(|name| cluster.find_running_pid(&name));
+    let server_pids = server_pids.collect::<Result<Vec<_>>>()?;
+    server_pids.into_iter().flatten().try_for_each(|pid| rustix::process::kill_process(pid, Signal::STOP))?;
+    let _command = ChildGuard::spawn(cluster.create_tervol_command().args(["snapshot", "rollback-group", "pair"]))?;
+    std::thread::sleep(Duration::from_millis(500));
+    for name in GROUP_VOLUMES {
+        expected.exports.insert(name.into(), expected.exports[&format!("{name}@pair")].clone());
+    }
+    Ok(())
+}
+
+fn build_fixture(archive_path: &Path, has_pending_rollback: bool) -> Result<()> {
     const MIB: usize = 1 << 20;
     let cluster = start_cluster()?;
     let run = |arguments: &str| run_line(&cluster, arguments);
@@ -166,6 +233,8 @@ fn build_fixture(archive_path: &Path) -> Result<()> {
     run("grant add third-gateway late")?;
     run("grant remove third-gateway late")?;
     add_operator_state(&cluster, "late", &mut expected)?;
+    add_backups(&cluster, &mut expected)?;
+    add_handoff_and_group(&cluster, &mut expected)?;
     for command in ["grant list", "credentials list-revoked", "rebuild limits", "events --volume deleted"] {
         expected.outputs.insert(command.into(), serde_json::from_str(&run(&format!("{command} --json"))?)?);
     }
@@ -180,7 +249,10 @@ fn build_fixture(archive_path: &Path) -> Result<()> {
     db.trim_range(6 * MIB, MIB + 4096)?;
     db.write_range(6 * MIB + 4096, 4096, 6)?;
     sparse.write_range(0, 512, 7)?;
-    pids.into_iter().flatten().try_for_each(|pid| rustix::process::kill_process(pid, rustix::process::Signal::STOP))?;
+    if has_pending_rollback {
+        start_group_rollback(&cluster, &mut expected)?;
+    }
+    pids.into_iter().flatten().try_for_each(|pid| rustix::process::kill_process(pid, Signal::STOP))?;
     cluster.kill_all_nodes()?;
 
     for (name, writer) in [("db", db), ("sparse", sparse), ("clone", clone)] {
@@ -193,7 +265,7 @@ fn build_fixture(archive_path: &Path) -> Result<()> {
     fs::write(directory.join(EXPECTATION_FILE), serde_json::to_string_pretty(&expected)?)?;
     let mut command = Command::new("tar");
     command.args(["--create", "--gzip", "--sparse", "--owner=0", "--group=0", "--file"]).arg(archive_path);
-    run_command(command.arg("--directory").arg(directory).args([EXPECTATION_FILE, "data"]))?;
+    run_command(command.arg("--directory").arg(directory).args([EXPECTATION_FILE, "data", "backups", "backup.key"]))?;
     cluster.close();
     Ok(())
 }
@@ -229,6 +301,20 @@ fn check_export(cluster: &LocalCluster, name: &str, window: &Window) -> Result<N
     let digest = blake3::hash(&client.read_at(window.offset, window.length)?).to_string();
     ensure!(digest == window.digest, "export={name} has other content");
     Ok(client)
+}
+
+/// Restores each backup after this build has added another one to the repository.
+fn check_backups(cluster: &LocalCluster, expected: &Expectation) -> Result<()> {
+    if expected.backups.is_empty() {
+        return Ok(());
+    }
+    for command in ["create archived --name later", "verify"] {
+        run_line(cluster, &format!("backup {command} {BACKUP_OPTIONS}"))?;
+    }
+    expected.backups.iter().try_for_each(|(name, window)| {
+        run_line(cluster, &format!("backup restore {name} restored-{name} {BACKUP_OPTIONS}"))?;
+        check_export(cluster, &format!("restored-{name}"), window).map(drop)
+    })
 }
 
 fn wait_for_conversion(cluster: &LocalCluster) -> Result<()> {
@@ -267,6 +353,7 @@ fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalClust
             run_line(&cluster, &format!("volume verify {name}"))?;
         }
     }
+    check_backups(&cluster, &expected)?;
     // A rebuild or repair could hide one unreadable directory.
     for counter in ["rollbacks_detected", "damaged_reads", "repairs"] {
         ensure!(cluster.sum_counter(counter)? == 0, "{counter} is not zero");
@@ -280,9 +367,11 @@ fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalClust
 fn open_generated_fixture() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let archive_path = directory.path().join("stored-data.tar.gz");
-    build_fixture(&archive_path)?;
+    let output_path = std::env::var_os("TERVOL_FIXTURE_OUTPUT");
+    // The pending rollback depends on timing, so only an archive that is kept has it. The check proves that it has started.
+    build_fixture(&archive_path, output_path.is_some())?;
     check_fixture(&archive_path)?;
-    if let Some(output_path) = std::env::var_os("TERVOL_FIXTURE_OUTPUT") {
+    if let Some(output_path) = output_path {
         fs::copy(&archive_path, output_path)?;
     }
     Ok(())

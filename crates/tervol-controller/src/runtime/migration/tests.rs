@@ -115,6 +115,17 @@ async fn replay_legacy_entries_like_their_release() {
     }
 }
 
+/// The hash covers the state after each entry, and is that of the state machine of commit 7eea42ae.
+#[tokio::test]
+async fn replay_tagged_entries_like_their_release() {
+    let (snapshot, entries) = load_history("stored-data-0.3.0").await;
+    let (mut machine, mut hasher) = (TestMachine::from_snapshot(&snapshot).await, blake3::Hasher::new());
+    for entry in entries.chunks(1) {
+        hasher.update(&tervol_protocol::encoding::encode_tagged(&machine.apply_entries(entry).await.unwrap()));
+    }
+    assert_eq!(hasher.finalize().to_string(), "c271cea0609b6604bb8c406fda0873f082cc7c691c38e09550f2edad473bb5a0");
+}
+
 #[test]
 fn convert_snapshot_of_running_controller_recovery() {
     let json = r#"[{"Recover":{"StartWithTimelineChecks":{"cluster_id":1,"generation":2,"server_count":3}}}]"#;
