@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tervol_api::client::ClientError;
+use tervol_api::client::{ApiClient, ClientError};
 use tervol_api::{ApiError, RevocationEntry};
 use tervol_transport::{
     CertificateAuthority, Credentials, Identity, IssueRequest, Role, SerialFields, find_authority_name,
@@ -141,6 +141,15 @@ impl CredentialsCommand {
             Self::Issue { name, role, issuer, hosts, replace, output } => {
                 let identity = Identity { name, role };
                 let validity = issuer.valid_for;
+                // The clock alone cannot order the replacement after credentials from another machine.
+                anyhow::ensure!(
+                    !replace
+                        || issuer.generation.is_some()
+                        || CertificateAuthority::read_issued_serial(&issuer.authority, &identity)? > 0,
+                    "the serial log of authority={:?} has no credentials of {identity}, so --replace may not revoke them: \
+                     use the authority with its log, or run `tervol credentials revoke` first, or omit --replace for a new name",
+                    issuer.authority
+                );
                 let request = IssueRequest { identity, hosts, validity, is_replacement: replace };
                 Ok(issuer.load_authority(&request.identity)?.execute_request(&request)?.save(&output)?)
             }
@@ -170,35 +179,18 @@ impl CredentialsCommand {
                 let entry = RevocationEntry { name: identity.name.clone(), role: role.to_string(), min_serial };
                 let Client { api, credentials, .. } = load_client()?;
                 let authority = find_authority(authority.as_deref(), &credentials)?;
-                let result = if has_file {
-                    api.revoke_credentials(&entry, false, force).await
-                } else {
-                    let issued_serial =
-                        authority.map_or(Ok(0), |path| CertificateAuthority::read_issued_serial(path, &identity))?;
-                    api.revoke_issued_credentials(&entry, issued_serial, force).await
-                };
-                let revocation = match result {
+                if !has_file {
+                    return revoke_generation(&api, &identity, &entry, authority, force).await;
+                }
+                let revocation = match api.revoke_credentials(&entry, false, force).await {
                     // The file proves that the name exists, and no guest depends on an unknown one.
-                    Err(ClientError::Api(ApiError::UnknownHolder { .. })) if has_file => {
+                    Err(ClientError::Api(ApiError::UnknownHolder { .. })) => {
                         api.revoke_credentials(&entry, false, true).await?
                     }
                     result => result?,
                 };
-                let min_serial = revocation.min_serial;
-                if has_file {
-                    let time = format_issue_time(min_serial);
-                    return print_line(format_args!("Revoked the credentials of {identity} issued before {time}"));
-                }
-                print_line(format_args!("Revoked the credentials of {identity}"))?;
-                let record_revocation = |path| CertificateAuthority::record_revocation(path, &identity, min_serial);
-                if min_serial == u64::MAX {
-                    print_line(format_args!("That was its last generation. Issue new credentials under another name"))?;
-                } else if !authority.map_or(Ok(false), record_revocation)? {
-                    let generation = SerialFields::decode_serial(min_serial).generation;
-                    let code = format_generation_code(&identity, generation);
-                    print_line(format_args!("Issue its next credentials with --generation {code}"))?;
-                }
-                Ok(())
+                let time = format_issue_time(revocation.min_serial);
+                print_line(format_args!("Revoked the credentials of {identity} issued before {time}"))
             }
             Self::ListRevoked(format) => format.print_value(&load_client()?.api.list_revocations().await?, |entries| {
                 let format_row = |entry: &RevocationEntry| {
@@ -211,6 +203,34 @@ impl CredentialsCommand {
             }),
         }
     }
+}
+
+/// Revokes all credentials of `identity`.
+async fn revoke_generation(
+    api: &ApiClient,
+    identity: &Identity,
+    entry: &RevocationEntry,
+    authority: Option<&Path>,
+    is_forced: bool,
+) -> Result<()> {
+    let issued_serial = authority.map_or(Ok(0), |path| CertificateAuthority::read_issued_serial(path, identity))?;
+    let entry = api.plan_revocation(entry, issued_serial, is_forced).await?;
+    // A request that fails or is interrupted may be stored, so the authority must know the next generation first.
+    let record_revocation = |path| CertificateAuthority::record_revocation(path, identity, entry.min_serial);
+    let advice = if entry.min_serial == u64::MAX {
+        Some("That was its last generation. Issue new credentials under another name".into())
+    } else if authority.map_or(Ok(false), record_revocation)? {
+        None
+    } else {
+        let code = format_generation_code(identity, SerialFields::decode_serial(entry.min_serial).generation);
+        Some(format!("Issue its next credentials with --generation {code}"))
+    };
+    let result = api.execute_revocation(&entry, issued_serial, is_forced).await;
+    if result.is_ok() {
+        print_line(format_args!("Revoked the credentials of {identity}"))?;
+    }
+    advice.map(|advice| print_line(format_args!("{advice}"))).transpose()?;
+    Ok(result.map(drop)?)
 }
 
 fn parse_output_path(text: &str) -> Result<PathBuf> {

@@ -299,3 +299,31 @@ fn stop_node_that_cannot_be_recorded() {
     assert!(message.contains("cluster.json"), "{message}");
     assert_eq!(workspace.count_processes(), 0);
 }
+
+#[test]
+fn refuse_replacement_that_serial_log_cannot_order() {
+    let workspace = Workspace::new("unused");
+    workspace.run_command("credentials create-authority --output authority.pem");
+    fs::copy(workspace.root.path().join("authority.pem"), workspace.root.path().join("copy.pem")).unwrap();
+    workspace.run_command("credentials issue alice --role admin --authority authority.pem --output old.pem");
+    let replace = "credentials issue alice --role admin --replace --output new.pem --authority";
+    workspace.assert_failure(&format!("{replace} copy.pem"), "--replace may not revoke them");
+    workspace.run_command(&format!("{replace} authority.pem"));
+}
+
+#[test]
+fn refuse_client_paths_that_need_a_shell() {
+    let workspace = Workspace::new(".");
+    workspace.run_command("credentials create-authority --output authority.pem");
+    workspace.run_command("credentials issue admin --role admin --authority authority.pem --output admin.pem");
+    for (credentials, socket_path, expected) in [
+        ("~/admin.pem", "nbd.sock", "credentials="),
+        ("admin.pem", "~/nbd.sock", "gateways.h1="),
+        ("admin.pem", "", "is empty"),
+    ] {
+        let config =
+            format!("credentials = '{credentials}'\ncontrollers = ['127.0.0.1:1']\ngateways.h1 = '{socket_path}'");
+        fs::write(workspace.root.path().join("client.toml"), config).unwrap();
+        workspace.assert_failure("volume uri db", expected);
+    }
+}

@@ -78,13 +78,13 @@ impl ApiClient {
         is_forced: bool,
     ) -> Result<RevocationEntry, ClientError> {
         if includes_used {
-            return self.revoke_issued_credentials(entry, 0, is_forced).await;
+            return self.execute_revocation(&self.plan_revocation(entry, 0, is_forced).await?, 0, is_forced).await;
         }
         self.post_revocation(entry, 0, &[("is_forced", is_forced), ("has_replacement", true)]).await
     }
 
-    /// Also revokes the serials that the controllers have seen, and those through `issued_serial`.
-    pub async fn revoke_issued_credentials(
+    /// Returns an entry that also covers the serials that the controllers have seen, and those through `issued_serial`.
+    pub async fn plan_revocation(
         &self,
         entry: &RevocationEntry,
         issued_serial: u64,
@@ -94,8 +94,17 @@ impl ApiClient {
             RevocationEntry { min_serial: entry.min_serial.max(issued_serial.saturating_add(1)), ..entry.clone() };
         // The dry run fixes `min_serial`, so that a retry cannot cover credentials that were issued after the first attempt.
         let flags = [("is_forced", is_forced), ("includes_used", true), ("is_dry_run", true)];
-        let entry = self.post_revocation(&entry, issued_serial, &flags).await?;
-        self.post_revocation(&entry, issued_serial, &[("is_forced", is_forced)]).await
+        self.post_revocation(&entry, issued_serial, &flags).await
+    }
+
+    /// `entry` is a result of [`Self::plan_revocation`].
+    pub async fn execute_revocation(
+        &self,
+        entry: &RevocationEntry,
+        issued_serial: u64,
+        is_forced: bool,
+    ) -> Result<RevocationEntry, ClientError> {
+        self.post_revocation(entry, issued_serial, &[("is_forced", is_forced)]).await
     }
 
     async fn post_revocation(

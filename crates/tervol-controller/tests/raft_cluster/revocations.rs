@@ -84,3 +84,20 @@ async fn revoke_used_credentials_from_a_fast_clock() {
         .unwrap();
     cluster.build_client(&issue_credentials()).get_status().await.unwrap();
 }
+
+#[tokio::test]
+async fn revoke_replaced_credentials_before_first_response() {
+    let cluster = Cluster::start();
+    wait_for_all_members(&cluster.build_admin_client()).await;
+    // The leader also polls for replacements, which could hide one omission.
+    for index in 0..8 {
+        let name = format!("admin-{index}");
+        let replacement = cluster
+            .authority
+            .rotate_credentials(&cluster.issue_credentials(&name, Role::Admin), TEST_TIMEOUT * 60)
+            .unwrap();
+        let revocations = cluster.build_client(&replacement).list_revocations().await.unwrap();
+        let entry = RevocationEntry { name, role: "admin".into(), min_serial: replacement.get_certificate().serial };
+        assert!(revocations.contains(&entry), "revocations={revocations:?} lack entry={entry:?}");
+    }
+}

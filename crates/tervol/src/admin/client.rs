@@ -12,7 +12,7 @@ use tervol_transport::{ClusterInfoFile, Credentials, RevocationStore};
 
 use super::TlsGateway;
 use crate::address::validate_controllers;
-use crate::config_file::{Config, load_config};
+use crate::config_file::{Config, load_config, resolve_path};
 use crate::files::select_revocation_directory;
 
 #[derive(Serialize, Deserialize)]
@@ -43,14 +43,18 @@ impl Client {
     pub fn load(config_path: &Path) -> Result<Self> {
         let config_path = std::path::absolute(config_path)?;
         let (mut config, directory) = load_config::<ClientConfig>(&config_path)?;
-        let credentials_path = directory.join(config.credentials);
+        let credentials_path = resolve_path(&directory, "credentials", &config.credentials)?;
         let credentials = Credentials::load(&credentials_path)?;
         credentials.check_certificate(&credentials.get_certificate())?;
         let state_directory = select_revocation_directory(&credentials_path);
         let info_file = ClusterInfoFile::new(state_directory.clone(), credentials.get_identity(), &config.controllers);
         let store = RevocationStore::open(credentials.clone(), state_directory);
         for gateway in config.tls_gateways.values_mut() {
-            gateway.certificate_directory = directory.join(&gateway.certificate_directory);
+            gateway.certificate_directory =
+                resolve_path(&directory, "certificate_directory", &gateway.certificate_directory)?;
+        }
+        for (name, path) in &mut config.gateways {
+            *path = resolve_path(&directory, &format!("gateways.{name}"), path)?;
         }
         Ok(Self {
             tls_gateways: config.tls_gateways,
@@ -58,7 +62,7 @@ impl Client {
                 .with_revocation_store(store)
                 .with_cluster_info_file(info_file),
             credentials,
-            socket_paths: config.gateways.into_iter().map(|(name, path)| (name, directory.join(path))).collect(),
+            socket_paths: config.gateways,
         })
     }
 

@@ -228,3 +228,42 @@ fn fail_revocation_of_server_that_an_ungranted_holder_has_not_received() -> Resu
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn store_only_revoked_controllers_in_client_of_tenant() -> Result<()> {
+    let cluster = start_cluster()?;
+    let follower = if find_leader(&cluster)? == "controller-1" { "controller-2" } else { "controller-1" };
+    let directory = cluster.get_scratch_directory().join("tenant");
+    std::fs::create_dir(&directory)?;
+    let path = directory.join("shop.pem");
+    issue_credentials(&cluster, "shop", Role::Tenant)?.save(&path)?;
+    for line in [
+        "tenant set shop",
+        "credentials revoke secret --role admin --force",
+        &format!("credentials revoke {follower} --role controller"),
+    ] {
+        run_line(&cluster, line)?;
+    }
+    run_with_credentials(&cluster, &path, "volume list")?;
+
+    let store = RevocationStore::open(tervol_transport::Credentials::load(&path)?, directory);
+    let certificate = load_credentials(&cluster, follower)?.get_certificate();
+    assert!(store.get_credentials().check_certificate(&certificate).is_err(), "the revoked controller is trusted");
+    let list = run_with_credentials(&cluster, &path, "credentials list-revoked")?;
+    assert!(list.contains(follower) && !list.contains("secret"), "list={list}");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn issue_next_generation_after_revocation_that_timed_out() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.kill_node("server-2")?;
+    assert_error(run_line(&cluster, "credentials revoke server-1 --role server --authority authority.pem"), "stored");
+    run_line(&cluster, "credentials issue server-1 --role server --authority authority.pem --output next.pem")?;
+    let revocations: serde_json::Value = run_line(&cluster, "credentials list-revoked --json")?.parse()?;
+    let serial = load_credentials(&cluster, "next")?.get_certificate().serial;
+    assert!(revocations[0]["min_serial"].as_u64().is_some_and(|min_serial| min_serial <= serial), "{revocations}");
+    cluster.close();
+    Ok(())
+}

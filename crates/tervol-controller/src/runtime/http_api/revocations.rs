@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 
 use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached};
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state};
-use crate::runtime::actor::find_actor_certificate;
+use crate::runtime::actor::{find_actor_certificate, find_actor_tenant};
 use crate::runtime::commit::commit_commands;
 use crate::runtime::format::ControllerNode;
 use crate::runtime::revocation::{publish_revocations, record_certificates};
@@ -57,9 +57,16 @@ pub(super) async fn record_client(State(context): SharedContext, request: Reques
 
 pub(super) async fn add_version_header(State(context): SharedContext, request: Request, next: Next) -> Response {
     let mut response = next.run(request).await;
-    let (revocations, _) = context.credentials.list_revocations();
+    let (mut revocations, _) = context.credentials.list_revocations();
+    revocations.retain(is_visible_to_actor);
     response.headers_mut().insert(REVOCATION_VERSION_HEADER, hash_revocations(&revocations).into());
     response
+}
+
+/// A tenant's client needs only the controllers' revocations, and must not learn other names.
+fn is_visible_to_actor(revocation: &Revocation) -> bool {
+    let role = revocation.holder.rsplit_once('.').and_then(|(_, role)| role.parse().ok());
+    find_actor_tenant().is_none() || role == Some(Role::Controller)
 }
 
 /// Returns 0 only for an empty list. `Revocation::version` cannot identify a list, because it restarts in a new cluster.
@@ -72,10 +79,16 @@ fn hash_revocations(revocations: &[Revocation]) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")).max(1)
 }
 
-/// Commits the name and serial of the request's client, unless the state has them.
+/// Commits the name and serial of the request's client, and the revocation of the credentials that it replaces, unless the state has them.
 pub(super) async fn commit_client(context: &Context) -> Result<(), ApiError> {
-    let Some(CertificateInfo { identity, serial, .. }) = find_actor_certificate() else { return Ok(()) };
+    let Some(CertificateInfo { identity, serial, is_replacement, .. }) = find_actor_certificate() else {
+        return Ok(());
+    };
     let holder = identity.get_holder();
+    if is_replacement && context.credentials.list_replacements().iter().any(|(other, _)| *other == holder) {
+        record_certificates(context).await?;
+        publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
+    }
     let is_recorded = {
         let core = &context.shared.lock().0.core;
         core.get_state().has_api_client(&holder) && core.get_state().get_used_serial(&holder) >= serial
@@ -190,14 +203,19 @@ pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(list_revocations, revoke_credentials))
 }
 
-/// Returns the revocations, sorted by name.
+/// Returns the revocations, sorted by name. A tenant gets only those of controllers.
 #[utoipa::path(get, path = "/v1/revocations", responses((status = OK, body = Vec<RevocationEntry>)))]
 async fn list_revocations(State(context): SharedContext) -> ApiResult {
     let describe = |revocation: &Revocation| {
         let (name, role) = revocation.holder.rsplit_once('.')?;
         Some(RevocationEntry { name: name.into(), role: role.into(), min_serial: revocation.min_serial })
     };
-    let entries: Vec<_> = read_state(&context, |state| state.iter_revocations().filter_map(describe).collect()).await?;
+    let list_entries = |state: &ClusterState| {
+        Vec::from_iter(
+            state.iter_revocations().filter(|revocation| is_visible_to_actor(revocation)).filter_map(describe),
+        )
+    };
+    let entries = read_state(&context, list_entries).await?;
     Ok(Json(entries).into_response())
 }
 
