@@ -28,6 +28,13 @@ spec:
           volumeMounts:
             - {name: socket, mountPath: /csi}
             - {name: registration, mountPath: /registration}
+        # A killed driver cannot restart while one of its programs waits for a disconnected device.
+        - name: mapper
+          image: tervol-csi
+          command: [tervol-csi, mapper]
+          securityContext: {privileged: true}
+          volumeMounts:
+            - {name: gateway, mountPath: /run/tervol}
       volumes:
         - {name: socket, hostPath: {path: /var/lib/kubelet/plugins/csi.tervol, type: DirectoryOrCreate}}
         - {name: registration, hostPath: {path: /var/lib/kubelet/plugins_registry, type: Directory}}

@@ -132,9 +132,10 @@ impl Controller for ControllerService {
     ) -> Result<Response<ControllerUnpublishVolumeResponse>> {
         let request = request.into_inner();
         let name = request.volume_id.clone();
-        self.locks
-            .run_operation("ControllerUnpublishVolume", name, publication::unpublish_volume(self.clone(), request))
-            .await
+        // This read ends with the call. In an abandoned operation, it could return the token of a later publication.
+        let volume = ignore_not_found(self.get_volume(&name).await)?;
+        let operation = publication::unpublish_volume(self.clone(), volume, request.node_id);
+        self.locks.run_operation("ControllerUnpublishVolume", name, operation).await
     }
 
     async fn create_snapshot(

@@ -68,6 +68,8 @@ enum Service {
         #[arg(long, value_name = "PATH", default_value = "/run/tervol/nbd.sock")]
         gateway_socket: PathBuf,
     },
+    /// Only reconnect the devices. A killed node service cannot restart while one of its programs waits for a device
+    Mapper,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -86,12 +88,13 @@ async fn main() -> Result<()> {
         Service::Node { gateway, gateway_socket } => {
             tervol_api::validate_node_name(&gateway)?;
             let service = NodeService::new(Driver::open()?, gateway, std::path::absolute(gateway_socket)?);
-            std::thread::spawn(|| {
-                let result = tervol_device::run_mapper(EndedTokenPolicy::Fail);
-                tracing::error!(?result, "cannot reconnect devices");
-                std::process::exit(1)
-            });
+            spawn_mapper(EndedTokenPolicy::Fail);
             router.add_service(NodeServer::new(service))
+        }
+        Service::Mapper => {
+            spawn_mapper(EndedTokenPolicy::Wait);
+            termination.recv().await;
+            return Ok(());
         }
     };
     let socket_path = Path::new(endpoint.strip_prefix("unix://").unwrap_or(&endpoint));
@@ -100,6 +103,14 @@ async fn main() -> Result<()> {
     let connections =
         futures::stream::poll_fn(|context| listener.poll_accept(context).map_ok(|(stream, _)| stream).map(Some));
     Ok(router.serve_with_incoming_shutdown(connections, async { _ = termination.recv().await }).await?)
+}
+
+fn spawn_mapper(policy: EndedTokenPolicy) {
+    std::thread::spawn(move || {
+        let result = tervol_device::run_mapper(policy);
+        tracing::error!(?result, "cannot reconnect devices");
+        std::process::exit(1)
+    });
 }
 
 fn create_api_client(credentials_path: &Path, addresses: Vec<String>, state_directory: PathBuf) -> Result<ApiClient> {

@@ -1,6 +1,7 @@
 //! The node service.
 
 mod capacity;
+mod file_system_check;
 mod formatting;
 mod mounts;
 mod programs;

@@ -3,12 +3,13 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::io::Errno;
 use tervol_nbd::client::NbdClient;
 
 use crate::{Driver, read_mount_table};
@@ -43,8 +44,15 @@ impl Device {
         let is_free = |name: String| !mounted_names.contains(&name) && !is_device_connected(&name);
         // The driver's own choice is better, because it cannot race with another process.
         let needs_index = mounted_names.iter().any(|name| name.starts_with("nbd"));
-        let index = (0..).find(|index| is_free(format!("nbd{index}"))).filter(|_| needs_index);
-        let index = driver.connect_device(index, &backend, socket.as_fd(), client.get_size_bytes(), flags)?;
+        let mut free_indexes = (0..).filter(|index| is_free(format!("nbd{index}")));
+        let index = loop {
+            let index = free_indexes.next().filter(|_| needs_index);
+            match driver.connect_device(index, &backend, socket.as_fd(), client.get_size_bytes(), flags) {
+                // A process has that unconnected device open.
+                Err(error) if needs_index && error.downcast_ref() == Some(&Errno::BUSY) => {}
+                result => break result.context("the NBD driver refuses the connection")?,
+            }
+        };
         let device = Self { index, uri: uri.into() };
         device.finish_setup().inspect_err(|_| _ = driver.disconnect_device(index))?;
         Ok(device)
@@ -99,26 +107,53 @@ impl Device {
         Ok(())
     }
 
-    /// Unless `is_forced`, refuses a device that is mounted or open, and first writes its cached data.
-    pub fn unmap_export(&self, driver: &Driver, is_forced: bool) -> Result<()> {
-        let _claim = if is_forced { None } else { Some(self.claim_and_flush()?) };
-        let _lock = INDEX_LOCK.lock();
-        if self.is_mapped() { driver.disconnect_device(self.index) } else { Ok(()) }
+    /// Whether the device's own connection still serves reads. It does not recover from the loss of its grant or snapshot.
+    pub fn is_readable(&self) -> bool {
+        #[repr(align(4096))]
+        struct AlignedBlock([u8; 4096]);
+        let file =
+            File::options().read(true).custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32).open(self.get_path());
+        file.and_then(|file| file.read_exact_at(&mut AlignedBlock([0; 4096]).0, 0)).is_ok()
     }
 
-    fn claim_and_flush(&self) -> Result<File> {
-        let path = self.get_path();
+    /// Unless `is_forced`, refuses a device that is mounted or open, and first writes its cached data.
+    pub fn unmap_export(&self, driver: &Driver, is_forced: bool) -> Result<()> {
+        if is_forced {
+            let _lock = INDEX_LOCK.lock();
+            return if self.is_mapped() { driver.disconnect_device(self.index) } else { Ok(()) };
+        }
+        let start_time = Instant::now();
+        while self.is_mapped() {
+            match self.disconnect_unless_open(driver)? {
+                Some(reason) if start_time.elapsed() > CLOSE_TIMEOUT => bail!("{:?} {reason}", self.get_path()),
+                Some(_) => std::thread::sleep(CLOSE_TIMEOUT / 30),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns why the device is still mapped, if it is. The kernel decides, because only it knows all users: those of
+    /// partitions, loop devices, memory mappings and other namespaces.
+    fn disconnect_unless_open(&self, driver: &Driver) -> Result<Option<String>> {
+        let (path, backend) = (self.get_path(), format_backend(&self.uri));
         let file = match File::options().read(true).custom_flags(rustix::fs::OFlags::EXCL.bits() as i32).open(&path) {
-            Err(error) if error.kind() == ErrorKind::ResourceBusy => bail!("{path:?} is in use: unmount it first"),
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                return Ok(Some("is in use: unmount it first".into()));
+            }
             result => result.with_context(|| format!("cannot open {path:?}"))?,
         };
-        let start_time = Instant::now();
-        while let Some(pid) = find_other_opener(file.metadata()?.rdev()) {
-            ensure!(start_time.elapsed() < CLOSE_TIMEOUT, "{path:?} is open in the process with pid={pid}");
-            std::thread::sleep(CLOSE_TIMEOUT / 100);
+        if let Some(pid) = find_other_opener(file.metadata()?.rdev()) {
+            return Ok(Some(format!("is open in the process with pid={pid}")));
         }
         file.sync_all().with_context(|| format!("cannot write the cached data of {path:?}"))?;
-        Ok(file)
+        let enable_result = driver.set_disconnect_on_close(self.index, &backend, true);
+        drop(file);
+        let result = enable_result.and_then(|()| driver.set_disconnect_on_close(self.index, &backend, false));
+        Ok(self.is_mapped().then(|| match result {
+            Ok(()) => "is open through a partition, a loop device, a memory mapping or a container".into(),
+            Err(error) => format!("is still open, and cannot be configured: {error:#}"),
+        }))
     }
 }
 
@@ -127,7 +162,7 @@ pub fn is_device_connected(name: &str) -> bool {
     fs::exists(format!("/sys/block/{name}/pid")).unwrap_or(false)
 }
 
-/// An exclusive open fails only for other exclusive users, such as a file system.
+/// Finds only a visible process with a descriptor of the whole device.
 fn find_other_opener(device_number: u64) -> Option<u32> {
     let iter_entries = |path: String| fs::read_dir(path).into_iter().flatten().flatten();
     let is_device = |descriptor: fs::DirEntry| {

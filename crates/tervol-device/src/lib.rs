@@ -7,8 +7,10 @@ mod device;
 mod mapper;
 mod mount_table;
 mod netlink;
+mod shutdown;
 
 pub use self::device::{Device, is_device_connected};
 pub use self::mapper::{EndedTokenPolicy, is_mapper_running, is_token_ended, run_mapper};
 pub use self::mount_table::{MountEntry, read_mount_table};
 pub use self::netlink::Driver;
+pub use self::shutdown::remove_all_devices;

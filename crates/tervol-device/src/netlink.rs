@@ -2,9 +2,10 @@
 
 use std::os::fd::{AsRawFd, BorrowedFd};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use neli::consts::nl::NlmF;
 use neli::consts::socket::NlFamily;
+use neli::err::RouterError;
 use neli::genl::{AttrTypeBuilder, Genlmsghdr, GenlmsghdrBuilder, Nlattr, NlattrBuilder};
 use neli::nl::NlPayload;
 use neli::router::synchronous::NlRouter;
@@ -12,6 +13,7 @@ use neli::socket::NlSocket;
 use neli::types::Buffer;
 use neli::utils::Groups;
 use neli::{Size, ToBytes};
+use rustix::io::Errno;
 
 const FAMILY_NAME: &str = "nbd";
 const MULTICAST_GROUP_NAME: &str = "nbd_mc_group";
@@ -25,11 +27,13 @@ const ATTR_SIZE_BYTES: u16 = 2;
 const ATTR_BLOCK_SIZE_BYTES: u16 = 3;
 const ATTR_TIMEOUT: u16 = 4;
 const ATTR_SERVER_FLAGS: u16 = 5;
+const ATTR_CLIENT_FLAGS: u16 = 6;
 const ATTR_SOCKETS: u16 = 7;
 const ATTR_DEAD_CONN_TIMEOUT: u16 = 8;
 const ATTR_BACKEND_IDENTIFIER: u16 = 10;
 const SOCK_ITEM: u16 = 1;
 const SOCK_FD: u16 = 1;
+const CFLAG_DISCONNECT_ON_CLOSE: u64 = 1 << 1;
 
 /// That of QEMU's disks, so that a guest's partition table and file systems are valid on the device.
 const SECTOR_BYTES: u64 = 512;
@@ -62,13 +66,17 @@ impl Driver {
         Ok(Self { router, family_id })
     }
 
-    /// Returns the index in the reply, if there is one.
+    /// Returns the index in the reply, if there is one. The driver's refusal is an [`Errno`].
     fn send_command(&self, command: u8, attributes: impl IntoIterator<Item = Attribute>) -> Result<Option<u32>> {
         let request = GenlmsghdrBuilder::default().cmd(command).version(1).attrs(attributes.into_iter().collect());
         let payload = NlPayload::Payload(request.build()?);
         let mut index = None;
         for reply in self.router.send::<_, _, u16, Genlmsghdr<u8, u16>>(self.family_id, NlmF::ACK, payload)? {
-            if let NlPayload::Payload(message) = reply?.nl_payload() {
+            let reply = reply.map_err(|error| match error {
+                RouterError::Nlmsgerr(error) => anyhow!(Errno::from_raw_os_error(-*error.error())),
+                error => anyhow!(error),
+            })?;
+            if let NlPayload::Payload(message) = reply.nl_payload() {
                 index = Some(message.attrs().get_attr_handle().get_attr_payload_as(ATTR_INDEX)?);
             }
         }
@@ -113,6 +121,12 @@ impl Driver {
 
     pub(crate) fn set_size(&self, index: u32, backend: &str, size_bytes: u64) -> Result<()> {
         self.reconfigure_device(index, backend, build_attribute(ATTR_SIZE_BYTES, size_bytes)?)
+    }
+
+    /// While `is_enabled`, the driver disconnects the device when its last user closes it.
+    pub(crate) fn set_disconnect_on_close(&self, index: u32, backend: &str, is_enabled: bool) -> Result<()> {
+        let flags = if is_enabled { CFLAG_DISCONNECT_ON_CLOSE } else { 0 };
+        self.reconfigure_device(index, backend, build_attribute(ATTR_CLIENT_FLAGS, flags)?)
     }
 
     pub(crate) fn disconnect_device(&self, index: u32) -> Result<()> {

@@ -69,7 +69,11 @@ enum Command {
         command: Option<admin::ControllerCommand>,
     },
     /// Reconnect the block devices of `volume map` whenever their gateway has restarted
-    Mapper,
+    Mapper {
+        /// Instead, unmount and remove all devices, as tervol-devices.service does at a shutdown
+        #[arg(long)]
+        remove_devices: bool,
+    },
     /// Run a storage server, or manage the cluster's servers
     Server {
         #[command(subcommand)]
@@ -87,7 +91,10 @@ async fn execute_command(Arguments { config, command }: Arguments) -> Result<()>
     match command {
         Command::Completions { shell } => command_tree::print_completions(shell),
         Command::AdoptFiles(command) => command.run_command(config),
-        Command::Mapper => logging::start_logging()
+        Command::Mapper { remove_devices: true } => {
+            logging::start_logging().and_then(|_log_guard| tervol_device::remove_all_devices())
+        }
+        Command::Mapper { remove_devices: false } => logging::start_logging()
             .and_then(|_log_guard| tervol_device::run_mapper(tervol_device::EndedTokenPolicy::Wait)),
         Command::Demo => demo::run_demo().await,
         Command::Cluster(command) => command.run_command().await,

@@ -28,6 +28,7 @@ pub mod command_times;
 pub mod compare;
 pub mod faults;
 pub mod figures;
+pub mod guest_relays;
 pub mod known_issue;
 pub mod linux_guest;
 pub mod load;

@@ -42,7 +42,8 @@ impl LinuxGuest {
     /// Boots without a disk, but with `tervol` and `programs` of this machine. `TERVOL_CONFIG` is `/tmp/cluster/client.toml`.
     pub fn boot_with_programs(programs: &[&str]) -> Result<Self> {
         let binary = locate_binary()?.display().to_string();
-        Self::boot_with_arguments(&[programs, &[&format!("tervol={binary}")]].concat(), &[])
+        // On the emulator's single thread, the nodes' threads would spin on locks of vCPUs that are not running.
+        Self::boot_with_arguments(&[programs, &[&format!("tervol={binary}")]].concat(), &["-smp", "1"])
     }
 
     /// Each of `programs` is a name on `PATH`, a path, or `NAME=PATH`. `extra_arguments` are QEMU's.
@@ -62,7 +63,9 @@ impl LinuxGuest {
 
     fn spawn_emulator(image_directory: &Path, initramfs_path: &Path, arguments: &[String]) -> Result<Self> {
         let mut command = Command::new("qemu-system-x86_64");
-        command.args(["-accel", "tcg", "-nodefaults", "-display", "none", "-no-reboot", "-serial", "stdio"]);
+        // With a thread per vCPU, QEMU 7.2 can keep a stale translation of code that the kernel has patched, and the guest hangs.
+        command.args(["-accel", "tcg,thread=single"]);
+        command.args(["-nodefaults", "-display", "none", "-no-reboot", "-serial", "stdio"]);
         command
             .args(["-append", "console=ttyS0 quiet panic=-1 cryptomgr.notests TERVOL_CONFIG=/tmp/cluster/client.toml"]);
         command.arg("-kernel").arg(image_directory.join("vmlinuz")).arg("-initrd").arg(initramfs_path).args(arguments);

@@ -41,10 +41,11 @@ pub async fn publish_volume(
 /// Always forced, because the call does not say whether the node has unstaged the volume or is lost.
 pub async fn unpublish_volume(
     service: ControllerService,
-    request: ControllerUnpublishVolumeRequest,
+    volume: Option<VolumeStatus>,
+    node_id: String,
 ) -> Result<ControllerUnpublishVolumeResponse> {
-    if let Some(volume) = ignore_not_found(service.get_volume(&request.volume_id).await)? {
-        let gateway = if request.node_id.is_empty() { find_holder(&volume) } else { Some(&*request.node_id) };
+    if let Some(volume) = volume {
+        let gateway = if node_id.is_empty() { find_holder(&volume) } else { Some(&*node_id) };
         if let Some(gateway) = gateway.filter(|gateway| validate_name(gateway).is_ok()) {
             ignore_not_found(service.api.detach_gateway(&volume, gateway, true).await.map_err(convert_error))?;
         }

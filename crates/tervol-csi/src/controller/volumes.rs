@@ -5,16 +5,19 @@ use std::ops::RangeInclusive;
 
 use bpfman_csi::v1::*;
 use tervol_api::VolumeStatus;
-use tonic::{Result, Status};
+use tonic::{Code, Result, Status};
 
 use super::snapshots::get_snapshot;
 use super::{ControllerService, convert_error, ignore_not_found};
 use crate::names::{self, format_clone_snapshot_name, is_clone_snapshot};
 use crate::validation::{
-    check_parameter_names, parse_capability, parse_capacity_range, report_missing_field, require_field,
+    FileSystem, check_parameter_names, parse_capability, parse_capacity_range, report_missing_field, require_field,
 };
 
 const DEFAULT_SIZE_BYTES: u64 = 1 << 30;
+/// Below 2,048 blocks, `mkfs.ext4` omits the journal.
+const MIN_EXT4_BYTES: u64 = 8 << 20;
+const LUKS_HEADER_BYTES: u64 = 16 << 20;
 const ENCRYPTION_PARAMETER: &str = "encryption";
 
 #[derive(Clone, Copy)]
@@ -42,6 +45,12 @@ fn find_unsupported_capability(capabilities: &[VolumeCapability]) -> Result<Opti
         .iter()
         .find_map(|capability| parse_capability(Some(capability)).map(Result::err).transpose())
         .transpose()
+}
+
+fn compute_min_size(capabilities: &[VolumeCapability], is_encrypted: bool) -> u64 {
+    let mut capabilities = capabilities.iter().flat_map(|capability| parse_capability(Some(capability))).flatten();
+    let has_ext4 = capabilities.any(|capability| capability.file_system == Some(FileSystem::Ext4));
+    if has_ext4 { MIN_EXT4_BYTES + u64::from(is_encrypted) * LUKS_HEADER_BYTES } else { 0 }
 }
 
 fn parse_source<'a>(service: &ControllerService, source: &'a VolumeContentSource) -> Result<Source<'a>> {
@@ -82,7 +91,9 @@ pub async fn create_volume(service: ControllerService, request: CreateVolumeRequ
     if ignore_not_found(service.get_volume(&other_id).await)?.is_some() {
         return Err(report_conflict("another encryption parameter"));
     }
-    let volume = match (ignore_not_found(service.get_volume(&volume_id).await)?, source) {
+    let existing_volume = ignore_not_found(service.get_volume(&volume_id).await)?;
+    let is_new_volume = existing_volume.is_none();
+    let volume = match (existing_volume, source) {
         (Some(volume), _) if !has_source(&volume, source) => return Err(report_conflict("another source")),
         // An interrupted call can leave a clone at the size of its source.
         (Some(volume), _)
@@ -99,14 +110,25 @@ pub async fn create_volume(service: ControllerService, request: CreateVolumeRequ
         (None, None) => {
             let is_size_required = request.capacity_range.is_some_and(|range| range.required_bytes > 0);
             let size_bytes = if is_size_required { *sizes.start() } else { DEFAULT_SIZE_BYTES.min(*sizes.end()) };
-            service.api.create_volume(&volume_id, size_bytes).await.map_err(convert_error)?
+            let min_bytes = compute_min_size(&request.volume_capabilities, is_encrypted);
+            if min_bytes > *sizes.end() {
+                let limit_bytes = sizes.end();
+                let message = format!("ext4 with a journal needs {min_bytes} bytes, but limit_bytes={limit_bytes}");
+                return Err(Status::out_of_range(message));
+            }
+            service.api.create_volume(&volume_id, size_bytes.max(min_bytes)).await.map_err(convert_error)?
         }
     };
     if let Some(Source { volume_id: source_id, snapshot_name: None }) = source {
         let result = service.api.delete_snapshot(source_id, &format_clone_snapshot_name(&volume_id)).await;
         ignore_not_found(result.map_err(convert_error))?;
     }
-    let capacity_bytes = grow_volume(&service, &volume, &sizes).await?;
+    let result = grow_volume(&service, &volume, &sizes).await;
+    // No call has returned this clone, so nobody else would delete it.
+    if is_new_volume && is_refused(&result) {
+        service.api.delete_volume(&volume_id, false, true).await.map_err(convert_error)?;
+    }
+    let capacity_bytes = result?;
     let content_source = request.volume_content_source;
     Ok(CreateVolumeResponse {
         volume: Some(Volume { volume_id, capacity_bytes, content_source, ..Default::default() }),
@@ -139,7 +161,19 @@ async fn create_clone(
     {
         service.api.create_snapshot(source_id, &snapshot_name).await.map_err(convert_error)?;
     }
-    service.api.clone_volume(source_id, &snapshot_name, volume_id).await.map_err(convert_error)
+    let result = service.api.clone_volume(source_id, &snapshot_name, volume_id).await.map_err(convert_error);
+    // A later call would clone this outdated content.
+    if source.snapshot_name.is_none() && is_refused(&result) {
+        ignore_not_found(service.api.delete_snapshot(source_id, &snapshot_name).await.map_err(convert_error))?;
+    }
+    result
+}
+
+/// Whether the request has failed for good. After other errors, it may still take effect.
+fn is_refused<T>(result: &Result<T>) -> bool {
+    let is_final =
+        |status: &Status| !matches!(status.code(), Code::Unavailable | Code::DeadlineExceeded | Code::Aborted);
+    result.as_ref().is_err_and(is_final)
 }
 
 /// Returns the new size.

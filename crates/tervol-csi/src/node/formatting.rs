@@ -62,7 +62,8 @@ pub fn format_volume(
 pub fn discard_interrupted_format(volume: &MappedVolume, staging_path: &Path) -> Result<()> {
     if fs::read_to_string(staging_path.join(MARKER_NAME)).is_ok_and(|name| name == volume.device.get_export_name()) {
         volume.close_luks()?;
-        run_program(Command::new("blkdiscard").arg("--force").arg(volume.device.get_path()))?;
+        // The kernel would split one large request inside blocks, which then stay allocated.
+        run_program(Command::new("blkdiscard").args(["--force", "--step", "1GiB"]).arg(volume.device.get_path()))?;
     }
     remove_marker(staging_path)
 }

@@ -12,6 +12,10 @@ pub fn run_program(command: &mut Command) -> Result<()> {
 }
 
 pub fn run_program_with_input(command: &mut Command, input: &str) -> Result<()> {
+    run_program_with_exit_codes(command, input, &[0])
+}
+
+pub fn run_program_with_exit_codes(command: &mut Command, input: &str, success_codes: &[i32]) -> Result<()> {
     // A program that outlived the driver would run beside the next driver's retry.
     // SAFETY: The closure makes one system call, and neither allocates nor locks.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
@@ -20,7 +24,7 @@ pub fn run_program_with_input(command: &mut Command, input: &str) -> Result<()> 
     let write_result = child.stdin.take().expect("stdin is piped").write_all(input.as_bytes());
     let output = child.wait_with_output()?;
     ensure!(
-        output.status.success(),
+        output.status.code().is_some_and(|code| success_codes.contains(&code)),
         "{command:?} failed with {}: {}",
         output.status,
         String::from_utf8_lossy(&output.stderr).trim()

@@ -2,14 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use bpfman_csi::v1::*;
 use tonic::Status;
 
-use super::mounts::{find_mount, parse_path, unmount_path};
-use super::programs::run_program;
+use super::mounts::{bind_path, find_mount, parse_path, unmount_path};
 use super::volume::{MappedVolume, set_read_only};
 use crate::names::EXPORT_NAME_KEY;
 use crate::validation::parse_capability;
@@ -64,8 +62,8 @@ pub fn publish_volume(request: NodePublishVolumeRequest) -> Result<NodePublishVo
         // A read-only mount does not prevent writes to a device file.
         set_read_only(&source_path, is_read_only)?;
     }
-    let options = if is_read_only { "bind,ro" } else { "bind" };
-    run_program(Command::new("mount").args(["-o", options]).arg(source_path).arg(target_path))?;
+    bind_path(&source_path, &target_path, is_read_only)
+        .with_context(|| format!("cannot bind {source_path:?} to target_path={target_path:?}"))?;
     Ok(NodePublishVolumeResponse {})
 }
 

@@ -10,8 +10,9 @@ use tervol_protocol::{ExportMode, ExportName};
 use tonic::Status;
 
 use super::NodeService;
+use super::file_system_check::check_ext4_without_journal;
 use super::formatting::{discard_interrupted_format, format_volume, has_data, remove_marker};
-use super::mounts::{find_mount, parse_path, unmount_path};
+use super::mounts::{detach_private_copies, find_mount, parse_path, unmount_path};
 use super::programs::run_program;
 use super::volume::{MappedVolume, set_read_only};
 use crate::names::{EXPORT_NAME_KEY, is_encrypted};
@@ -89,6 +90,9 @@ fn prepare_volume(
         format_volume(volume, staging_path, passphrase, capability.file_system)?;
     }
     passphrase.map(|passphrase| volume.open_luks(passphrase)).transpose()?;
+    if capability.file_system == Some(FileSystem::Ext4) && !capability.is_read_only && mounts.is_empty() {
+        check_ext4_without_journal(&volume.get_data_path()?)?;
+    }
     mount_file_system(volume, staging_path, capability)
 }
 
@@ -122,11 +126,12 @@ fn remove_volume(service: &NodeService, volume: &MappedVolume, staging_path: &Pa
         bail!(Status::failed_precondition(format!("volume_id={volume_id:?} is still mounted at {:?}", mount.path)));
     }
     mounts.iter().try_for_each(|mount| unmount_path(&mount.path))?;
-    // It fails after the token has ended, which must not keep the device on this node.
-    if find_mount(staging_path)?.is_none()
-        && let Err(error) = discard_interrupted_format(volume, staging_path)
-    {
-        tracing::warn!(volume_id, error = format!("{error:#}"), "cannot discard an interrupted format");
+    if find_mount(staging_path)?.is_none() {
+        // It fails after the token has ended, which must not keep the device on this node.
+        if let Err(error) = discard_interrupted_format(volume, staging_path) {
+            tracing::warn!(volume_id, error = format!("{error:#}"), "cannot discard an interrupted format");
+        }
+        detach_private_copies(staging_path)?;
     }
     volume.remove_devices(&service.driver)
 }

@@ -3,20 +3,15 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tervol_device::{Device, Driver};
 use tervol_protocol::{ExportMode, ExportName};
-use tonic::Status;
 
 use super::mounts::{Mount, list_mounts};
 use super::programs::{create_cryptsetup_command, run_program, run_program_with_input};
 use crate::names::is_encrypted;
 use crate::validation::FileSystem;
-
-/// For udev, which opens a device for a moment after each change.
-const REMOVAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct MappedVolume {
     pub volume_id: String,
@@ -106,14 +101,7 @@ impl MappedVolume {
         self.close_luks()?;
         set_read_only(&self.device.get_path(), false)?;
         // Not forced, because a mount in another namespace may still have unwritten data.
-        self.device.unmap_export(driver, false)?;
-        let start_time = Instant::now();
-        while self.device.is_mapped() {
-            let message = format!("{:?} is disconnected, but still open", self.device.get_path());
-            ensure!(start_time.elapsed() < REMOVAL_TIMEOUT, Status::failed_precondition(message));
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        Ok(())
+        self.device.unmap_export(driver, false)
     }
 }
 

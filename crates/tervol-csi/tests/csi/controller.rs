@@ -274,3 +274,52 @@ async fn finish_calls_after_crashes_and_timeouts() -> Result<()> {
     finish_clone(&mut fixture, request).await?;
     fixture.cluster.close()
 }
+
+#[tokio::test]
+async fn leave_room_for_journal_of_ext4() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    let build_request = |name, encryption| CreateVolumeRequest {
+        volume_capabilities: vec![build_capability("", Mode::SingleNodeWriter)],
+        ..build_create_request(name, MIB, encryption, None)
+    };
+    assert_eq!(fixture.create_volume(build_request("plain", "none")).await?.capacity_bytes, 8 * MIB);
+    assert_eq!(fixture.create_volume(build_request("encrypted", "luks")).await?.capacity_bytes, 24 * MIB);
+    let capacity_range = Some(CapacityRange { required_bytes: MIB, limit_bytes: 4 * MIB });
+    let request = CreateVolumeRequest { capacity_range, ..build_request("limited", "none") };
+    assert_status(fixture.create_volume(request).await, Code::OutOfRange, "journal");
+    fixture.cluster.close()
+}
+
+#[tokio::test]
+async fn leave_nothing_after_refused_clone() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", 2 * MIB, "none", None)).await?;
+    // The first quota refuses the clone, and the second its growth.
+    for quota in ["3MiB", "5MiB"] {
+        fixture.cluster.run_tervol(&["tenant", "set", "csi", "--max-provisioned", quota])?;
+        let request = build_create_request("clone", 4 * MIB, "none", Some("csi.db"));
+        assert_status(fixture.create_volume(request).await, Code::ResourceExhausted, "quota");
+        assert_eq!(fixture.cluster.run_tervol(&["snapshot", "list", "csi.db", "--json"])?.trim(), "[]");
+        assert_eq!(fixture.cluster.list_volume_statuses()?.len(), 1, "quota={quota}");
+    }
+    fixture.cluster.close()
+}
+
+#[tokio::test]
+async fn end_unpublish_whose_caller_has_gone() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", MIB, "none", None)).await?;
+    let controllers = fixture.cluster.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| fixture.cluster.pause_node(name))?;
+    let mut request = tonic::Request::new(ControllerUnpublishVolumeRequest {
+        volume_id: "csi.db".into(),
+        node_id: "gateway-1".into(),
+        ..Default::default()
+    });
+    request.set_timeout(std::time::Duration::from_millis(200));
+    assert_status(fixture.controller.controller_unpublish_volume(request).await, Code::Cancelled, "");
+    // An operation that still ran would read a later token, and makes every other call fail with `Aborted`.
+    assert_status(fixture.publish_volume("csi.db", "").await, Code::InvalidArgument, "node_id");
+    controllers.iter().try_for_each(|name| fixture.cluster.resume_node(name))?;
+    fixture.cluster.close()
+}

@@ -12,6 +12,8 @@ use bpfman_csi::v1::volume_capability::access_mode::Mode;
 use bpfman_csi::v1::volume_capability::{AccessMode, AccessType, BlockVolume, MountVolume};
 use bpfman_csi::v1::*;
 use tervol_harness::faults::{FaultCluster, FaultOptions};
+pub use tervol_harness::guest_relays::{boot_node, format_controller_addresses, get_gateway_socket};
+use tervol_harness::guest_relays::{install_client_config, relay_gateway, spawn_relay};
 use tervol_harness::linux_guest::LinuxGuest;
 use tervol_harness::process::{ChildGuard, run_command};
 use tonic::Code;
@@ -26,6 +28,7 @@ pub const DRIVER_PROGRAMS: &[&str] = &[
     "blockdev",
     "blkdiscard",
     "cryptsetup",
+    "e2fsck",
     "mkfs.ext4",
     "resize2fs",
     "mkfs.xfs",
@@ -39,10 +42,6 @@ pub const MIB: i64 = 1 << 20;
 /// In place of a file system's name.
 pub const RAW: &str = "raw";
 const CONTROLLER_PORT: u16 = 9000;
-/// Plus the gateway's number.
-const GATEWAY_BASE_PORT: u16 = 9010;
-/// Plus the controller's index.
-const API_BASE_PORT: u16 = 9020;
 
 pub struct Fixture {
     pub controller: ControllerClient<Channel>,
@@ -63,13 +62,9 @@ impl Fixture {
             )?;
         }
         cluster.get_network().enter_namespace()?;
-        let mut sockets =
-            vec![(CONTROLLER_PORT, cluster.get_scratch_directory().join("csi.sock").display().to_string())];
-        for number in 1..=2 {
-            sockets.push((GATEWAY_BASE_PORT + number, get_gateway_socket(&cluster, &format!("gateway-{number}"))?));
-        }
-        let relays = sockets.into_iter().map(|(port, path)| spawn_relay(port, &format!("UNIX-CONNECT:{path}")));
-        let relays = relays.collect::<Result<_>>()?;
+        let socket_path = cluster.get_scratch_directory().join("csi.sock");
+        let controller_relay = spawn_relay(CONTROLLER_PORT, &format!("UNIX-CONNECT:{}", socket_path.display()))?;
+        let relays = vec![controller_relay, relay_gateway(&cluster, 1)?, relay_gateway(&cluster, 2)?];
         let controller_process = Some(ChildGuard::spawn(&mut create_controller_command(&cluster)?)?);
         Ok(Self {
             controller: ControllerClient::new(connect_channel(CONTROLLER_PORT).await?),
@@ -87,23 +82,8 @@ impl Fixture {
 
     /// Lets `tervol` in `guest` reach the controllers with the driver's credentials.
     pub fn install_client_config(&mut self, guest: &mut LinuxGuest) -> Result<()> {
-        let mut addresses = Vec::new();
-        for (port, address) in (API_BASE_PORT..).zip(format_controller_addresses(&self.cluster)?.split(',')) {
-            self.relays.push(spawn_relay(port, &format!("TCP:{address}"))?);
-            addresses.push(format!("10.0.2.2:{port}"));
-        }
-        let config = toml::toml! {
-            credentials = "driver.pem"
-            controllers = addresses
-            gateways = { "gateway-1" = "/run/tervol/nbd.sock" }
-        };
-        let credentials = std::fs::read_to_string(self.cluster.get_scratch_directory().join("driver.pem"))?;
-        guest.run_command("mkdir /tmp/cluster")?;
-        for (file_name, text) in [("client.toml", config.to_string()), ("driver.pem", credentials)] {
-            for line in text.lines() {
-                guest.run_command(&format!("echo '{line}' >>/tmp/cluster/{file_name}"))?;
-            }
-        }
+        let credentials_path = self.cluster.get_scratch_directory().join("driver.pem");
+        self.relays.extend(install_client_config(&self.cluster, guest, &credentials_path)?);
         Ok(())
     }
 
@@ -158,24 +138,6 @@ impl Fixture {
     }
 }
 
-fn spawn_relay(port: u16, destination: &str) -> Result<ChildGuard> {
-    let source = format!("TCP-LISTEN:{port},bind=127.0.0.1,fork,nodelay");
-    ChildGuard::spawn(Command::new("socat").args(["-lf", "/dev/null", &source, destination]))
-}
-
-fn read_client_config(cluster: &FaultCluster) -> Result<toml::Table> {
-    Ok(std::fs::read_to_string(cluster.get_cluster_directory().join("client.toml"))?.parse()?)
-}
-
-pub fn get_gateway_socket(cluster: &FaultCluster, gateway: &str) -> Result<String> {
-    let path: String = read_client_config(cluster)?["gateways"][gateway].clone().try_into()?;
-    Ok(cluster.get_cluster_directory().join(path).display().to_string())
-}
-
-pub fn format_controller_addresses(cluster: &FaultCluster) -> Result<String> {
-    Ok(read_client_config(cluster)?["controllers"].clone().try_into::<Vec<String>>()?.join(","))
-}
-
 pub fn create_controller_command(cluster: &FaultCluster) -> Result<Command> {
     let mut command = Command::new(DRIVER_PATH);
     command.args(["controller", "--endpoint=csi.sock", "--credentials=driver.pem", "--state-directory=."]);
@@ -184,26 +146,6 @@ pub fn create_controller_command(cluster: &FaultCluster) -> Result<Command> {
         .arg(format_controller_addresses(cluster)?)
         .current_dir(cluster.get_scratch_directory());
     Ok(command)
-}
-
-/// Boots a machine whose `/run/tervol/nbd.sock` is relayed to the gateway `number`. It reaches this namespace's 127.0.0.1 as 10.0.2.2.
-pub fn boot_node(
-    number: u16,
-    programs: &[&str],
-    network_options: &str,
-    extra_arguments: &[&str],
-) -> Result<LinuxGuest> {
-    let network =
-        ["-device", "virtio-net-pci,netdev=host,romfile=", "-netdev", &format!("user,id=host{network_options}")];
-    let mut guest =
-        LinuxGuest::boot_with_arguments(&[programs, &["socat"]].concat(), &[&network, extra_arguments].concat())?;
-    guest.run_command("ip address add 10.0.2.15/24 dev eth0; ip link set eth0 up; mkdir /run/tervol")?;
-    let port = GATEWAY_BASE_PORT + number;
-    guest.run_command(&format!(
-        "socat -b 262144 UNIX-LISTEN:/run/tervol/nbd.sock,fork TCP:10.0.2.2:{port},nodelay 2>/dev/null &"
-    ))?;
-    guest.run_command("until [ -S /run/tervol/nbd.sock ]; do sleep 0.1; done")?;
-    Ok(guest)
 }
 
 /// Returns when the driver behind `port` is ready.
@@ -287,7 +229,7 @@ pub fn build_create_request(
     CreateVolumeRequest {
         name: name.into(),
         capacity_range: Some(CapacityRange { required_bytes, limit_bytes: 0 }),
-        volume_capabilities: vec![build_capability("", Mode::SingleNodeWriter)],
+        volume_capabilities: vec![build_capability(RAW, Mode::SingleNodeWriter)],
         parameters: [("encryption".into(), encryption.into()), ("csi.storage.k8s.io/pv/name".into(), name.into())]
             .into(),
         volume_content_source: source_id.map(|source_id| VolumeContentSource { r#type: Some(build_source(source_id)) }),

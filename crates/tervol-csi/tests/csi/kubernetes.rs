@@ -132,6 +132,15 @@ END"#,
         let old_index = self.wait_until("the pod writes", find_writer).await?;
         let (old_node, new_index) = (format!("gateway-{}", old_index + 1), 1 - old_index);
 
+        // Another container reconnects the devices while the driver cannot.
+        let format_signal = |signal| format!("kill -{signal} $(ps | awk '/tervol-csi [n]ode/ {{ print $1 }}')");
+        self.nodes[old_index].run_command(&format_signal("STOP"))?;
+        self.fixture.cluster.restart_node(&old_node)?;
+        let expected = self.list_steps(old_index, "device", 0)?.len() + 2;
+        self.wait_until("the pod writes again", |kubernetes| kubernetes.check_step_count(old_index, 0, expected))
+            .await?;
+        self.nodes[old_index].run_command(&format_signal("CONT"))?;
+
         // Kubernetes loses the node, but its pod and its gateway keep running.
         self.nodes[old_index].run_command("kill -STOP $(cat /tmp/kubelet.pid)")?;
         self.run_script(&format!("NODE={old_node}; {}", get_manual_script(2)))?;
@@ -142,6 +151,15 @@ END"#,
 
         // The device's requests would now wait for ever, unless the driver ends them.
         self.fixture.cluster.restart_node(&old_node)?;
+        let expected = self.list_steps(old_index, "device", 1)?.len() + 2;
+        self.wait_until("the driver ends the requests", |kubernetes| {
+            kubernetes.check_step_count(old_index, 1, expected)
+        })
+        .await?;
+        // The kubelet's loop device keeps a raw device open, so no other NBD client can take its number from the running pod.
+        self.nodes[old_index].run_command(
+            "grep volumeDevices /sys/block/loop*/loop/backing_file; [ $(cat /sys/block/nbd*/pid | wc -l) = 2 ]",
+        )?;
         self.nodes[old_index].run_command("kill -CONT $(cat /tmp/kubelet.pid)")?;
         sidecars::expand_claim(self, "files", 256 * MIB).await?;
         self.wait_until("the old node has no device", |kubernetes| {

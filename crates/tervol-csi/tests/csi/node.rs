@@ -24,13 +24,17 @@ struct Node {
 type NodeVolume = NodeStageVolumeRequest;
 
 async fn start_driver(guest: &mut LinuxGuest) -> Result<NodeClient<Channel>> {
-    guest.run_command("PATH=/tmp/bin:/bin tervol-csi node --endpoint unix:///run/csi.sock --gateway gateway-1 2>>/tmp/log & echo $! >/tmp/pid")?;
+    // As in its container, the driver has a mount namespace with bidirectional propagation.
+    guest.run_command(
+        "mount --make-rshared /; PATH=/tmp/bin:/bin unshare -m --propagation shared \
+         tervol-csi node --endpoint unix:///run/csi.sock --gateway gateway-1 2>>/tmp/log & echo $! >/tmp/pid",
+    )?;
     Ok(NodeClient::new(connect_channel(NODE_PORT).await?))
 }
 
 impl Node {
     async fn start() -> Result<Self> {
-        Self::start_with_programs(&["fio", "e2fsck"]).await
+        Self::start_with_programs(&["fio"]).await
     }
 
     async fn start_with_programs(programs: &[&str]) -> Result<Self> {
@@ -289,10 +293,12 @@ async fn skip_device_of_fenced_pod_in_volume_map() -> Result<()> {
 #[tokio::test]
 async fn repeat_interrupted_format_but_never_format_data() -> Result<()> {
     let mut node = Node::start().await?;
-    let volume = &node.provision_volume(build_create_request("db", 64 * MIB, "none", None), "ext4").await?;
+    // A discard of this size is split inside the last blocks.
+    let volume = &node.provision_volume(build_create_request("db", 8192 * MIB, "none", None), "ext4").await?;
     for is_unstaged in [true, false] {
         node.guest.run_command(
-            "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 conv=fsync; touch /tmp/started; exec sleep 999' >/tmp/bin/mkfs.ext4; \
+            "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 conv=fsync; \
+             dd if=/dev/urandom of=/dev/nbd0 bs=4096 seek=2097150 count=2 conv=fsync; touch /tmp/started; exec sleep 999' >/tmp/bin/mkfs.ext4; \
              chmod +x /tmp/bin/mkfs.ext4",
         )?;
         let is_started = poll_until(async || node.guest.run_command("rm /tmp/started; rm /tmp/bin/mkfs.ext4"));
@@ -336,5 +342,41 @@ async fn repeat_interrupted_format_but_never_format_data() -> Result<()> {
     node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
     node.fixture.delete_volume(&volume.volume_id).await?;
     assert_status(node.stage_volume(volume).await, Code::NotFound, "csi.db");
+    node.finish()
+}
+
+#[tokio::test]
+async fn keep_synced_file_in_snapshot_of_ext4_without_journal() -> Result<()> {
+    let mut node = Node::start().await?;
+    let volume = &node.provision_volume(build_create_request("db", 4 * MIB, "none", None), "ext4").await?;
+    node.mount_volume(volume, "/pods/a").await?;
+    node.guest
+        .run_command("head -c 1048576 /dev/urandom >/tmp/data; dd if=/tmp/data of=/pods/a/file bs=1M conv=fsync")?;
+    node.fixture.create_snapshot(&volume.volume_id, "first").await?;
+    node.unmount_volume(volume, "/pods/a").await?;
+
+    let request = build_create_request("restored", 4 * MIB, "none", Some("csi.db@first"));
+    let restored = &node.provision_volume(request, "ext4").await?;
+    node.mount_volume(restored, "/pods/a").await?;
+    node.guest.run_command("! dd if=/dev/zero of=/pods/a/filler bs=65536; sync; echo 3 >/proc/sys/vm/drop_caches")?;
+    node.guest.run_command("cmp /tmp/data /pods/a/file")?;
+    node.unmount_volume(restored, "/pods/a").await?;
+    node.finish()
+}
+
+#[tokio::test]
+async fn stage_and_unstage_beside_unrelated_processes() -> Result<()> {
+    let mut node = Node::start().await?;
+    let first = &node.provision_volume(build_create_request("first", 16 * MIB, "none", None), "ext4").await?;
+    let second = &node.provision_volume(build_create_request("second", MIB, "none", None), RAW).await?;
+    node.stage_volume(first).await?;
+    node.guest.run_command("exec 3</dev/nbd1; sleep 1000 &")?;
+    node.stage_volume(second).await?;
+    node.unstage_volume(second).await?;
+
+    node.guest.run_command(
+        "unshare -m --propagation private sh -c 'touch /tmp/started; sleep 1000' & until [ -e /tmp/started ]; do sleep 0.1; done",
+    )?;
+    node.unstage_volume(first).await?;
     node.finish()
 }

@@ -17,7 +17,7 @@ use crate::process::{Lifetime, Process};
 const MAPPER_LOG_PATH: &str = "/run/tervol-mapper.log";
 /// Serializes the commands of one machine, so that none supersedes the token of another.
 const COMMAND_LOCK_PATH: &str = "/run/tervol-map.lock";
-/// For udev to close a device, and for a gateway to report that its last connection has ended.
+/// For a gateway to report that its last connection has ended.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -92,7 +92,8 @@ impl MappingCommand {
                 format.print_value(&describe_device(&device), |mapping| mapping.device.display().to_string())
             }
             Self::Unmap { name, force } => {
-                let (driver, _lock) = (Driver::open()?, lock_commands()?);
+                // The flush of an unforced command can wait without limit, so it must not hold the lock.
+                let (driver, _lock) = (Driver::open()?, force.then(lock_commands).transpose()?);
                 let mut devices = Device::list_devices();
                 devices.retain(|device| describe_device(device).name == name || device.get_path() == Path::new(&name));
                 ensure!(!devices.is_empty(), "{name:?} is not mapped on this machine: see `tervol volume list-mapped`");
@@ -114,8 +115,9 @@ async fn map_snapshot(client: &Client, driver: &Driver, volume: &str, snapshot: 
     let export_name = client.pin_snapshot_name(volume, snapshot, Some(snapshot_id)).await?;
     let uri = client.format_volume_uri(&export_name, Some(gateway))?;
     // A device that was unmapped by force stays listed while a process has it open, but cannot be refreshed.
-    let is_usable =
-        |device: &Device| device.get_export_name() == export_name && device.refresh_connection(driver).is_ok();
+    let is_usable = |device: &Device| {
+        device.get_export_name() == export_name && device.refresh_connection(driver).is_ok() && device.is_readable()
+    };
     Device::list_devices().into_iter().find(is_usable).map_or_else(|| Device::map_export(driver, &uri), Ok)
 }
 
@@ -151,10 +153,7 @@ pub fn refresh_device(volume: &VolumeStatus) -> Result<Option<Device>> {
 async fn unmap_device(client: &Client, driver: &Driver, device: &Device, is_forced: bool) -> Result<()> {
     let Mapping { device: path, name, export_name } = describe_device(device);
     device.unmap_export(driver, is_forced)?;
-    let start_time = Instant::now();
-    while !is_forced && device.is_mapped() && start_time.elapsed() < RELEASE_TIMEOUT {
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+    let _lock = (!is_forced).then(lock_commands).transpose()?;
     print_line(format_args!("Unmapped {name} from {}", path.display()))?;
     if name.contains(SNAPSHOT_SEPARATOR) {
         return Ok(());

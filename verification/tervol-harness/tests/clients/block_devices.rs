@@ -1,18 +1,34 @@
-//! `volume map` with a real kernel. The whole cluster runs in the virtual machine.
+//! `volume map` with a real kernel. The cluster runs outside the virtual machine, because emulation would slow it beyond its timeouts.
 
 use anyhow::{Result, ensure};
-use tervol_harness::linux_guest::LinuxGuest;
+use rustix::process::Signal;
+use tervol_harness::guest_relays::{boot_node, install_client_config, relay_gateway};
+use tervol_harness::linux_guest::{LinuxGuest, build_image};
+use tervol_harness::process::{ChildGuard, locate_binary};
+use tervol_harness::{ClusterOptions, LocalCluster, Role};
 
-const KILL_GATEWAY: &str = "pkill -9 -f 'tervol [g]ateway'; while pgrep -f 'tervol [g]ateway'; do sleep 0.1; done";
-const START_GATEWAY: &str = "tervol cluster start-node --directory /tmp/cluster gateway-1";
+use crate::failover::TIMEOUT;
 
-fn start_cluster() -> Result<LinuxGuest> {
-    let mut guest = LinuxGuest::boot_with_programs(&["fio", "mkfs.ext4", "resize2fs", "e2fsck", "pgrep", "pkill"])?;
-    // Emulation slows the nodes. On a busy host, the default timeout then prevents a stable Raft leader.
-    guest.run_command(
-        "tervol cluster up --directory /tmp/cluster --servers 4 --failure-timeout 5s --replacement-delay 2s --wal-size 16MiB",
-    )?;
-    Ok(guest)
+const WAIT_UNTIL_BLOCKED: &str = "until grep -q '^State:.D' /proc/$(cat /tmp/pid)/status; do sleep 0.1; done";
+
+struct Machine {
+    guest: LinuxGuest,
+    _relays: Vec<ChildGuard>,
+    cluster: LocalCluster,
+}
+
+fn start_cluster() -> Result<Machine> {
+    // The cluster's namespace has no route to a package mirror.
+    build_image()?;
+    let extra_arguments = ["--wal-size", "16MiB"].map(String::from).into();
+    let cluster = LocalCluster::start(ClusterOptions { extra_arguments, ..Default::default() })?;
+    cluster.get_network().enter_namespace()?;
+    let tervol = format!("tervol={}", locate_binary()?.display());
+    let mut guest = boot_node(1, &["fio", "mkfs.ext4", "resize2fs", "e2fsck", "pkill", &tervol], "", &[])?;
+    let credentials_path = cluster.get_cluster_directory().join("credentials/admin.pem");
+    let mut relays = install_client_config(&cluster, &mut guest, &credentials_path)?;
+    relays.push(relay_gateway(&cluster, 1)?);
+    Ok(Machine { guest, _relays: relays, cluster })
 }
 
 fn check_refusal(guest: &mut LinuxGuest, command: &str, expected: &str) -> Result<()> {
@@ -23,7 +39,8 @@ fn check_refusal(guest: &mut LinuxGuest, command: &str, expected: &str) -> Resul
 
 #[test]
 fn run_the_commands_of_the_manual_and_refuse_unsafe_ones() -> Result<()> {
-    let guest = &mut start_cluster()?;
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    let guest = &mut guest;
     let manual = include_str!("../../../../docs/block-devices.md");
     for line in manual.lines().skip_while(|line| *line != "```sh").skip(1).take_while(|line| *line != "```") {
         guest.run_command(line)?;
@@ -49,12 +66,15 @@ fn run_the_commands_of_the_manual_and_refuse_unsafe_ones() -> Result<()> {
     guest.run_command("head -c 1048576 $(tervol volume map files --force) | cmp /tmp/data")?;
     check_refusal(guest, "tervol volume unmap files", "pass the path of one")?;
     guest.run_command("tervol volume unmap /dev/nbd0; dd if=/tmp/data of=/dev/nbd1 bs=4096 count=1 oflag=direct")?;
-    guest.run_command("tervol volume unmap files; tervol volume delete files --with-snapshots").map(drop)
+    guest.run_command("tervol volume unmap files; tervol volume delete files --with-snapshots")?;
+    cluster.close();
+    Ok(())
 }
 
 #[test]
 fn keep_file_system_through_crashes_rebuild_and_growth() -> Result<()> {
-    let guest = &mut start_cluster()?;
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    let guest = &mut guest;
     guest.run_command(
         "tervol volume create db --size 64MiB; mkfs.ext4 -q $(tervol volume map db); mount /dev/nbd0 /mnt",
     )?;
@@ -63,27 +83,97 @@ fn keep_file_system_through_crashes_rebuild_and_growth() -> Result<()> {
     guest.run_command(&format!(
         "(until [ -e /tmp/stop ]; do {fio} || cp /tmp/fio.log /tmp/failure; touch /tmp/round; done; touch /tmp/stopped) &"
     ))?;
-    let kill_mapper = "pkill -9 -f 'tervol [m]apper'";
+    let wait_for_round = "rm -f /tmp/round; until [ -e /tmp/round ]; do sleep 0.1; done";
     // A stopped gateway has requests in flight when it is killed.
-    let stop_gateway =
-        "pkill -STOP -f 'tervol [g]ateway'; until grep '[1-9]' /sys/block/nbd0/inflight; do sleep 0.1; done";
-    let replace_primary = "primary=$(tervol volume show db --json | grep '\"primary\"' | grep -o 'server-[0-9]'); \
-        pkill -9 -f \"tervol [s]erver.*$primary\"; \
-        while tervol volume show db --json | grep -e \"\\\"server\\\": \\\"$primary\" -e degraded; do sleep 1; done";
-    let steps: [&[&str]; 6] = [
-        &[stop_gateway, KILL_GATEWAY, START_GATEWAY],
-        &["pkill -USR2 -f 'tervol [g]ateway'", replace_primary],
-        &[kill_mapper],
-        &["tervol volume resize db --size 128MiB", "resize2fs /dev/nbd0"],
-        &[stop_gateway, KILL_GATEWAY, "sleep 5", START_GATEWAY, "tervol mapper 2>/tmp/mapper.log &"],
-        &[KILL_GATEWAY, START_GATEWAY],
-    ];
-    for commands in steps {
-        commands.iter().try_for_each(|command| guest.run_command(command).map(drop))?;
-        guest.run_command("rm -f /tmp/round; until [ -e /tmp/round ]; do sleep 0.1; done")?;
+    let kill_busy_gateway = |guest: &mut LinuxGuest| {
+        cluster.pause_node("gateway-1")?;
+        guest.run_command("until grep '[1-9]' /sys/block/nbd0/inflight; do sleep 0.1; done")?;
+        cluster.kill_node("gateway-1")
+    };
+    kill_busy_gateway(guest)?;
+    cluster.start_node("gateway-1")?;
+    guest.run_command(wait_for_round)?;
+
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    let primary = cluster.find_server("db", Role::Primary)?;
+    cluster.kill_node(&primary)?;
+    cluster.wait_until_replaced("db", &primary, TIMEOUT)?;
+    guest.run_command(wait_for_round)?;
+
+    for command in ["pkill -9 -f 'tervol [m]apper'", "tervol volume resize db --size 128MiB; resize2fs /dev/nbd0"] {
+        guest.run_command(command)?;
+        guest.run_command(wait_for_round)?;
     }
+
+    kill_busy_gateway(guest)?;
+    guest.run_command("sleep 5")?;
+    cluster.start_node("gateway-1")?;
+    guest.run_command("tervol mapper 2>/tmp/mapper.log &")?;
+    guest.run_command(wait_for_round)?;
+
+    cluster.restart_node("gateway-1")?;
+    guest.run_command(wait_for_round)?;
     guest.run_command("touch /tmp/stop; until [ -e /tmp/stopped ]; do sleep 0.1; done")?;
     guest.run_command("if cat /tmp/failure || dmesg | grep -e 'I/O error' -e 'EXT4-fs error'; then exit 1; fi")?;
     guest.run_command("[ $(df -m /mnt | awk 'END { print $2 }') -gt 100 ]")?;
-    guest.run_command("umount /mnt; tervol volume unmap db; e2fsck -fn $(tervol volume map db)").map(drop)
+    guest.run_command("umount /mnt; tervol volume unmap db; e2fsck -fn $(tervol volume map db)")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_to_unmap_device_below_loop_device_or_with_another_name() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    let guest = &mut guest;
+    guest.run_command("tervol volume create db --size 16MiB; tervol volume map db")?;
+    guest.run_command("head -c 65536 /dev/urandom >/tmp/data; losetup /dev/loop0 /dev/nbd0")?;
+    guest.run_command("exec 3</dev/loop0; sleep 1000 & echo $! >/tmp/pid; cat /tmp/data >/dev/loop0")?;
+    check_refusal(guest, "tervol volume unmap db", "is open through")?;
+    guest.run_command("sync /dev/loop0; kill -9 $(cat /tmp/pid); losetup -d /dev/loop0")?;
+    guest.run_command("cp -a /dev/nbd0 /tmp/device; exec 3</tmp/device; sleep 1000 & echo $! >/tmp/pid")?;
+    check_refusal(guest, "tervol volume unmap db", "is open through")?;
+    // A refused command leaves the device connected after its last user has gone.
+    guest.run_command("kill -9 $(cat /tmp/pid); while [ -e /proc/$(cat /tmp/pid)/fd/3 ]; do sleep 0.1; done")?;
+    guest.run_command("dd if=/dev/nbd0 bs=65536 count=1 iflag=direct | cmp /tmp/data")?;
+
+    // The flush of an unforced command waits for the gateway, and must not block a forced one.
+    cluster.kill_node("gateway-1")?;
+    guest.run_command("dd if=/tmp/data of=/tmp/device bs=65536 2>/dev/null & echo $! >/tmp/pid")?;
+    guest.run_command(WAIT_UNTIL_BLOCKED)?;
+    guest.run_command("tervol volume unmap db >/tmp/unmap.log 2>&1 & echo $! >/tmp/pid")?;
+    guest.run_command(WAIT_UNTIL_BLOCKED)?;
+    guest.run_command("tervol volume unmap db --force >/tmp/unmap.log 2>&1 &")?;
+    guest.run_command("while [ -e /sys/block/nbd0/backend ]; do sleep 0.1; done")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn write_cached_data_and_remove_devices_at_shutdown() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    let guest = &mut guest;
+    guest.run_command(
+        "tervol volume create db --size 16MiB; mkfs.ext4 -q $(tervol volume map db); mount /dev/nbd0 /mnt",
+    )?;
+    guest.run_command("mkdir /mnt/nested; mount -t tmpfs none /mnt/nested; head -c 65536 /dev/urandom >/tmp/data")?;
+    guest.run_command("exec 3>/mnt/file; (sleep 2; cat /tmp/data >&3) &")?;
+    guest.run_command("tervol mapper --remove-devices; test ! -e /sys/block/nbd0/backend")?;
+    guest.run_command("mount $(tervol volume map db --force) /mnt; cmp /tmp/data /mnt/file")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn map_snapshot_again_after_its_device_has_failed() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    let guest = &mut guest;
+    guest.run_command(
+        "tervol volume create db --size 1MiB; tervol snapshot create db first; tervol volume map db@first",
+    )?;
+    guest.run_command("tervol grant remove gateway-1 '*'")?;
+    guest.run_command("while dd if=/dev/nbd0 of=/dev/null bs=4096 count=1 iflag=direct; do sleep 0.1; done")?;
+    guest.run_command("tervol grant add gateway-1 '*'")?;
+    guest.run_command("dd if=$(tervol volume map db@first) of=/dev/null bs=4096 count=1 iflag=direct")?;
+    cluster.close();
+    Ok(())
 }

@@ -51,11 +51,15 @@ fn run_demo_from_package_as_restricted_user() -> Result<()> {
         fs::write(directory.path().join(name), text.replace("/usr/bin/tervol", &binary.to_string_lossy()))?;
         verification.arg(directory.path().join(name));
     }
-    for name in ["tervol-backup@.service", "tervol-backup@.timer"] {
+    for name in ["tervol-backup@.service", "tervol-backup@.timer", "tervol-devices.service"] {
         let text = fs::read_to_string(root.join("lib/systemd/system").join(name))?;
         fs::write(directory.path().join(name), text.replace("/usr/bin/tervol", &binary.to_string_lossy()))?;
         verification.arg(directory.path().join(name));
     }
+    let read_unit = |name| fs::read_to_string(directory.path().join(name));
+    assert!(read_unit("tervol-devices.service")?.contains("\nAfter=tervol-gateway.service "));
+    let gateway_unit = read_unit("tervol-gateway.service")?;
+    assert!(gateway_unit.lines().any(|line| line.starts_with("Wants=") && line.contains("tervol-devices.service")));
     assert_eq!(user_lines.len(), 3, "roles share a user: {user_lines:?}");
     let output = verification.output()?;
     assert!(output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("tervol"), "{output:?}");

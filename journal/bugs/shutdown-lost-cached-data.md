@@ -1,0 +1,9 @@
+# A shutdown stopped the gateway before it unmounted its devices
+
+A model tester ran the packaged units under systemd. `poweroff` hung for 512 s, and a file that was not synced was lost.
+
+**Cause.** systemd takes a mount of `/dev/nbd0` for a local one, and unmounts it after all services and the network have stopped.
+
+**Fix.** `tervol-devices.service` stops before the gateway, and removes the devices once their users have gone. Keeping the gateway running to the end was rejected, because it needs the network. Ordering each mount after the gateway puts a local mount after a service, which is an ordering cycle.
+
+**Test.** `write_cached_data_and_remove_devices_at_shutdown`; `run_demo_from_package_as_restricted_user` checks the units. No test of the project boots systemd.
