@@ -43,7 +43,7 @@ impl Client {
     pub fn load(config_path: &Path) -> Result<Self> {
         let config_path = std::path::absolute(config_path)?;
         let (mut config, directory) = load_config::<ClientConfig>(&config_path)?;
-        let credentials_path = resolve_path(&directory, "credentials", &config.credentials)?;
+        let credentials_path = resolve_path(directory, "credentials", &config.credentials)?;
         let credentials = Credentials::load(&credentials_path)?;
         credentials.check_certificate(&credentials.get_certificate())?;
         let state_directory = select_revocation_directory(&credentials_path);
@@ -51,10 +51,10 @@ impl Client {
         let store = RevocationStore::open(credentials.clone(), state_directory);
         for gateway in config.tls_gateways.values_mut() {
             gateway.certificate_directory =
-                resolve_path(&directory, "certificate_directory", &gateway.certificate_directory)?;
+                resolve_path(directory, "certificate_directory", &gateway.certificate_directory)?;
         }
         for (name, path) in &mut config.gateways {
-            *path = resolve_path(&directory, &format!("gateways.{name}"), path)?;
+            *path = resolve_path(directory, &format!("gateways.{name}"), path)?;
         }
         Ok(Self {
             tls_gateways: config.tls_gateways,
