@@ -209,8 +209,9 @@ impl GatewayCore {
             }
             return;
         }
-        // Generations never decrease, so `Fenced` is final on whichever stream it arrives.
-        if matches!(reply.body, GuestReplyBody::Fenced) && volume.is_holder() {
+        // Generations never decrease, so `Fenced` is final on whichever stream it arrives. A standby that has taken over gets a
+        // `Redirect` instead.
+        if matches!(reply.body, GuestReplyBody::Fenced) {
             return self.end_attachment(now, reply.volume_id, IoError::Fenced);
         }
         volume.handle_reply(now, source, reply.stream_id, reply.body, &mut self.outputs);

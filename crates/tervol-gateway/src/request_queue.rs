@@ -6,8 +6,8 @@
 //! A blocked write that the next write covers is never sent. Both are unanswered, so it takes effect just before the
 //! covering write, and both complete together. Writes of one range thus wait for at most one round trip.
 //!
-//! Reads normally overtake unanswered writes. But nobody can wait for the answer to a released client's write, so while
-//! there is one, reads wait for the overlapping writes too.
+//! Reads overtake the unanswered writes of their own client. But another client may have closed its connection, even if it is
+//! not released yet, and nobody can then wait for its answers. So while it has a write, reads wait for the overlapping writes too.
 
 mod saved_state;
 
@@ -34,7 +34,7 @@ struct PendingRequest {
     client_id: ClientId,
     tag: u64,
     is_mutation: bool,
-    /// It is a mutation whose client was released.
+    /// It is no mutation, and its client was released.
     is_orphaned: bool,
     unfinished_part_count: usize,
     /// `None` unless it is a read or a write.
@@ -64,7 +64,9 @@ pub(crate) struct RequestQueue {
     requests: Slab<PendingRequest>,
     parts: Slab<PendingPart>,
     write_order: RangeOrder,
-    orphaned_request_count: usize,
+    /// The unfinished mutations of each client that has any.
+    mutation_counts: FxHashMap<ClientId, usize>,
+    orphaned_read_count: usize,
     ready_parts: VecDeque<usize>,
     /// Part keys by operation sequence.
     in_flight_parts: FxHashMap<u64, usize>,
@@ -98,8 +100,24 @@ impl RequestQueue {
 
     pub fn release_client(&mut self, client_id: ClientId) {
         for (_, request) in self.requests.iter_mut().filter(|(_, request)| request.client_id == client_id) {
-            request.is_orphaned = request.is_mutation;
-            self.orphaned_request_count += usize::from(request.is_orphaned);
+            request.is_orphaned = !request.is_mutation;
+            self.orphaned_read_count += usize::from(request.is_orphaned);
+        }
+    }
+
+    /// Fails the ready parts of the reads and status queries of released clients. No limit of memory bounds those.
+    pub fn drop_orphaned_reads(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        if self.orphaned_read_count == 0 {
+            return;
+        }
+        for part_key in std::mem::take(&mut self.ready_parts) {
+            let request = &mut self.requests[self.parts[part_key].request_key];
+            if request.is_orphaned {
+                request.kind = None;
+                self.finish_part(now, part_key, Err(IoError::NotAttached), outputs);
+            } else {
+                self.ready_parts.push_back(part_key);
+            }
         }
     }
 
@@ -130,7 +148,10 @@ impl RequestQueue {
                 outputs.counters.coalesced_writes += 1;
                 continue;
             }
-            self.insert_part(part, request_key, part_count - 1, outputs);
+            self.insert_part(part, client_id, request_key, part_count - 1, outputs);
+        }
+        if request.is_mutation() {
+            *self.mutation_counts.entry(client_id).or_default() += 1;
         }
         let output = match request {
             IoRequest::Read { .. } => IoOutput::Data(vec![Bytes::new(); part_count]),
@@ -156,7 +177,14 @@ impl RequestQueue {
     }
 
     /// Orders `part` after the overlapping writes, and returns its key.
-    fn insert_part(&mut self, part: Part, request_key: usize, part_index: usize, outputs: &mut Outputs) -> usize {
+    fn insert_part(
+        &mut self,
+        part: Part,
+        client_id: ClientId,
+        request_key: usize,
+        part_index: usize,
+        outputs: &mut Outputs,
+    ) -> usize {
         let part_key = self.parts.vacant_key();
         let mut predecessor_count = 0;
         let add_predecessor = |predecessor: usize| {
@@ -165,7 +193,7 @@ impl RequestQueue {
         };
         if part.is_mutation() {
             self.write_order.insert_range(part.range.clone(), part_key, add_predecessor);
-        } else if self.orphaned_request_count > 0 {
+        } else if self.mutation_counts.keys().any(|writer_id| *writer_id != client_id) {
             self.write_order.iter_owners(&part.range).for_each(add_predecessor);
         }
         if predecessor_count == 0 {
@@ -318,7 +346,13 @@ impl RequestQueue {
         request.unfinished_part_count -= 1;
         if request.unfinished_part_count == 0 {
             let request = self.requests.remove(request_key);
-            self.orphaned_request_count -= usize::from(request.is_orphaned);
+            self.orphaned_read_count -= usize::from(request.is_orphaned);
+            if let Some(count) = self.mutation_counts.get_mut(&request.client_id).filter(|_| request.is_mutation) {
+                *count -= 1;
+                if *count == 0 {
+                    self.mutation_counts.remove(&request.client_id);
+                }
+            }
             if let Some(kind) = request.kind {
                 self.activity.record_request(kind, request.byte_count, now - request.arrival_time);
             }

@@ -54,6 +54,17 @@ pub trait Export: Send + 'static {
         false
     }
 
+    /// Whether another connection can observe or overwrite the writes of this one.
+    fn has_other_clients(&self) -> bool {
+        false
+    }
+
+    /// Whether all commands fail, because a later client has replaced this one. The server then keeps a TCP connection open: its
+    /// client would reconnect, and replace that later one.
+    fn is_superseded(&self) -> bool {
+        false
+    }
+
     /// Called before the server closes the connection of a client that may still run, and so reconnect.
     fn mark_client_unreachable(&self) {}
 

@@ -3,12 +3,14 @@
 mod admission;
 mod eviction;
 mod payload_timer;
+pub(crate) mod peer_check;
 pub(crate) mod suspension;
 
 use std::future::poll_fn;
 use std::io;
 use std::io::IoSlice;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -19,12 +21,13 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use self::admission::Admission;
 use self::eviction::{Eviction, REREAD_TAG};
 use self::payload_timer::PayloadTimer;
+use self::peer_check::{PeerCheck, PeerSocket};
 use crate::handshake::{Handshake, Step};
 use crate::memory::{MAX_PAYLOAD_BYTES, Reservation};
 use crate::reply::ReplyQueue;
 use crate::request::{Header, Request, RequestParser};
 use crate::wire::{Negotiated, ProtocolError};
-use crate::{Backend, Command, CommandOutput, CommandResult, Export, ExportError};
+use crate::{Backend, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError};
 
 /// The time that a client has to read one option's replies and send the next option.
 const OPTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -81,9 +84,14 @@ impl<E: Export> OpenExport<E> {
         &self.export
     }
 
-    /// Serves `stream` until the client disconnects.
-    pub async fn serve_requests(self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<(), ConnectionError> {
-        let mut transmission = Transmission::new(stream, self.export, self.negotiated, self.input);
+    /// Serves `stream` until the client disconnects. `socket` is the one below it, if there is one.
+    pub async fn serve_requests(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        socket: Option<Arc<dyn PeerSocket>>,
+    ) -> Result<(), ConnectionError> {
+        let peer_check = socket.map(PeerCheck::new).unwrap_or_default();
+        let mut transmission = Transmission::new(stream, peer_check, self.export, self.negotiated, self.input);
         poll_fn(|context| transmission.poll_until_closed(context)).await
     }
 }
@@ -109,13 +117,14 @@ pub async fn await_starttls(
     }
 }
 
-/// Serves `stream`, without TLS, until the client disconnects.
+/// Serves `stream`, without TLS, until the client disconnects. `socket` is the one below it, if there is one.
 pub async fn serve_connection(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    socket: Option<Arc<dyn PeerSocket>>,
     backend: &impl Backend,
 ) -> Result<(), ConnectionError> {
     let Some(export) = negotiate_export(&mut stream, Handshake::new(), backend).await? else { return Ok(()) };
-    export.serve_requests(stream).await
+    export.serve_requests(stream, socket).await
 }
 
 /// Returns `None` if the client left without opening an export.
@@ -209,20 +218,23 @@ struct Transmission<S, E> {
     /// The memory reserved for the request that is being received.
     reservation: Option<Reservation>,
     payload_timer: PayloadTimer,
+    peer_check: PeerCheck,
     memory_bytes: u64,
     is_disconnecting: bool,
     eviction: Eviction,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
-    fn new(stream: S, export: E, negotiated: Negotiated, input: BytesMut) -> Self {
+    fn new(stream: S, peer_check: PeerCheck, export: E, negotiated: Negotiated, input: BytesMut) -> Self {
         Self {
             stream,
             admission: Admission::new(export.get_memory()),
             reservation: None,
             payload_timer: PayloadTimer::default(),
             export,
-            replies: ReplyQueue::new(negotiated.has_structured_replies),
+            replies: ReplyQueue::new(negotiated.has_structured_replies)
+                .with_late_errors(peer_check.is_tcp() && !negotiated.is_read_only),
+            peer_check,
             parser: RequestParser::new(negotiated, input),
             in_flight: Slab::new(),
             memory_bytes: 0,
@@ -235,8 +247,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         while let Poll::Ready((tag, result)) = self.export.poll_completion(context) {
             self.complete_command(tag, result);
         }
-        // Only a successful send ends backpressure. So the requests that a dead client left in the socket are never
-        // executed later, when they could overwrite the writes of its next connection.
+        // Only a successful send ends backpressure, and `PeerCheck` awaits its answer. So the requests that a dead client left in
+        // the socket are never executed later, when they could overwrite the writes of its next connection.
         self.send_replies(context)?;
         self.poll_eviction(context)?;
         // A TLS stream buffers what its socket does not take.
@@ -308,35 +320,64 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         Ok(())
     }
 
+    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        pin!(self.stream.read_buf(&mut self.parser.get_receive_buffer())).poll(context)
+    }
+
+    fn must_stay_open(&self) -> bool {
+        self.peer_check.is_tcp() && self.export.is_superseded()
+    }
+
+    fn check_payload_stall(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
+        let Some(reservation) = &self.reservation else { return Ok(()) };
+        let Err(error) = self.payload_timer.check_stall(context, reservation) else { return Ok(()) };
+        if !self.must_stay_open() {
+            self.export.mark_client_unreachable();
+            return Err(error);
+        }
+        self.parser.discard_payload(CommandError { code: ErrorCode::Io, message: error.to_string() });
+        self.reservation = None;
+        Ok(())
+    }
+
     /// Ready at the end of the stream. A truncated request is not executed.
     fn receive_requests(&mut self, context: &mut Context<'_>) -> Result<Poll<()>, ConnectionError> {
         let mut batch_bytes = 0;
-        while !self.is_disconnecting
-            && self.get_request_count() < MAX_CONNECTION_REQUESTS
-            && self.memory_bytes <= MAX_CONNECTION_BYTES
-        {
+        // No other connection of the export runs during this call, so one check covers all its mutations.
+        let mut has_checked_mutation = false;
+        let sent_bytes = self.replies.get_sent_bytes();
+        while !self.is_disconnecting {
+            if self.get_request_count() >= MAX_CONNECTION_REQUESTS || self.memory_bytes > MAX_CONNECTION_BYTES {
+                self.peer_check.record_backpressure(sent_bytes);
+                break;
+            }
+            if self.peer_check.poll_acknowledgment(context)?.is_pending() {
+                break;
+            }
             self.parser.refresh_size(|| self.export.get_size_bytes());
             if let Some(header) = self.parser.peek_valid_header() {
                 let is_idle = self.get_request_count() == 0;
                 let Poll::Ready(reservation) = self.admission.poll_admission(context, header, is_idle) else {
+                    self.peer_check.record_backpressure(sent_bytes);
                     break;
                 };
                 self.reservation = reservation;
             }
             match self.parser.parse_request()? {
-                Some(Request::Valid(header, command)) => self.start_command(header, command),
+                Some(Request::Valid(header, command)) => {
+                    let is_first_mutation = header.is_mutation() && !std::mem::replace(&mut has_checked_mutation, true);
+                    self.peer_check.check_peer(sent_bytes, is_first_mutation && self.export.has_other_clients())?;
+                    self.start_command(header, command);
+                }
                 Some(Request::Invalid(header, error)) => self.replies.push_reply(header, Err(error), 0, None),
                 Some(Request::Disconnect) => self.is_disconnecting = true,
                 None if batch_bytes >= BATCH_BYTES => {
                     yield_task(context);
                     break;
                 }
-                None => match pin!(self.stream.read_buf(&mut self.parser.get_receive_buffer())).poll(context)? {
+                None => match self.poll_input(context)? {
                     Poll::Pending => {
-                        if let Some(reservation) = &self.reservation {
-                            let result = self.payload_timer.check_stall(context, reservation);
-                            result.inspect_err(|_| self.export.mark_client_unreachable())?;
-                        }
+                        self.check_payload_stall(context)?;
                         break;
                     }
                     Poll::Ready(0) => return Ok(Poll::Ready(())),

@@ -64,6 +64,7 @@ pub const FLAG_FAST_ZERO: u16 = 1 << 4;
 
 pub const FLAG_DONE: u16 = 1 << 0;
 
+pub const TYPE_NONE: u16 = 0;
 pub const TYPE_OFFSET_DATA: u16 = 1;
 pub const TYPE_BLOCK_STATUS: u16 = 5;
 pub const TYPE_FLAG_ERROR: u16 = 1 << 15;

@@ -22,6 +22,7 @@ mod socket;
 mod wire;
 
 pub use backend::*;
+pub use connection::peer_check::PeerSocket;
 pub use connection::suspension::{ConnectionState, IdleConnection};
 pub use connection::{
     ConnectionError, MAX_CONNECTION_REQUESTS, OpenExport, SecuredHandshake, await_starttls, serve_connection,

@@ -11,7 +11,7 @@ use crate::context::MetaContext;
 use crate::memory::Reservation;
 use crate::request::Header;
 use crate::wire::truncate_message;
-use crate::{CommandOutput, CommandResult, Extent};
+use crate::{CommandError, CommandOutput, CommandResult, Extent};
 
 /// Unused capacity for headers, so that most replies need no allocation.
 const HEADER_BUFFER_BYTES: usize = 4096;
@@ -25,6 +25,16 @@ struct UnsentReply {
 
 enum Segment {
     Encoded(Bytes),
+    /// The header of a read's reply whose data is the next segment. It is sent only while that is in memory, so an error can replace both.
+    Header {
+        request: Header,
+        data: Bytes,
+    },
+    /// The final chunk of a read's reply with several segments. An error chunk can replace it.
+    Trailer {
+        request: Header,
+        data: Bytes,
+    },
     /// `offset` is that in the export, and is valid until the segment is partly sent.
     Data {
         offset: u64,
@@ -38,8 +48,12 @@ enum Segment {
 
 impl Segment {
     fn find_bytes(&self) -> Option<&Bytes> {
-        let (Self::Encoded(data) | Self::Data { data, .. }) = self else { return None };
-        Some(data)
+        match self {
+            Self::Encoded(data) | Self::Header { data, .. } | Self::Trailer { data, .. } | Self::Data { data, .. } => {
+                Some(data)
+            }
+            Self::Evicted { .. } => None,
+        }
     }
 
     /// Returns the offset and length of the segment at `index`, unless it must stay in memory. The first one may be partly
@@ -69,6 +83,8 @@ pub(crate) struct EvictedRange {
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
     is_structured: bool,
+    /// Whether replies are encoded so that [`Self::fail_front`] can succeed.
+    has_late_errors: bool,
     segments: VecDeque<Segment>,
     /// Encoded bytes that follow `segments`.
     tail: BytesMut,
@@ -83,13 +99,30 @@ impl ReplyQueue {
         Self { is_structured, ..Self::default() }
     }
 
+    pub fn with_late_errors(self, has_late_errors: bool) -> Self {
+        Self { has_late_errors, ..self }
+    }
+
+    /// Returns the index of the segment that may be partly sent, or whose header may be.
+    fn get_front_index(&self) -> usize {
+        matches!(self.segments.front(), Some(Segment::Header { .. })).into()
+    }
+
+    /// Returns the bytes of the segment at `index`, unless it must wait for evicted data.
+    fn find_sendable_bytes(&self, index: usize) -> Option<&Bytes> {
+        match self.segments.get(index)? {
+            Segment::Header { data, .. } => self.segments[index + 1].find_bytes().and(Some(data)),
+            segment => segment.find_bytes(),
+        }
+    }
+
     pub fn get_reply_count(&self) -> usize {
         self.unsent_replies.len()
     }
 
     /// False also while the next segment is evicted.
     pub fn has_unsent_bytes(&self) -> bool {
-        self.segments.front().map_or(!self.tail.is_empty(), |segment| segment.find_bytes().is_some())
+        if self.segments.is_empty() { !self.tail.is_empty() } else { self.find_sendable_bytes(0).is_some() }
     }
 
     pub fn get_sent_bytes(&self) -> u64 {
@@ -102,7 +135,8 @@ impl ReplyQueue {
 
     /// Drops all reservations, and all read data but the next segment.
     pub fn evict_data(&mut self) {
-        for (index, segment) in self.segments.iter_mut().enumerate() {
+        let front_index = self.get_front_index();
+        for (index, segment) in self.segments.iter_mut().skip(front_index).enumerate() {
             if let Some((offset, length)) = segment.find_evictable_range(index) {
                 *segment = Segment::Evicted { offset, length };
             }
@@ -112,14 +146,47 @@ impl ReplyQueue {
 
     /// Returns the offset and length of the data that [`Self::refill_front`] must supply before the next send.
     pub fn find_evicted_front(&self) -> Option<(u64, u32)> {
-        self.segments.front()?.find_evictable_range(0)
+        self.segments.get(self.get_front_index())?.find_evictable_range(0)
     }
 
     pub fn refill_front(&mut self, segments: Vec<Bytes>) {
-        let Some(Segment::Evicted { length, .. }) = self.segments.pop_front() else { panic!("no segment is evicted") };
+        let index = self.get_front_index();
+        let Some(Segment::Evicted { length, .. }) = self.segments.remove(index) else {
+            panic!("no segment is evicted")
+        };
         let byte_count: usize = segments.iter().map(Bytes::len).sum();
         assert_eq!(byte_count, length as usize, "the backend returned data of another length");
-        segments.into_iter().rev().for_each(|data| self.segments.push_front(Segment::Encoded(data)));
+        segments.into_iter().rev().for_each(|data| self.segments.insert(index, Segment::Encoded(data)));
+    }
+
+    /// Ends the reply of the evicted front with `error`. Returns `error` if the sent part of that reply has reported success.
+    pub fn fail_front(&mut self, error: CommandError) -> Result<(), CommandError> {
+        let (_, length) = self.find_evicted_front().expect("a segment is evicted");
+        let mut segments = self.segments.iter().enumerate();
+        let (index, request, removed_bytes) =
+            match segments.find(|(_, segment)| !matches!(segment, Segment::Data { .. } | Segment::Evicted { .. })) {
+                Some((0, &Segment::Header { request, ref data })) => {
+                    let removed_bytes = data.len() as u64 + u64::from(length);
+                    self.segments.remove(1);
+                    (0, request, removed_bytes)
+                }
+                Some((index, &Segment::Trailer { request, ref data })) => {
+                    let removed_bytes = data.len() as u64;
+                    // The protocol lets a server pad a data chunk that an error chunk follows.
+                    self.segments[0] = Segment::Encoded(vec![0; length as usize].into());
+                    (index, request, removed_bytes)
+                }
+                _ => return Err(error),
+            };
+        let mut encoder = Self::new(self.is_structured);
+        encoder.put_error(request, &error);
+        let data = encoder.tail.freeze();
+        let positions = self.unsent_replies.iter_mut().map(|reply| &mut reply.end_position);
+        positions
+            .chain([&mut self.queued_bytes])
+            .for_each(|position| *position = *position + data.len() as u64 - removed_bytes);
+        self.segments[index] = Segment::Trailer { request, data };
+        Ok(())
     }
 
     /// `consume_bytes` returns `memory_bytes` and drops `reservation` once the reply is sent.
@@ -138,35 +205,51 @@ impl ReplyQueue {
             Ok(CommandOutput::Data(segments)) => self.put_data(header, segments),
             // `push_status_chunk` has encoded it.
             Ok(CommandOutput::Allocation(_)) => {}
-            Err(error) if self.is_structured => {
-                let message = truncate_message(&error.message);
-                self.put_chunk_header(header, FLAG_DONE, TYPE_ERROR, 6 + message.len());
-                self.tail.put_u32(error.code as u32);
-                self.tail.put_u16(message.len() as u16);
-                self.tail.put_slice(message);
-            }
-            Err(error) => self.put_simple_header(header, error.code as u32),
+            Err(error) => self.put_error(header, &error),
         }
         let end_position = self.queued_bytes + self.tail.len() as u64;
         self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes, reservation });
     }
 
-    fn put_data(&mut self, header: Header, segments: Vec<Bytes>) {
+    fn put_error(&mut self, header: Header, error: &CommandError) {
+        if !self.is_structured {
+            return self.put_simple_header(header, error.code as u32);
+        }
+        let message = truncate_message(&error.message);
+        self.put_chunk_header(header, FLAG_DONE, TYPE_ERROR, 6 + message.len());
+        self.tail.put_u32(error.code as u32);
+        self.tail.put_u16(message.len() as u16);
+        self.tail.put_slice(message);
+    }
+
+    fn put_data(&mut self, header: Header, mut segments: Vec<Bytes>) {
+        segments.retain(|data| !data.is_empty());
+        let has_header_segment = self.has_late_errors && segments.len() == 1;
+        let has_trailer = self.has_late_errors && segments.len() > 1 && self.is_structured;
+        if has_header_segment {
+            self.push_tail();
+        }
         let length: usize = segments.iter().map(Bytes::len).sum();
         assert_eq!(length, header.length as usize, "the backend returned data of another length");
         if self.is_structured {
-            self.put_chunk_header(header, FLAG_DONE, TYPE_OFFSET_DATA, 8 + length);
+            self.put_chunk_header(header, if has_trailer { 0 } else { FLAG_DONE }, TYPE_OFFSET_DATA, 8 + length);
             self.tail.put_u64(header.offset);
         } else {
             self.put_simple_header(header, 0);
         }
-        self.push_tail();
+        self.push_tail_as(|data| {
+            if has_header_segment { Segment::Header { request: header, data } } else { Segment::Encoded(data) }
+        });
         self.queued_bytes += length as u64;
         let mut next_offset = header.offset;
-        for data in segments.into_iter().filter(|data| !data.is_empty()) {
+        for data in segments {
             let offset = next_offset;
             next_offset += data.len() as u64;
             self.segments.push_back(Segment::Data { offset, data });
+        }
+        if has_trailer {
+            self.put_chunk_header(header, FLAG_DONE, TYPE_NONE, 0);
+            self.push_tail_as(|data| Segment::Trailer { request: header, data });
         }
     }
 
@@ -215,8 +298,8 @@ impl ReplyQueue {
     /// Points `slices` at the next bytes to send, and returns how many it filled.
     pub fn fill_slices<'a>(&'a mut self, slices: &mut [IoSlice<'a>]) -> usize {
         self.push_tail();
-        let mut slice_count = 0;
-        for (slice, data) in slices.iter_mut().zip(self.segments.iter().map_while(Segment::find_bytes)) {
+        let (queue, mut slice_count): (&'a Self, _) = (self, 0);
+        for (slice, data) in slices.iter_mut().zip((0..).map_while(|index| queue.find_sendable_bytes(index))) {
             *slice = IoSlice::new(data);
             slice_count += 1;
         }
@@ -226,7 +309,13 @@ impl ReplyQueue {
     /// Removes sent bytes, and returns the memory of the replies that they completed.
     pub fn consume_bytes(&mut self, mut byte_count: usize) -> u64 {
         self.sent_bytes += byte_count as u64;
-        while let Some(Segment::Encoded(data) | Segment::Data { data, .. }) = self.segments.front_mut() {
+        while let Some(
+            Segment::Encoded(data)
+            | Segment::Header { data, .. }
+            | Segment::Trailer { data, .. }
+            | Segment::Data { data, .. },
+        ) = self.segments.front_mut()
+        {
             if data.len() > byte_count {
                 data.advance(byte_count);
                 break;
@@ -253,6 +342,12 @@ impl ReplyQueue {
         self.tail.put_u16(chunk_type);
         self.tail.put_u64(header.cookie);
         self.tail.put_u32(length as u32);
+    }
+
+    /// The tail must not be empty.
+    fn push_tail_as(&mut self, build_segment: impl FnOnce(Bytes) -> Segment) {
+        self.queued_bytes += self.tail.len() as u64;
+        self.segments.push_back(build_segment(self.tail.split().freeze()));
     }
 
     fn push_tail(&mut self) {

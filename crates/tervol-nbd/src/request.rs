@@ -36,6 +36,10 @@ impl Header {
         matches!(self.command_type, CMD_WRITE | CMD_WRITE_ZEROES)
     }
 
+    pub fn is_mutation(&self) -> bool {
+        self.is_write() || self.command_type == CMD_TRIM
+    }
+
     /// Returns the command that executes this valid request again, from `contexts[context_index]`. `None` for a mutation.
     pub fn build_repeated_command(&self, negotiated: &Negotiated, context_index: usize) -> Option<Command> {
         match self.command_type {
@@ -106,6 +110,14 @@ impl RequestParser {
 
     pub fn restore_invalid_write(&mut self, write: Option<InvalidWrite>) {
         self.state = write.map_or(State::Header, State::Discard);
+    }
+
+    /// Fails the write whose payload is being received, and frees that payload.
+    pub fn discard_payload(&mut self, error: CommandError) {
+        if let State::Payload(header, ref data) = self.state {
+            self.state =
+                State::Discard(InvalidWrite { header, error, remaining_bytes: header.length as usize - data.len() });
+        }
     }
 
     /// Returns the input with which a new parser continues like this one, after [`Self::restore_invalid_write`].

@@ -62,6 +62,10 @@ impl ClientSocket {
         Ok(socket)
     }
 
+    pub fn share_stream(&self) -> Arc<UnixStream> {
+        self.stream.clone()
+    }
+
     /// Must follow each series of reads. A count of zero must precede any other use of the descriptor.
     pub fn set_in_flight_count(&mut self, request_count: usize) -> io::Result<()> {
         self.input.is_peeking = request_count <= MAX_PEEKED_REQUEST_COUNT && self.backlog_write_count == 0;

@@ -63,6 +63,7 @@ impl FlowControl {
 impl AttachedVolume {
     pub fn send_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
         self.queue.set_arrival_times(now);
+        self.queue.drop_orphaned_reads(now, outputs);
         self.flow.limiter.set_limits(self.config.limits);
         self.flow.limit_deadline = None;
         let is_batch_open = self.queue.get_in_flight_bytes() > 0

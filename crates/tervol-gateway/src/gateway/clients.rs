@@ -5,7 +5,7 @@ use tervol_protocol::{ExportIds, ProcessId, Timestamp};
 use super::GatewayCore;
 use crate::attachment::AttachedVolume;
 use crate::control_requests::WaitingClient;
-use crate::{ClientId, ControlError, ExportRequest, GuestEvent};
+use crate::{ClientId, ControlError, ExportRequest, GuestEvent, IoError};
 
 impl GatewayCore {
     /// Joins this gateway's attachment of the volume, or requests one. A snapshot needs none. Answered by
@@ -60,7 +60,7 @@ impl GatewayCore {
         }
     }
 
-    /// Ends a client, attached or still waiting. Its requests continue. The volume is detached once it has neither
+    /// Ends a client, attached or still waiting. Its mutations continue. The volume is detached once it has neither
     /// clients nor requests.
     pub fn release_client(&mut self, client_id: ClientId) {
         match self.clients.remove(&client_id) {
@@ -81,6 +81,14 @@ impl GatewayCore {
         if let Some(volume) = self.find_client_volume(client_id) {
             volume.write_access.mark_connection_lost(client_id);
         }
+    }
+
+    pub(crate) fn has_other_clients(&mut self, client_id: ClientId) -> bool {
+        self.find_client_volume(client_id).is_some_and(|volume| volume.client_count > 1)
+    }
+
+    pub(crate) fn is_client_fenced(&self, client_id: ClientId) -> bool {
+        self.clients.get(&client_id) == Some(&Err(IoError::Fenced))
     }
 
     /// Returns the processes that keep the right to write to some volume until they exit.

@@ -4,7 +4,7 @@ use tervol_protocol::{AttachError, Attachment, ControlCommand, Timestamp, Volume
 
 use super::GatewayCore;
 use crate::attachment::AttachedVolume;
-use crate::control_requests::PendingAttach;
+use crate::control_requests::{Detach, PendingAttach};
 use crate::{GuestEvent, IoError, QueryId};
 
 impl GatewayCore {
@@ -78,8 +78,25 @@ impl GatewayCore {
         }
     }
 
+    /// Processes that the attachment has inherited keep it.
+    fn detach_unused_grant(&mut self, now: Timestamp, config: &VolumeConfig) {
+        let attachment = config.iter_attachments().find(|attachment| attachment.gateway_id == self.gateway_id);
+        let has_no_process = |attachment: &Attachment| {
+            config.get_writer_record(config.standby == Some(*attachment)).processes.is_empty()
+        };
+        if let Some(Attachment { generation, .. }) = attachment.filter(has_no_process) {
+            let VolumeConfig { cluster_id, volume_id, revision, .. } = *config;
+            self.control_requests.set_cluster_id(cluster_id);
+            self.control_requests
+                .start_detach(now, Detach { volume_id, name: config.name.to_string(), generation, revision });
+        }
+    }
+
     fn finish_attach(&mut self, now: Timestamp, mut attach: PendingAttach, result: Result<VolumeConfig, AttachError>) {
         if attach.has_lock_changed {
+            if let Ok(config) = &result {
+                self.detach_unused_grant(now, config);
+            }
             return self.control_requests.restart_attach(now, self.common.allocate_id(), attach);
         }
         let result = result.and_then(|config| {

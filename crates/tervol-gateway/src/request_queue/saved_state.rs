@@ -129,13 +129,12 @@ impl RequestQueue {
     ) {
         /// No client has this ID.
         const RELEASED_CLIENT_ID: ClientId = ClientId(u64::MAX);
-        self.orphaned_request_count = saved.requests.iter().filter(|request| request.client_index.is_none()).count();
         let restore_request = |SavedRequest { key, client_index, tag, error }| {
             let request = PendingRequest {
                 client_id: client_index.map_or(RELEASED_CLIENT_ID, |index| client_ids[index]),
                 tag,
                 is_mutation: true,
-                is_orphaned: client_index.is_none(),
+                is_orphaned: false,
                 unfinished_part_count: 0,
                 // Its latency is unknown, so it counts in no activity.
                 kind: None,
@@ -146,6 +145,7 @@ impl RequestQueue {
             (key, request)
         };
         self.requests = saved.requests.into_iter().map(restore_request).collect();
+        self.requests.iter().for_each(|(_, request)| *self.mutation_counts.entry(request.client_id).or_default() += 1);
         for SavedPart { offset, length, content, request_key, covered_request_keys } in saved.parts {
             let request = match content {
                 SavedContent::Data(data) => IoRequest::Write { offset, data },
@@ -153,8 +153,8 @@ impl RequestQueue {
                 SavedContent::Hole => IoRequest::Trim { offset, length },
             };
             for part in split_request(&request, offset..offset + length, lineage_id) {
-                let part_key =
-                    self.insert_part(part, request_key, self.requests[request_key].unfinished_part_count, outputs);
+                let PendingRequest { client_id, unfinished_part_count, .. } = self.requests[request_key];
+                let part_key = self.insert_part(part, client_id, request_key, unfinished_part_count, outputs);
                 self.parts[part_key].covered_request_keys.clone_from(&covered_request_keys);
                 for &key in covered_request_keys.iter().chain([&request_key]) {
                     self.requests[key].unfinished_part_count += 1;

@@ -302,6 +302,14 @@ impl Export for VolumeExport {
         self.is_read_only
     }
 
+    fn has_other_clients(&self) -> bool {
+        self.shared.lock_state().core.has_other_clients(self.client_id)
+    }
+
+    fn is_superseded(&self) -> bool {
+        self.shared.lock_state().core.is_client_fenced(self.client_id)
+    }
+
     fn mark_client_unreachable(&self) {
         self.guard.mark_connection_lost();
     }

@@ -4,16 +4,34 @@
 //! close the connection of a live client that does not read.
 
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(30);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(super) async fn wait_for_acknowledgment_timeout(socket: OwnedFd) -> io::Error {
+pub(super) struct ClientTcpSocket(pub OwnedFd);
+
+impl AsFd for ClientTcpSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl tervol_nbd::PeerSocket for ClientTcpSocket {
+    fn is_tcp(&self) -> bool {
+        true
+    }
+
+    fn has_unacknowledged_output(&self) -> io::Result<bool> {
+        Ok(read_tcp_info(&self.0)?.tcpi_unacked > 0)
+    }
+}
+
+pub(super) async fn wait_for_acknowledgment_timeout(socket: &ClientTcpSocket) -> io::Error {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        match read_tcp_info(&socket) {
+        match read_tcp_info(&socket.0) {
             Ok(info) if !has_timed_out(&info) => {}
             Ok(_) => {
                 let message = format!("the client acknowledged nothing within timeout={ACKNOWLEDGMENT_TIMEOUT:?}");

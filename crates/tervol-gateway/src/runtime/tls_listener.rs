@@ -21,7 +21,7 @@ use tokio_rustls::server::TlsStream;
 use super::RuntimeError;
 use super::backend::{VolumeBackend, VolumeExport};
 use super::export_filter::ExportFilter;
-use super::tcp_liveness::wait_for_acknowledgment_timeout;
+use super::tcp_liveness::{ClientTcpSocket, wait_for_acknowledgment_timeout};
 use crate::TlsConnection;
 
 const MAX_CONNECTION_COUNT: usize = 1024;
@@ -108,12 +108,12 @@ async fn serve_socket(
     let credentials_id = GatewayId::from_name(&peer.identity.name).0;
     let filter = ExportFilter::new(peer.identity.to_string(), patterns.cloned().unwrap_or_default());
     let backend = backend.bind_tls_peer(TlsConnection { credentials_id, sequence }, filter);
-    let monitored_socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
+    let monitored_socket = Arc::new(ClientTcpSocket(stream.get_ref().0.as_fd().try_clone_to_owned()?));
     let serve_stream = async {
         let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
         let result = cancel_at_hangup(socket, true, handshake.negotiate_export(&mut stream, &backend)).await;
         match result.transpose()?.flatten() {
-            Some(export) => serve_on_shard(stream, export).await,
+            Some(export) => serve_on_shard(stream, monitored_socket.clone(), export).await,
             None => Ok(stream),
         }
     };
@@ -125,7 +125,7 @@ async fn serve_socket(
             return Err(error.into());
         }
         result = serve_stream => result,
-        error = wait_for_acknowledgment_timeout(monitored_socket) => Err(error.into()),
+        error = wait_for_acknowledgment_timeout(&monitored_socket) => Err(error.into()),
     };
     // Only NBD_CMD_DISC or a close_notify proves that the client has left. A firewall or proxy can send a reset or a FIN.
     if result.is_err() {
@@ -140,6 +140,7 @@ async fn serve_socket(
 /// Returns the stream after the client's last request. Dropping the future closes the connection.
 async fn serve_on_shard(
     mut stream: TlsStream<TcpStream>,
+    monitored_socket: Arc<ClientTcpSocket>,
     export: OpenExport<VolumeExport>,
 ) -> Result<TlsStream<TcpStream>, ConnectionError> {
     let runtime = export.get_export().get_runtime();
@@ -147,7 +148,7 @@ async fn serve_on_shard(
         // The socket's events must reach this thread directly.
         let socket = stream.get_mut().0;
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-        export.serve_requests(&mut stream).await.map(|()| stream)
+        export.serve_requests(&mut stream, Some(monitored_socket)).await.map(|()| stream)
     };
     let mut task = JoinSet::new();
     task.spawn_on(serve_requests, &runtime);

@@ -309,3 +309,27 @@ fn charge_coalesced_writes_to_the_limits() {
         assert!((2900..3100).contains(&scenario.now.0.as_millis()), "now={:?}", scenario.now);
     }
 }
+
+#[test]
+fn delay_overlapping_read_behind_writes_of_client_whose_close_is_unnoticed() {
+    let (mut scenario, dead_client_id) = Scenario::create_attached();
+    let client_id = scenario.attach_volume("db", false).unwrap();
+    for byte in [1, 2] {
+        scenario.gateway.submit_request(dead_client_id, 0, build_write(0, 4096, byte));
+    }
+    scenario.gateway.submit_request(client_id, 0, IoRequest::Read { offset: 0, length: 4096 });
+    let results: Vec<_> = (0..3).map(|_| scenario.wait_for_completion().unwrap()).collect();
+    assert!(results == [IoOutput::Done, IoOutput::Done, IoOutput::Data(vec![vec![2; 4096].into()])]);
+}
+
+#[test]
+fn drop_queued_reads_of_released_client() {
+    let mut scenario = Scenario::new();
+    scenario.cluster.config.limits.max_bytes_per_second = Some(1 << 20);
+    let [reader_id, writer_id] = [(); 2].map(|()| scenario.attach_volume("db", false).unwrap());
+    scenario.gateway.submit_request(reader_id, 0, IoRequest::Read { offset: 0, length: 32 << 20 });
+    scenario.gateway.release_client(reader_id);
+    assert_eq!(scenario.execute_request(writer_id, build_write(0, 4096, 1)), Err(IoError::NotAttached));
+    assert_eq!(scenario.wait_for_completion(), Ok(IoOutput::Done));
+    assert!(scenario.now.0 < FAILURE_TIMEOUT, "now={:?}", scenario.now);
+}

@@ -188,3 +188,42 @@ fn order_read_after_write_of_client_that_reload_has_released() {
     (1..=3).for_each(|_| assert_eq!(scenario.wait_for_completion(), Ok(IoOutput::Done)));
     assert_eq!(scenario.wait_for_completion(), Ok(IoOutput::Data(vec![vec![3].into()])));
 }
+
+#[test]
+fn detach_grant_whose_next_client_is_refused() {
+    let mut scenario = Scenario::new();
+    let client_id = scenario.open_export("db", false);
+    let replies = scenario.take_replies();
+    scenario.gateway.release_client(client_id);
+    scenario.open_export("db+1", false);
+    scenario.deliver_replies(replies);
+    // The controllers answer all requests but the second attach, which they refuse.
+    let mut requests = scenario.take_requests();
+    let Some((_, Message::ControlRequest(request))) = requests.pop() else { panic!("no request was sent") };
+    let ControlRequest::Attach { boot_id, request_id, name, .. } = *request else { panic!("request={request:?}") };
+    let replies = scenario.deliver_requests(requests);
+    scenario.deliver_replies(replies);
+    let result = Err(AttachError::TokenRequired { name });
+    scenario.deliver_command(ControlCommand::AttachResult { boot_id, request_id, result });
+    scenario.run_for(FAILURE_TIMEOUT);
+    assert_eq!(scenario.cluster.config.attachment, None);
+}
+
+#[test]
+fn fail_requests_of_fenced_standby_without_controllers() {
+    let mut scenario = Scenario::new();
+    let client_id = scenario.open_export("db+read-only", false);
+    scenario.cluster.attach_gateway("gateway");
+    let mut config = scenario.cluster.config.clone();
+    config.standby = config.attachment.take();
+    scenario.unreachable_nodes.push(NodeId::Controller);
+    scenario.deliver_command(ControlCommand::AttachResult {
+        boot_id: BootId(7),
+        request_id: client_id.0,
+        result: Ok(config),
+    });
+    scenario.take_requests();
+    assert!(matches!(scenario.gateway.poll_event(), Some(GuestEvent::Attached { result: Ok(_), .. })));
+    scenario.cluster.attach_gateway("other");
+    assert_eq!(scenario.execute_request(client_id, IoRequest::Read { offset: 0, length: 1 }), Err(IoError::Fenced));
+}

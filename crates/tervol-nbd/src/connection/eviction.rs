@@ -7,6 +7,7 @@ use std::pin::Pin;
 use std::task::Context;
 use std::time::Duration;
 
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Sleep, sleep};
 
 use super::{ConnectionError, MAX_CONNECTION_REQUESTS, Transmission};
@@ -31,7 +32,7 @@ struct Stall {
     memory_wait_count: u64,
 }
 
-impl<S, E: Export> Transmission<S, E> {
+impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
     /// Call it after each attempt to send.
     pub(super) fn poll_eviction(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
         if !self.replies.has_unsent_bytes() {
@@ -58,7 +59,10 @@ impl<S, E: Export> Transmission<S, E> {
     fn reread_next_segment(&mut self) -> Result<(), ConnectionError> {
         let Some((offset, length)) = self.replies.find_evicted_front() else { return Ok(()) };
         // The reply's header has reported success, so the protocol requires a disconnection.
-        if let Some(CommandError { message, .. }) = self.eviction.reread_error.take() {
+        if let Some(CommandError { message, .. }) = self.eviction.reread_error.clone() {
+            if self.must_stay_open() {
+                return Ok(());
+            }
             self.export.mark_client_unreachable();
             return Err(ConnectionError::Reread { offset, message });
         }
@@ -73,7 +77,7 @@ impl<S, E: Export> Transmission<S, E> {
         match result {
             Ok(CommandOutput::Data(segments)) => self.replies.refill_front(segments),
             Ok(output) => unreachable!("a read has output={output:?}"),
-            Err(error) => self.eviction.reread_error = Some(error),
+            Err(error) => self.eviction.reread_error = self.replies.fail_front(error).err(),
         }
     }
 }

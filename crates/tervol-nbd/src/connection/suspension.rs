@@ -11,6 +11,7 @@ use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 
+use super::peer_check::PeerCheck;
 use super::{ConnectionError, OpenExport, StartedRequest, Transmission, negotiate_export};
 use crate::handshake::Handshake;
 use crate::reply::EvictedRange;
@@ -119,7 +120,8 @@ impl<E: Export> IdleConnection<E> {
         let runtime = export.get_runtime();
         let _runtime_guard = runtime.enter();
         let stream = ClientSocket::new(UnixStream::from_std(socket.into())?)?;
-        Ok(Self { transmission: Transmission::new(stream, export, negotiated, input) })
+        let peer_check = PeerCheck::new(stream.share_stream());
+        Ok(Self { transmission: Transmission::new(stream, peer_check, export, negotiated, input) })
     }
 
     pub fn get_socket(&self) -> BorrowedFd<'_> {

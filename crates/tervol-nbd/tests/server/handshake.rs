@@ -102,7 +102,7 @@ async fn stalled_handshake_times_out() {
     for input in [&b""[..], b"\0\0\0\x03IHAVE", b"\0\0\0\x03IHAVEOPT\0\0\0\x03\0\0\0\0"] {
         let (mut client, stream) = tokio::io::duplex(32);
         client.write_all(input).await.unwrap();
-        let result = serve_connection(stream, &MemoryBackend::default()).await;
+        let result = serve_connection(stream, None, &MemoryBackend::default()).await;
         assert!(matches!(result, Err(ConnectionError::HandshakeTimeout { .. })), "result={result:?}");
     }
 }

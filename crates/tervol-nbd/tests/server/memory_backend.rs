@@ -21,6 +21,8 @@ pub struct Disk {
     /// While set, completions are withheld.
     pub is_stalled: bool,
     pub is_read_only: bool,
+    /// While set, all commands fail.
+    pub is_superseded: bool,
     /// A connection that starts a read of this length gets no further completion, so the read keeps its memory.
     pub stalled_read_bytes: Option<u32>,
     /// A read that starts here fails.
@@ -157,6 +159,14 @@ impl Export for MemoryExport {
         self.disk.lock().unwrap().is_read_only
     }
 
+    fn has_other_clients(&self) -> bool {
+        self.disk.lock().unwrap().open_count > 1
+    }
+
+    fn is_superseded(&self) -> bool {
+        self.disk.lock().unwrap().is_superseded
+    }
+
     fn get_memory(&self) -> Arc<ExportMemory> {
         let Disk { memory_pool, memory_key, .. } = &mut *self.disk.lock().unwrap();
         memory_pool.get_or_insert_with(|| MemoryPool::new(256 << 20)).get_export_memory(*memory_key)
@@ -165,10 +175,10 @@ impl Export for MemoryExport {
     fn submit_command(&mut self, tag: usize, command: Command) {
         let mut disk = self.disk.lock().unwrap();
         self.is_stalled |= matches!(command, Command::Read { length, .. } if disk.stalled_read_bytes == Some(length));
+        let error = tervol_nbd::CommandError { code: tervol_nbd::ErrorCode::Io, message: String::new() };
         let result = match command {
-            Command::Read { offset, .. } if disk.failing_offset == Some(offset) => {
-                Err(tervol_nbd::CommandError { code: tervol_nbd::ErrorCode::Io, message: String::new() })
-            }
+            _ if disk.is_superseded => Err(error),
+            Command::Read { offset, .. } if disk.failing_offset == Some(offset) => Err(error),
             command => Ok(disk.execute_command(command)),
         };
         self.completions.push_back((tag, result));

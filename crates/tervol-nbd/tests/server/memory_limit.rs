@@ -79,8 +79,8 @@ fn waiting_write_with_a_late_payload_never_overwrites_later_writes() {
     write_from_new_connection(&server, || {
         drop(readers);
         std::thread::sleep(OVERTAKE_DELAY);
+        dead_client.shut_down_receiving();
         dead_client.send_bytes(&vec![1; WRITE_BYTES as usize]);
-        drop(dead_client);
     });
     let disk = server.lock_disk();
     assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![2], ADMITTED_READ_COUNT + 2));
@@ -101,7 +101,7 @@ impl Writer {
         let input = [option, query, encode_request(CMD_WRITE, 0, 0, length), vec![1; sent_bytes as usize]];
         stream.write_all(&input.concat()).await.unwrap();
         let backend = backend.clone();
-        let server_task = tokio::spawn(async move { serve_connection(server_stream, &backend).await });
+        let server_task = tokio::spawn(async move { serve_connection(server_stream, None, &backend).await });
         tokio::time::sleep(Duration::from_secs(60)).await;
         Self { _stream: stream, server_task }
     }
