@@ -55,6 +55,8 @@ pub(crate) struct AttachedVolume {
     size_queries: VecDeque<SizeQuery>,
     /// No answer to a client depends on a later record. A read can return a write whose own reply was lost.
     last_saved: Position,
+    /// `last_saved` is from a reply to the holder, so it follows the writes of all earlier attachments. A standby's need not.
+    has_reply_as_holder: bool,
     /// `None` during an election.
     primary: Option<NodeId>,
     stream_id: StreamId,
@@ -91,6 +93,7 @@ impl AttachedVolume {
             timeouts,
             queue: RequestQueue::default(),
             last_saved: Position::default(),
+            has_reply_as_holder: false,
             primary: None,
             stream_state: StreamState::Opening,
             outage_start: now,
@@ -257,6 +260,7 @@ impl AttachedVolume {
                     && matches!(result, Ok(OperationOutput::Blocks(_)));
                 if saved_lsn > Lsn(0) && !is_ignored {
                     self.last_saved = self.last_saved.max(Position { epoch: stream_id.epoch, lsn: saved_lsn });
+                    self.has_reply_as_holder = self.is_holder();
                 }
                 // The reply after a gap is still a valid answer.
                 self.finish_operation(now, sequence, result, outputs);
@@ -346,7 +350,7 @@ impl AttachedVolume {
         if self.role == Role::TakingOver {
             self.request_takeover(outputs);
         }
-        if self.primary.is_none() && now > self.outage_start && self.last_saved > Position::default() {
+        if self.primary.is_none() && now > self.outage_start && self.has_reply_as_holder {
             let StreamId { epoch, generation, .. } = self.stream_id;
             outputs.send_control(ControlRequest::SavedPosition {
                 volume_id,

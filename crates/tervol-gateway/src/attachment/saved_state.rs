@@ -42,6 +42,9 @@ impl AttachedVolume {
         let mut volume = Self::new(now, saved.config, saved.generation, timeouts, outputs);
         volume.stream_id.sequence = saved.stream_sequence + 1;
         volume.last_saved = saved.last_saved;
+        // The position of a former standby may precede its takeover.
+        let has_taken_over = volume.config.takeover.is_some_and(|takeover| takeover.generation == saved.generation);
+        volume.has_reply_as_holder = volume.is_holder() && !has_taken_over && saved.last_saved > Position::default();
         volume.lock_token = saved.lock_token;
         volume.write_access = saved.write_access;
         volume

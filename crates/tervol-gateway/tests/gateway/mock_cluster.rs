@@ -13,7 +13,7 @@ pub struct MockCluster {
     stream_id: StreamId,
     /// `None` once the stream is closed. Each request gets one reply, so this also counts the replies.
     request_count: Option<u64>,
-    last_saved: Position,
+    pub last_saved: Position,
 }
 
 pub fn get_server(index: u64) -> NodeId {
@@ -130,8 +130,11 @@ impl MockCluster {
             return GuestReplyBody::Size { query_id, size_bytes: self.config.size_bytes };
         }
         if stream_id > self.stream_id {
-            let GuestRequestBody::Open { last_saved } = request.body else { panic!("a request preceded `Opened`") };
-            assert!(last_saved <= self.last_saved);
+            match request.body {
+                GuestRequestBody::Open { last_saved } => assert!(last_saved <= self.last_saved),
+                GuestRequestBody::OpenStandby => assert!(self.config.standby.is_some()),
+                _ => panic!("a request preceded `Opened`"),
+            }
             self.stream_id = stream_id;
             self.request_count = Some(0);
         }
