@@ -87,7 +87,18 @@ impl ControllerCore {
     /// A majority of unlocked controllers has every committed change in one of its logs, so its leader needs no witness.
     /// Without one, the driver must commit [`Command::LockVolumes`] before it calls [`Self::start_leading`].
     pub fn has_unlocked_majority(&self) -> bool {
-        2 * (self.iter_valid_reports().count() + usize::from(self.is_unlocked)) > self.peer_reports.len() + 1
+        self.is_majority_unlocked(0)
+    }
+
+    fn is_majority_unlocked(&self, assumed_count: usize) -> bool {
+        let unlocked_count = self.iter_valid_reports().count() + usize::from(self.is_unlocked) + assumed_count;
+        2 * unlocked_count > self.peer_reports.len() + 1
+    }
+
+    /// Returns whether no majority is unlocked, or `None` if that depends on the `silent_count` peers that have yet to answer.
+    pub(crate) fn detect_cold_start(&self, silent_count: usize) -> Option<bool> {
+        let is_cold = !self.has_unlocked_majority();
+        (!is_cold || !self.is_majority_unlocked(silent_count)).then_some(is_cold)
     }
 
     fn update_authority(&mut self) {

@@ -84,6 +84,10 @@ pub(crate) struct Timeouts {
     /// Between two transfers of the leadership to one member. It bounds the disruption by a node with unstable links.
     pub transfer_backoff: Duration,
     pub commit: Duration,
+    /// How long a sole empty controller waits for a cluster that lists it as a member, before it founds one.
+    pub sole_founding: Duration,
+    /// How long a new leader waits for the authority reports of silent peers. It exceeds `raft_rpc` and one poll interval.
+    pub authority_reports: Duration,
     /// While a member waits for a peer or for Raft.
     pub member_poll_interval: Duration,
     pub overloaded_turn: Duration,
@@ -162,6 +166,8 @@ impl Timeouts {
             min_leadership: failure_timeout.max(DEFAULT_FAILURE_TIMEOUT) * 3,
             transfer_backoff: failure_timeout * 60,
             commit: failure_timeout * 5,
+            sole_founding: failure_timeout.max(DEFAULT_FAILURE_TIMEOUT) * 2,
+            authority_reports: failure_timeout * 5,
             member_poll_interval: period / 20,
             overloaded_turn: failure_timeout / 2,
             campaign_delay: period / 50,

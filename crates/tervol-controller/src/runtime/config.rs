@@ -31,6 +31,11 @@ pub enum RuntimeError {
     UnknownMember { name: String, members: Vec<String> },
     #[error("the data directory belongs to {recorded}, but the configuration describes {configured}")]
     MembersChanged { recorded: String, configured: String },
+    #[error(
+        "this data directory has founded a second cluster, although the cluster of leader={leader:?} lists this controller as a \
+         member: add that cluster's controllers to [members], empty the data directory, and repeat the commands that it has answered"
+    )]
+    SecondCluster { leader: String },
     #[error("cannot use {path}: {error}")]
     Storage { path: PathBuf, error: io::Error },
     #[error("cannot listen on api_listen_address={address}: {error}")]

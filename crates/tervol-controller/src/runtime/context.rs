@@ -34,6 +34,8 @@ pub(super) struct Context {
     pub recovery: Mutex<Recovery>,
     /// Sent after each turn of the driver, even if it is unchanged.
     pub authority_report: watch::Sender<Option<crate::AuthorityReport>>,
+    /// Set once this controller turns out to run a second cluster.
+    pub first_cluster_leader: watch::Sender<Option<String>>,
     pub log_store: OnceLock<LogStore>,
     /// Empty until this member may take part in Raft.
     pub raft: OnceLock<Raft>,

@@ -14,11 +14,12 @@ use super::config::RuntimeError;
 use super::context::{Context, Raft};
 use super::duplicates::DuplicateFilter;
 use super::format::TypeConfig;
+use super::leadership::{Preparation, PreparationStep};
 use super::monitoring::answer_scrape;
 use super::node_network::{EVENT_BATCH_CAPACITY, NodeNetwork, OutputBatch};
 use super::query_gate::QueryGate;
 use super::shared_core::LockedCore;
-use crate::ControllerCore;
+use crate::{Command, ControllerCore};
 use tervol_api::Event;
 
 /// Commands that arrive while this many entries are uncommitted wait and form a larger batch.
@@ -36,6 +37,7 @@ pub(super) async fn drive_core(
     let shared = &context.shared;
     let mut raft_metrics = raft.metrics();
     let mut leading_term = None;
+    let mut preparation = None;
     let mut first_index = 0;
     let mut logged_sequence = 0;
     let mut writes = FuturesUnordered::new();
@@ -66,7 +68,10 @@ pub(super) async fn drive_core(
         let mut outputs = Vec::new();
         let mut commands = Vec::new();
         let mut new_events = Vec::new();
-        let peer_reports = context.recovery.lock().list_authority_reports(context.timeouts.retry_interval);
+        let (peer_reports, answer_times) = {
+            let recovery = context.recovery.lock();
+            (recovery.list_authority_reports(context.timeouts.retry_interval), recovery.list_answer_times())
+        };
         let (deadline, is_leading, version) = {
             let (mut locked, now) = shared.lock();
             let LockedCore { core, admin_waiters } = &mut *locked;
@@ -83,17 +88,23 @@ pub(super) async fn drive_core(
                 waiting_commands = Vec::new();
                 waiting_hashes = Vec::new();
                 duplicates = DuplicateFilter::default();
-                // Once this entry is applied, the state includes everything that earlier leaders committed.
-                let is_cold = !core.has_unlocked_majority();
-                writes.extend(term.map(|_| write_batch(build_first_batch(context, is_cold), Vec::new())));
-            } else if let Some(Ok((index, _))) = write_result
-                && !core.is_leading()
-            {
-                tracing::info!(term, "became the leader");
-                // Unlike a Raft term, this index is never shared by two periods of leadership.
-                core.start_leading(now, index);
-                first_index = index;
-                logged_sequence = core.get_state().get_events().back().map_or(0, |event| event.sequence);
+                preparation = term.map(|_| Preparation::AwaitingFirstEntry);
+                writes.extend(term.map(|_| write_batch(build_first_batch(context), Vec::new())));
+            } else if let Some(pending) = &mut preparation {
+                let written_index = write_result.and_then(Result::ok).map(|(index, _)| index);
+                match pending.poll_step(context.timeouts.authority_reports, core, &answer_times, written_index) {
+                    Some(PreparationStep::LockVolumes) => {
+                        writes.push(write_batch(build_batch(&[Command::LockVolumes]), Vec::new()));
+                    }
+                    Some(PreparationStep::StartLeading { index }) => {
+                        tracing::info!(term, "became the leader");
+                        preparation = None;
+                        core.start_leading(now, index);
+                        first_index = index;
+                        logged_sequence = core.get_state().get_events().back().map_or(0, |event| event.sequence);
+                    }
+                    None => {}
+                }
             }
             super::revocation::publish_revocations(&context.credentials, core.get_state());
 

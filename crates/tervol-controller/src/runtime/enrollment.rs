@@ -86,6 +86,10 @@ impl Enrollment {
         (self.phase != Phase::Empty).then_some(self.group_id)
     }
 
+    pub fn lists_member(&self, name: &str) -> bool {
+        self.members.contains(name)
+    }
+
     pub fn is_complete(&self) -> bool {
         matches!(self.phase, Phase::Founder { .. } | Phase::CaughtUp)
     }

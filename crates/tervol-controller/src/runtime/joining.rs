@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use openraft::errors::{InitializeError, RaftError};
@@ -40,6 +41,10 @@ pub(super) async fn enroll_member(context: &Context, database: &Database) -> Res
         return Ok(true);
     }
     tracing::info!("the data directory is empty: waiting for a leader, or for all members to be empty");
+    // A sole founder has no peer to ask whether its cluster has grown. Such a cluster sends its membership.
+    let delay =
+        if context.members.is_sole_configured_member() { context.timeouts.sole_founding } else { Duration::ZERO };
+    let founding_time = Instant::now() + delay;
     loop {
         let responses = join_all(
             context
@@ -50,7 +55,9 @@ pub(super) async fn enroll_member(context: &Context, database: &Database) -> Res
         )
         .await;
         let peers: Vec<_> = responses.into_iter().flatten().collect();
-        if let Some(directory_ids) = enrollment.find_founders(&peers) {
+        let is_added_member = |peer: &Enrollment| peer.phase != Phase::Empty && !enrollment.lists_member(&peer.name);
+        let may_found = Instant::now() >= founding_time && !peers.iter().any(is_added_member);
+        if let Some(directory_ids) = enrollment.find_founders(&peers).filter(|_| may_found) {
             let new_group_id = directory_ids.iter().fold(0, |group_id, directory_id| group_id ^ directory_id);
             let phase = Phase::Founder { directory_ids };
             // A peer's founding may be of any age, so this directory may be a copy from before it.

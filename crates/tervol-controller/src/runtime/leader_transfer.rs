@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tervol_protocol::NodeId;
@@ -72,6 +73,9 @@ pub(super) async fn watch_standby_nodes(context: &Context, raft: &Raft) -> Infal
         tracing::warn!(target, "transferring the leadership to a controller that more nodes reach");
         // The driver reports it if Raft has stopped.
         let _ = raft.trigger().transfer_leader(member_id).await;
+        // Two targets would campaign in the same term. This is the time for the first one's election.
+        let waiter = raft.wait(Some(context.timeouts.min_leadership));
+        waiter.current_leader(member_id, "transfer").await.is_ok()
     };
     let is_candidate = |member_id| is_better_leader(context, member_id);
     context
@@ -80,8 +84,9 @@ pub(super) async fn watch_standby_nodes(context: &Context, raft: &Raft) -> Infal
         .await
 }
 
-/// Polls concurrently, so that an unreachable follower delays no other, but runs one transfer at a time.
-async fn poll_followers<Check: Future<Output = bool>, Transfer: Future<Output = ()>>(
+/// Polls concurrently, so that an unreachable follower delays no other, but runs one transfer at a time. `start_transfer`
+/// returns whether its target has become the leader, which the target can refuse.
+async fn poll_followers<Check: Future<Output = bool>, Transfer: Future<Output = bool>>(
     timeouts: &Timeouts,
     member_ids: Vec<u64>,
     is_candidate: impl Fn(u64) -> Check,
@@ -89,16 +94,20 @@ async fn poll_followers<Check: Future<Output = bool>, Transfer: Future<Output = 
 ) -> Infallible {
     let transfer_lock = Mutex::new(());
     let watch_peer = async |member_id: u64| {
+        let mut retry_delay = Duration::ZERO;
         loop {
             sleep(timeouts.history_poll_interval).await;
             if is_candidate(member_id).await
                 && let Ok(guard) = transfer_lock.try_lock()
             {
-                start_transfer(member_id).await;
-                // Two targets would campaign in the same term. This is the time for the first one's election.
-                sleep(timeouts.min_leadership).await;
+                let has_succeeded = start_transfer(member_id).await;
                 drop(guard);
-                sleep(timeouts.transfer_backoff.saturating_sub(timeouts.min_leadership)).await;
+                sleep(if has_succeeded { timeouts.transfer_backoff } else { retry_delay }).await;
+                // A failed transfer blocks writes too, so repeated failures back off.
+                retry_delay = match has_succeeded {
+                    true => Duration::ZERO,
+                    false => (2 * retry_delay).max(timeouts.min_leadership).min(timeouts.transfer_backoff),
+                };
             }
         }
     };
@@ -109,7 +118,6 @@ async fn poll_followers<Check: Future<Output = bool>, Transfer: Future<Output = 
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
-    use std::time::Duration;
 
     use tervol_protocol::{GatewayId, ServerId};
 
@@ -127,7 +135,10 @@ mod tests {
             poll_count.set(poll_count.get() + 1);
             true
         };
-        let start_transfer = |_| async { transfer_count.set(transfer_count.get() + 1) };
+        let start_transfer = |_| async {
+            transfer_count.set(transfer_count.get() + 1);
+            std::future::pending().await
+        };
         let wait_for_polls = async {
             while poll_count.get() < 10 && transfer_count.get() < 2 {
                 sleep(timeouts.history_poll_interval).await;
@@ -136,6 +147,25 @@ mod tests {
         tokio::select! {
             never = poll_followers(&timeouts, vec![1, 2], is_candidate, start_transfer) => match never {},
             () = wait_for_polls => assert_eq!(transfer_count.get(), 1),
+        }
+    }
+
+    #[tokio::test]
+    async fn repeat_refused_transfer_without_backoff() {
+        let timeouts = Timeouts {
+            history_poll_interval: Duration::from_millis(1),
+            transfer_backoff: Duration::from_secs(3600),
+            ..crate::ControllerOptions::default().compute_timeouts()
+        };
+        let (sender, mut receiver) = tokio::sync::watch::channel(0);
+        let start_transfer = |_| async {
+            sender.send_modify(|transfer_count| *transfer_count += 1);
+            false
+        };
+        let second_transfer = tokio::time::timeout(Duration::from_secs(60), receiver.wait_for(|count| *count == 2));
+        tokio::select! {
+            never = poll_followers(&timeouts, vec![1], |_| async { true }, start_transfer) => match never {},
+            result = second_transfer => assert!(result.is_ok(), "the refused transfer was not repeated"),
         }
     }
 

@@ -47,6 +47,10 @@ impl Members {
         }
     }
 
+    pub fn is_sole_configured_member(&self) -> bool {
+        self.configured.len() == 1
+    }
+
     pub fn find_configured_address(&self, member_id: u64) -> Option<&String> {
         self.configured.get(&member_id).map(|(_, address)| address)
     }

@@ -15,6 +15,7 @@ mod http_server;
 mod joining;
 mod leader_transfer;
 mod leader_watch;
+mod leadership;
 mod log_store;
 mod members;
 mod membership;
@@ -27,6 +28,7 @@ mod query_gate;
 mod raft_rpc;
 mod recovery;
 mod revocation;
+mod second_cluster;
 mod shared_core;
 mod snapshot_file;
 mod startup_states;
@@ -92,6 +94,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let network_pool = ThreadPool::start("network", 1).map_err(RuntimeError::Thread)?;
     let directory = config.data_directory.clone();
     let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
+    second_cluster::validate_directory(&database)?;
     // A configuration error must not migrate the directory.
     Enrollment::read_or_create(&database, &name, &config.members)?;
     let stored = stored_state::load_stored_state(&config.data_directory, &database).await;
@@ -143,6 +146,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         enrollment: enrollment.into(),
         recovery: recovery.into(),
         authority_report: Default::default(),
+        first_cluster_leader: Default::default(),
         log_store: Default::default(),
         raft: Default::default(),
         is_voter: Default::default(),
@@ -156,6 +160,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let result = tokio::select! {
         result = run_raft(&context, &config, &raft_pool, &database, network, metrics) => result,
         result = history_exchange::exchange_histories(&context, &database) => result,
+        error = second_cluster::wait_for_first_cluster(&context, &database) => Err(error),
         never = revocation::revoke_replaced_credentials(&context) => match never {},
         never = monitoring::record_history(&context) => match never {},
         () = shutdown => Ok(()),

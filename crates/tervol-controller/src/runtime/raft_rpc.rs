@@ -208,11 +208,14 @@ async fn handle_candidate(State(context): State<Arc<Context>>, Json(()): Json<()
 /// A member starts Raft only once most voters have answered it, and they may all have been replaced while it was down.
 async fn handle_membership(
     State(context): State<Arc<Context>>,
+    Extension(peer): Extension<Identity>,
     headers: HeaderMap,
     Json(membership): Json<StoredMembershipOf<TypeConfig>>,
 ) -> Json<()> {
     let is_own_group = context.peers.group_id.get().is_none_or(|group_id| find_group_id(&headers) == Some(*group_id));
-    if is_own_group && context.raft.get().is_none() && membership.log_id() > context.members.get_membership().log_id() {
+    if !is_own_group {
+        super::second_cluster::check_other_founding(&context, &peer.name, &membership).await;
+    } else if context.raft.get().is_none() && membership.log_id() > context.members.get_membership().log_id() {
         context.members.set_membership(membership);
     }
     Json(())

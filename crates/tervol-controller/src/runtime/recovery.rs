@@ -87,6 +87,11 @@ impl Recovery {
         self.list_voter_answers().into_iter().map(|answer| answer.and_then(find_report)).collect()
     }
 
+    /// Returns one element for each voting peer.
+    pub fn list_answer_times(&self) -> Vec<Option<Instant>> {
+        self.list_voter_answers().into_iter().map(|answer| Some(answer?.received_at)).collect()
+    }
+
     fn list_voter_answers(&self) -> Vec<Option<&PeerAnswer>> {
         let peer_ids = self.members.list_voter_ids().into_iter().filter(|id| *id != self.members.own_id);
         peer_ids.map(|id| self.answers.get(&id)).collect()

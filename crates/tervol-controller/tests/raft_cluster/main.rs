@@ -2,6 +2,7 @@
 
 mod cluster;
 mod directories;
+mod founders;
 mod interrupted_changes;
 mod mock_server;
 mod retries;

@@ -117,14 +117,12 @@ fn get_new_size_while_gateway_is_partitioned_from_controllers() -> Result<()> {
 
 #[test]
 fn attach_volume_while_gateway_is_partitioned_from_leader() -> Result<()> {
-    tervol_harness::known_issue::expect_intermittent_failure("no controller answered within timeout=10s", || {
-        let cluster = start_cluster()?;
-        let volume = cluster.create_volume("db", MIB)?;
-        cluster.partition_nodes(&["gateway-1"], &[find_leader(&cluster)?])?;
-        volume.connect()?.write_at(0, &[7; 4096])?;
-        cluster.close();
-        Ok(())
-    })
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    cluster.partition_nodes(&["gateway-1"], &[find_leader(&cluster)?])?;
+    volume.connect()?.write_at(0, &[7; 4096])?;
+    cluster.close();
+    Ok(())
 }
 
 #[test]

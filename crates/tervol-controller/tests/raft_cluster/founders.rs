@@ -1,0 +1,50 @@
+//! The sole founder of a cluster that has grown loses its directory, and its configuration still lists only itself.
+
+use tervol_api::AddControllerRequest;
+use tervol_controller::runtime::{self, RuntimeError};
+
+use crate::cluster::*;
+
+const FOUNDER: &str = NAMES[0];
+
+/// Returns the cluster with its founder stopped and emptied. It has a grant for `gateway-2`.
+async fn grow_cluster_and_empty_founder() -> Cluster {
+    let mut cluster = Cluster::create_stopped();
+    cluster.configs.get_mut(FOUNDER).unwrap().members.retain(|name, _| name == FOUNDER);
+    cluster.start_controller(FOUNDER);
+    let client = cluster.build_admin_client();
+    client.add_grant("gateway-2", "*").await.unwrap();
+    for name in &NAMES[1..] {
+        cluster.start_controller(name);
+        let api_address = cluster.configs[*name].api_listen_address.to_string();
+        client.add_controller(name, &AddControllerRequest { api_address, node_address: None }).await.unwrap();
+    }
+    wait_for_all_members(&client).await;
+    cluster.stop_controller(FOUNDER);
+    std::fs::remove_dir_all(cluster.get_directory(FOUNDER)).unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn let_emptied_founder_join_the_controllers_that_were_added() {
+    let mut cluster = grow_cluster_and_empty_founder().await;
+    // Its wait for the others follows this timeout, so the test does not depend on their speed.
+    cluster.configs.get_mut(FOUNDER).unwrap().options.failure_timeout = TEST_TIMEOUT;
+    cluster.start_controller(FOUNDER);
+    let client = cluster.build_admin_client();
+    wait_for_all_members(&client).await;
+    assert_eq!(client.get_status().await.unwrap().controllers.len(), NAMES.len());
+}
+
+#[tokio::test]
+async fn stop_second_cluster_for_good_once_the_first_one_returns() {
+    let mut cluster = grow_cluster_and_empty_founder().await;
+    NAMES[1..].iter().for_each(|name| cluster.stop_controller(name));
+    let config = cluster.configs[FOUNDER].clone();
+    let run_founder = || tokio::time::timeout(TEST_TIMEOUT, runtime::run(config.clone(), std::future::pending()));
+    let (result, ()) = tokio::join!(run_founder(), async {
+        assert_eq!(cluster.build_admin_client().get_status().await.unwrap().controllers.len(), 1);
+        NAMES[1..].iter().for_each(|name| cluster.start_controller(name));
+    });
+    assert!(matches!(result, Ok(Err(RuntimeError::SecondCluster { .. }))), "result={result:?}");
+}
