@@ -25,7 +25,7 @@ What is given up: a rebuild no longer finds damage in the blocks that the primar
 
 Most of the tree existed: the highest stamps of groups and pages lead to what has changed, and the barrier compares the XOR of the groups' hashes
 ([how](paged-block-map.md#catch-up)). Only the [read of the old data](bugs/catch-up-promoted-damaged-replica.md) grew with the replica. With equal checksums, such a block is the
-primary's or fails its read, exactly as on a member that never left. So it is trusted under the [conditions in the manual](../docs/guarantees.md).
+primary's or fails its read, exactly as on a member that never left. That is weaker than P3, so it is trusted only with `catch_up_skips_old_blocks` ([why](bugs/returning-replica-kept-old-damage.md)), which the figures below need.
 
 - The controllers took votes only from members whose disk was old. An evicted replica could be restored unnoticed, which the full read had hidden. A learner's config now says
   whether its disk is current. The default is no, also after a controller recovery.

@@ -354,6 +354,7 @@ fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, Repl
             volume_retention_bytes,
             server_retention_bytes,
             hedged_read_percent,
+            skips_old_blocks: config.catch_up_skips_old_blocks.unwrap_or_default(),
             ..ReplicationLimits::default()
         },
     ))

@@ -59,6 +59,7 @@ fn catch_up_without_reading_the_stored_data() -> Result<()> {
         idle_duration: Duration::ZERO,
         absence_duration: Duration::ZERO,
         wal_size: ByteSize::mib(8),
+        skips_old_blocks: true,
     })?;
     let [read_mib, limit_mib] =
         ["read_mib", "read_limit_mib"].map(|name| figures.get_figure(&format!("stored_64_mib_{name}")));

@@ -179,7 +179,9 @@ impl Transaction<'_> {
             learner.location.address = address.to_owned();
             learner.is_disk_current &= disk_state == DiskState::Current;
             let session_id = learner.session_id.take();
-            if disk_state != DiskState::Current && std::mem::take(&mut learner.can_rejoin) {
+            // Only a read shows what has happened to the disk while no process had it open.
+            let needs_session = disk_state != DiskState::Current || self.state.has_corrected_transitions();
+            if needs_session && std::mem::take(&mut learner.can_rejoin) {
                 record.increment_config_version();
             }
             if session_id.is_some() {

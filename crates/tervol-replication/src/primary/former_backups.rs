@@ -31,9 +31,13 @@ impl FormerBackups {
         let is_member = |peer: &mut Peer| config.find_member(peer.link.endpoint.replica_id).is_some();
         followers.extend(self.peers.extract_if(.., is_member));
         self.peers.retain(|peer| can_rejoin(config, peer));
-        self.peers.extend(
-            followers.extract_if(.., |peer| can_rejoin(config, peer)).map(|peer| Peer { rebuild: None, ..peer }),
-        );
+        for mut peer in followers.extract_if(.., |peer| can_rejoin(config, peer)) {
+            // Its last acknowledgment may be that of a process which has ended, so it must match the log again.
+            if peer.link.state == LinkState::Streaming {
+                peer.link.restart(server, LinkState::Starting, peer.link.acknowledged_lsn);
+            }
+            self.peers.push(Peer { rebuild: None, ..peer });
+        }
         for learner in config.learners.iter().filter(|learner| learner.can_rejoin) {
             if self.peers.iter().all(|peer| peer.link.endpoint.replica_id != learner.location.replica_id) {
                 let session = Session { epoch: config.epoch, id: SessionId(0) };

@@ -11,7 +11,8 @@ pub(crate) fn can_trust_old_data(local: &LocalState, context: &Context) -> bool 
     let is_disk_current = config.find_learner(local.replica_id).is_some_and(|learner| learner.is_disk_current);
     let is_converted =
         !local.log.get_applied_state().checksum_phase.is_in_progress() && context.io.count_unconverted_regions() == 0;
-    (coverage.is_complete || coverage.is_old_data_trusted)
+    context.server.limits.skips_old_blocks
+        && (coverage.is_complete || coverage.is_old_data_trusted)
         && (is_disk_current || mutation::is_enabled(Mutation::TrustOldDisk))
         && !header.is_suspect
         && !has_known_damage(local)

@@ -18,6 +18,8 @@ pub struct ReplicationLimits {
     pub hedged_read_percent: u64,
     /// An evicted backup can rejoin from the log while it lacks fewer saved bytes than this.
     pub rejoin_bytes: u64,
+    /// A catch-up on the replica's current disk reads back only the missed blocks, so older damage can remain.
+    pub skips_old_blocks: bool,
 }
 
 impl Default for ReplicationLimits {
@@ -28,6 +30,7 @@ impl Default for ReplicationLimits {
             window_bytes: 16 << 20,
             hedged_read_percent: 2,
             rejoin_bytes: 1 << 20,
+            skips_old_blocks: false,
         }
     }
 }

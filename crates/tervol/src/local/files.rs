@@ -120,6 +120,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 metadata_delta_size: None,
                 redirect_threshold: None,
                 hedged_read_percent: None,
+                catch_up_skips_old_blocks: None,
                 disk_bandwidth: None,
                 disk_iops: None,
                 shard_count: state.settings.server_shard_count,

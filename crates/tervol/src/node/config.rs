@@ -62,6 +62,8 @@ pub struct ServerConfig {
     pub redirect_threshold: Option<ByteSize>,
     /// Bound on the hedged reads that do not help, as a share of all reads. Zero disables hedging.
     pub hedged_read_percent: Option<u64>,
+    /// Whether a catch-up reads back only the blocks that it has missed. Older damage can then remain in an in-sync replica.
+    pub catch_up_skips_old_blocks: Option<bool>,
     /// The disk's quota of bytes per second, for reads and writes together. Rebuilds keep the total below it.
     pub disk_bandwidth: Option<ByteSize>,
     /// The same for requests per second.

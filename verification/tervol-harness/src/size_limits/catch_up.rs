@@ -1,4 +1,4 @@
-//! The reads and the duration of a catch-up must follow what the server has missed, not what it stores.
+//! With `catch_up_skips_old_blocks`, the reads and the duration of a catch-up must follow what the server has missed, not what it stores.
 
 use std::fs;
 use std::time::{Duration, Instant};
@@ -57,6 +57,9 @@ pub struct Arguments {
     pub absence_duration: Duration,
     #[arg(long, default_value = "16MiB")]
     pub wal_size: ByteSize,
+    /// Set `catch_up_skips_old_blocks` on the returning server
+    #[arg(long)]
+    pub skips_old_blocks: bool,
 }
 
 pub fn measure_catch_ups(arguments: &Arguments) -> Result<Figures> {
@@ -89,6 +92,7 @@ fn measure_catch_up(arguments: &Arguments, stored_bytes: u64) -> Result<Figures>
 
     cluster.kill_node(ABSENT_SERVER)?;
     let kill_time = Instant::now();
+    cluster.set_config_value(ABSENT_SERVER, "catch_up_skips_old_blocks", arguments.skips_old_blocks)?;
     let block_count = arguments.missed_size.0 / BLOCK_SIZE / arguments.volume_count;
     let sizes = arguments.stored_sizes.iter().filter(|_| !arguments.spread).map(|size| size.0);
     let extent_count =

@@ -1,8 +1,8 @@
 //! Compares a learner with the reference model at its promotion.
 //!
 //! No proof can exclude damage that follows its read. So detected damage is accepted, but only in a block whose own data or
-//! metadata was hit after the proof had reached it. The proof of a member that returns on its current disk does not read the versions
-//! that it already had, so earlier damage is accepted in those. A difference that no checksum detects is never accepted.
+//! metadata was hit after the proof had reached it. Earlier damage is accepted only in a backup that rejoins without a restart, and with
+//! `skips_old_blocks` in the versions that a returning member already had. A difference that no checksum detects is never accepted.
 //! Whether a replica may skip those versions follows from the injected faults, and not from what it reports.
 
 use std::collections::BTreeSet;
@@ -29,6 +29,8 @@ pub(super) struct MemberHistory {
     has_started_session: bool,
     /// Since its last vote, its server has registered a disk that is provably old or foreign.
     has_old_disk: bool,
+    /// Its server has registered a new process while it was a learner, since its last vote.
+    has_restarted: bool,
     /// When it last requested a repair, unless a proof has ended since.
     repair_time: Option<Duration>,
     /// The first acknowledgment of each position since the start of its last session: its time, and the start of the process that sent it.
@@ -113,15 +115,18 @@ impl Simulation {
         let Some(server) = self.servers.iter_mut().find(|server| server.boot_id == registration.boot_id) else {
             return;
         };
-        if server.core.is_some() && std::mem::take(&mut server.has_unregistered_old_disk) {
-            let server_id = tervol_protocol::ServerId::from_name(&registration.name);
-            let records = self.get_cluster_state().get_volumes().values();
-            let locations = records
-                .flat_map(|record| record.config.iter_locations())
-                .filter(|location| location.server_id == server_id);
-            for replica_id in Vec::from_iter(locations.map(|location| location.replica_id)) {
-                self.checker.member_histories.entry(replica_id).and_modify(|member| member.has_old_disk = true);
-            }
+        let has_old_disk = server.core.is_some() && std::mem::take(&mut server.has_unregistered_old_disk);
+        let server_id = tervol_protocol::ServerId::from_name(&registration.name);
+        let find_replica = |config: &VolumeConfig| {
+            let replica_id = config.iter_locations().find(|location| location.server_id == server_id)?.replica_id;
+            Some((replica_id, config.find_learner(replica_id).is_some()))
+        };
+        let records = self.get_cluster_state().get_volumes().values();
+        for (replica_id, is_learner) in Vec::from_iter(records.filter_map(|record| find_replica(&record.config))) {
+            self.checker.member_histories.entry(replica_id).and_modify(|member| {
+                member.has_old_disk |= has_old_disk;
+                member.has_restarted |= is_learner;
+            });
         }
     }
 
@@ -129,6 +134,7 @@ impl Simulation {
         for member in config.members.iter().filter(|member| member.has_vote) {
             let history = self.checker.member_histories.entry(member.location.replica_id).or_default();
             (history.has_had_vote, history.has_started_session, history.has_old_disk) = (true, false, false);
+            history.has_restarted = false;
         }
     }
 
@@ -166,6 +172,9 @@ impl Simulation {
             let member = member.ok_or("it rejoins on an old disk, or has never had a vote")?;
             if member.has_started_session {
                 return Err("it rejoins after the start of a session".to_owned());
+            }
+            if member.has_restarted {
+                return Err("it rejoins after a restart".to_owned());
             }
             let mut acknowledgments = member.acknowledgments.iter();
             let &(_, last_session_time, last_start_time) =
@@ -254,7 +263,7 @@ impl Simulation {
             let last = open_audit().and_then(|audit| audit.find_last_position(replica_id));
             last.is_ok_and(|last| ledger.is_in_log(target, last))
         };
-        let may_trust = !self.checker.requires_full_proofs;
+        let may_trust = self.config.replication_limits.skips_old_blocks && !self.checker.requires_full_proofs;
         let trusted_lsn =
             history.trusted_session.filter(|(session, _)| may_trust && *session == proof.session).map(|(_, lsn)| lsn);
         let is_accepted = match open_audit().and_then(|mut audit| audit.list_damaged_blocks(replica_id)) {

@@ -1,4 +1,4 @@
-//! A returning member reads back only what it has missed. A disk that is old, foreign or known to be damaged is read whole.
+//! With `skips_old_blocks`, a returning member reads back only what it has missed. A disk that is old, foreign or known to be damaged is read whole.
 
 use std::time::Duration;
 
@@ -31,7 +31,8 @@ const MISSED_BLOCK: u64 = 2 * BLOCKS_PER_REGION + 1;
 /// The blocks are in the data files, and with an odd seed also in a snapshot. No audit counts a damaged member, so none runs.
 fn start_with_scrub(seed: u64, bytes_per_second: u64) -> Outcome<(Simulation, Client, usize)> {
     let scrub = ScrubOptions { bytes_per_second, initial_delay: Duration::from_secs(1), ..ScrubOptions::default() };
-    let config = SimulationConfig { scrub, server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    let mut config = SimulationConfig { scrub, server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    config.replication_limits.skips_old_blocks = true;
     let (mut simulation, client, [_, b, _]) = start_cluster(config)?;
     if !seed.is_multiple_of(2) {
         simulation.change_snapshots(0, SnapshotCommandKind::Create, "first")?;
@@ -170,6 +171,7 @@ pub fn read_whole_disk_whose_sample_is_damaged(seed: u64) -> Outcome {
 fn read_whole_disk_with_unconverted_checksums(seed: u64) -> Outcome {
     let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
     config.scrub.conversion_bytes_per_second = 0;
+    config.replication_limits.skips_old_blocks = true;
     let (mut simulation, client, members) = start_cluster(config)?;
     simulation.run_for(TIMEOUT / 10)?;
     members.into_iter().try_for_each(|server| simulation.truncate_checksums(server, 0))?;

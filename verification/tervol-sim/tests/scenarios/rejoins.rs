@@ -9,8 +9,10 @@ use crate::support::*;
 
 define_tests!(
     rejoin_with_missed_writes,
-    rejoin_after_crash_as_primary,
-    rejoin_with_acknowledgment_of_first_session,
+    rejoin_after_pause_as_primary,
+    read_all_blocks_after_restart,
+    read_all_blocks_after_restart_before_finalization,
+    rejoin_with_no_acknowledgment_of_ended_process,
     resume_guest_after_second_pause,
     start_session_for_restored_disk,
     save_nothing_on_backup_whose_eviction_is_pending,
@@ -31,12 +33,12 @@ fn count_rejoins_and_sessions(simulation: &Simulation) -> [u64; 2] {
 
 pub fn rejoin_with_missed_writes(seed: u64) -> Outcome {
     let (mut simulation, client, [_, b, _]) = start_rejoin_cluster(seed)?;
-    simulation.crash_server(b, CrashKind::PowerLoss);
+    simulation.pause_node(Server(b));
     simulation.write_block(client, 1)?;
     simulation.run_for(PAUSE_DURATION)?;
     assert_eq!(simulation.list_learners(0), [b]);
     let expected = simulation.write_block(client, 2)?;
-    simulation.start_server(b);
+    simulation.resume_node(Server(b));
     simulation.wait_until_healthy(PAUSE_DURATION)?;
     assert_eq!(count_rejoins_and_sessions(&simulation), [1, 0]);
     simulation.move_primary(b)?;
@@ -45,39 +47,58 @@ pub fn rejoin_with_missed_writes(seed: u64) -> Outcome {
 }
 
 /// A has a record that no other replica got.
-fn rejoin_after_crash_as_primary(seed: u64) -> Outcome {
+fn rejoin_after_pause_as_primary(seed: u64) -> Outcome {
     let (mut simulation, client, [a, ..]) = start_rejoin_cluster(seed)?;
     let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Append);
     let write = simulation.submit_write(client, get_block_bytes(1));
     simulation.run_for(SETTLE_DURATION / 10)?;
-    simulation.crash_server(a, CrashKind::Process);
+    simulation.pause_node(Server(a));
     simulation.disable_rule(rule);
     simulation.wait_for_success(TIMEOUT, write)?;
     simulation.run_for(PAUSE_DURATION)?;
-    simulation.start_server(a);
+    simulation.resume_node(Server(a));
     simulation.wait_until_healthy(PAUSE_DURATION)?;
     assert_eq!((count_rejoins_and_sessions(&simulation), simulation.get_count("server.log_truncations")), ([1, 0], 1));
     simulation.finish().map(drop)
 }
 
-/// D acknowledges nothing between its first promotion and its rejoin, because the log does not grow.
-fn rejoin_with_acknowledgment_of_first_session(seed: u64) -> Outcome {
+fn check_restart_with_damaged_block(mut config: SimulationConfig) -> Outcome {
+    (config.replication_limits.rejoin_bytes, config.audit_probability) = (u64::MAX, 0.0);
+    let (mut simulation, client, [_, b, _]) = start_cluster(config)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    assert!(simulation.corrupt_block(b, 0, INITIAL_BLOCKS[1]));
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.write_block(client, 1)?;
+    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
+    simulation.start_server(b);
+    simulation.wait_for_promotion(b)?;
+    assert!(simulation.get_count("rejoins") == 0 && simulation.get_server_counters(b).repairs > 0);
+    simulation.finish().map(drop)
+}
+
+fn read_all_blocks_after_restart(seed: u64) -> Outcome {
+    check_restart_with_damaged_block(SimulationConfig::new(seed))
+}
+
+fn read_all_blocks_after_restart_before_finalization(seed: u64) -> Outcome {
+    let initial_cluster_version = tervol_protocol::ClusterVersion(6);
+    check_restart_with_damaged_block(SimulationConfig { initial_cluster_version, ..SimulationConfig::new(seed) })
+}
+
+/// B's first process has acknowledged the whole log. Its second one answers pings, but has yet to register.
+fn rejoin_with_no_acknowledgment_of_ended_process(seed: u64) -> Outcome {
     let (mut simulation, _, [_, b, _]) = start_rejoin_cluster(seed)?;
-    let proposals = simulation.intercept_kind(RuleAction::Hold, MessageKind::PromotionProposal);
-    let d = simulation.replace_backup(b)?;
-    simulation.wait_for_held_message(proposals)?;
-    let primary_messages = simulation.add_rule(RuleAction::Drop, move |envelope| {
-        envelope.destination == Server(d) && matches!(envelope.message, tervol_protocol::Message::Primary(_))
-    });
-    simulation.crash_server(d, CrashKind::PowerLoss);
-    simulation.release_messages(proposals);
-    simulation.wait_for_promotion(d)?;
+    simulation.run_for(SETTLE_DURATION)?;
     let evictions = simulation.intercept_kind(RuleAction::Hold, MessageKind::EvictionProposal);
+    let registrations = simulation.intercept_kind(RuleAction::Drop, MessageKind::Register);
+    simulation.crash_server(b, CrashKind::Process);
     simulation.wait_for_held_message(evictions)?;
-    simulation.start_server(d);
+    simulation.start_server(b);
     simulation.release_messages(evictions);
-    simulation.wait_until(TIMEOUT, "D rejoins", |simulation| simulation.get_count("rejoins") > 0)?;
-    simulation.disable_rule(primary_messages);
+    simulation.run_for(PAUSE_DURATION)?;
+    simulation.disable_rule(registrations);
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert!(matches!(count_rejoins_and_sessions(&simulation), [0, (1..)]));
     simulation.finish().map(drop)
 }
 

@@ -42,7 +42,7 @@ struct VolumeState {
     primary: Option<String>,
     /// Servers whose replica is a learner, was evicted or lost its vote.
     non_voters: BTreeSet<String>,
-    /// The `non_voters` that were evicted with their vote, and so may rejoin without a session.
+    /// The `non_voters` that were evicted with their vote and have not restarted since, and so may rejoin without a session.
     evicted_voters: BTreeSet<String>,
     /// The current session ID by server.
     sessions: BTreeMap<String, String>,
@@ -165,6 +165,9 @@ pub fn check_events(listed_events: Vec<Event>, allows_corruption: bool) -> Resul
         *counts.entry(event.kind.clone()).or_default() += 1;
         if event.kind == "handoff" && event.detail.contains("took over") {
             *counts.entry("handoff_takeover".into()).or_default() += 1;
+        }
+        if let Some(server) = event.server.as_ref().filter(|_| event.kind == "server_registered") {
+            volumes.values_mut().for_each(|volume: &mut VolumeState| _ = volume.evicted_voters.remove(server));
         }
         if let Some(volume) = &event.volume {
             select_volume(&mut volumes, volume, event)

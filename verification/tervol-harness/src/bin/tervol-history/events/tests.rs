@@ -58,6 +58,7 @@ fn accept_rejoin_only_of_evicted_voter() {
     convert_to_rejoin(&mut events, "proposal_refused", 9);
     check_events(events, false).unwrap();
     assert_rejected("no evicted voter", |events| convert_to_rejoin(events, "vote_lost", 9));
+    assert_rejected("no evicted voter", |events| convert_to_rejoin(events, "server_registered", 9));
     assert_rejected("no evicted voter", |events| convert_to_rejoin(events, "learner_placed", 9));
     assert_rejected("during an election", |events| convert_to_rejoin(events, "election_started", 9));
     assert_rejected("lacks promoted_lsn=13", |events| convert_to_rejoin(events, "proposal_refused", 13));
