@@ -238,7 +238,11 @@ impl Leader {
             }
             ControlRequest::ProposeMembers(_) if state.find_volume_lock(config.volume_id).is_some() => {}
             // A stale proposal goes through the log too, so that its refusal is on record.
-            ControlRequest::ProposeMembers(proposal) if !is_proposal_resolved(record, &proposal) => {
+            ControlRequest::ProposeMembers(mut proposal) if !is_proposal_resolved(record, &proposal) => {
+                // Before that version, a restart does not end the right to rejoin without a session.
+                for eviction in &mut proposal.evictions {
+                    eviction.can_rejoin &= state.has_corrected_transitions();
+                }
                 let is_current = proposal.config_version == config.config_version;
                 if is_primary || !is_current {
                     self.outbox.propose_after_witnesses(state, Command::ProposeMembers { sender, proposal });

@@ -54,6 +54,8 @@ pub(super) struct VolumeTracker {
     pub elected_at: Option<Timestamp>,
     /// Since when the waiting learner has been expected to rejoin without a session.
     rejoin_expected_since: Option<Timestamp>,
+    /// Since when a new volume has had no primary.
+    first_election_since: Option<Timestamp>,
     pub handover: HandoverPlanner,
     slow_replicas: SlowReplicaPolicy,
     pub repair: Repair,
@@ -74,6 +76,10 @@ impl PendingCommand {
 }
 
 impl VolumeTracker {
+    fn is_first_election_overdue(&self, view: &VolumeView) -> bool {
+        self.first_election_since.is_some_and(|since| view.has_passed(since + view.timeouts.first_election))
+    }
+
     /// Returns false while `candidate` may rejoin from the primary's log, which a session would rule out.
     fn poll_session_need(&mut self, view: &VolumeView, candidate: Option<Candidate>) -> bool {
         let learner = candidate.and_then(|candidate| view.config.find_learner(candidate.replica_id));
@@ -217,6 +223,11 @@ impl VolumeReconciler {
         }
 
         let view = VolumeView::new(context.now, *context.timeouts, context.state, record, context.servers);
+        if record.config.is_new {
+            tracker.first_election_since.get_or_insert(view.now);
+            // This sets the timer that refreshes the volume's condition.
+            tracker.is_first_election_overdue(&view);
+        }
         let mut waiting_candidate = None;
         let proposal = if record.config.primary.is_none() {
             tracker.election.choose_command(&view, &tracker.detector)

@@ -13,7 +13,7 @@ pub(super) enum Preparation {
         index: u64,
         start_time: Instant,
     },
-    AwaitingVolumeLocks,
+    LockingVolumes,
 }
 
 #[derive(Debug, PartialEq)]
@@ -37,7 +37,7 @@ impl Preparation {
         let (index, start_time) = match *self {
             Self::AwaitingFirstEntry => (written_index?, Instant::now()),
             Self::AwaitingReports { index, start_time } => (index, start_time),
-            Self::AwaitingVolumeLocks => return Some(PreparationStep::StartLeading { index: written_index? }),
+            Self::LockingVolumes => return Some(PreparationStep::StartLeading { index: written_index? }),
         };
         *self = Self::AwaitingReports { index, start_time };
         let silent_count = match start_time.elapsed() < timeout {
@@ -47,7 +47,7 @@ impl Preparation {
         if !core.detect_cold_start(silent_count)? {
             return Some(PreparationStep::StartLeading { index });
         }
-        *self = Self::AwaitingVolumeLocks;
+        *self = Self::LockingVolumes;
         Some(PreparationStep::LockVolumes)
     }
 }

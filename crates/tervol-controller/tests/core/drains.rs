@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use tervol_api::{EventKind, ServerMode};
-use tervol_protocol::SessionEndReason;
+use tervol_controller::Command;
+use tervol_protocol::*;
 
 use crate::fixture::*;
 use crate::operations::{complete_work, get_details, set_mode};
@@ -88,6 +89,32 @@ fn resume_move_with_the_remaining_learner_after_an_eviction() {
         assert_eq!(fixture.get_config().retiring_member, Some(fixture.get_replica(drained)));
         assert_eq!(fixture.count_events(EventKind::LearnerPlaced), 1);
     }
+}
+
+#[test]
+fn keep_session_of_move_when_another_member_rejoins() {
+    let (mut fixture, [primary, drained, absent]) = Fixture::with_volume(6);
+    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
+    set_mode(&mut fixture, drained, ServerMode::Draining).unwrap();
+    fixture.run_for(TIMEOUT);
+    let (session, replica_id) = (fixture.find_session().unwrap(), fixture.get_replica(absent));
+    fixture.kill_server(absent);
+    let evictions = vec![Eviction { replica_id, cause: EvictionCause::Silent, can_rejoin: true }];
+    let eviction = MembershipProposal { evictions, ..fixture.build_proposal(&[primary, drained]) };
+    fixture.send(primary, ControlRequest::ProposeMembers(eviction));
+    let proof = Proof {
+        replica_id,
+        session: Session { id: SessionId(0), ..session.1 },
+        base_lsn: Lsn(20),
+        target_lsn: Lsn(20),
+        digest: Digest::default(),
+    };
+    let rejoin = MembershipProposal { proof: Some(proof), ..fixture.build_proposal(&[primary, drained, absent]) };
+    fixture.send(primary, ControlRequest::ProposeMembers(rejoin));
+    fixture.get_server(absent).is_running = true;
+    fixture.run_for(TIMEOUT * 2);
+    assert_eq!((fixture.count_events(EventKind::Promotion), fixture.find_session()), (1, Some(session)));
+    assert_eq!(fixture.get_config().retiring_member, Some(fixture.get_replica(drained)));
 }
 
 #[test]

@@ -164,3 +164,14 @@ fn log_member_that_misses_first_election_as_learner() {
     assert_eq!(fixture.get_config().learners[0].location.server_id, servers[2]);
     assert_eq!(fixture.count_events(EventKind::LearnerPlaced), 1);
 }
+
+#[test]
+fn report_new_volume_as_unavailable_only_once_its_first_election_is_overdue() {
+    let mut fixture = Fixture::new(3);
+    fixture.is_seal_automatic = false;
+    fixture.submit(build_creation("db", VOLUME_BYTES)).unwrap();
+    for expected in [tervol_api::Health::Healthy, tervol_api::Health::Unavailable] {
+        assert_eq!(fixture.core.read_status(fixture.now).unwrap().get_cluster_status().health, expected);
+        fixture.run_for(TIMEOUT * 2);
+    }
+}

@@ -17,7 +17,8 @@ async fn grow_cluster_and_empty_founder() -> Cluster {
     for name in &NAMES[1..] {
         cluster.start_controller(name);
         let api_address = cluster.configs[*name].api_listen_address.to_string();
-        client.add_controller(name, &AddControllerRequest { api_address, node_address: None }).await.unwrap();
+        let request = AddControllerRequest { api_address, node_address: None };
+        wait_until(async || client.add_controller(name, &request).await.is_ok()).await;
     }
     wait_for_all_members(&client).await;
     cluster.stop_controller(FOUNDER);

@@ -39,7 +39,8 @@ fn prove_no_election_with_position_of_standby() {
     scenario.take_requests();
     let result = Ok(scenario.cluster.config.clone());
     scenario.deliver_command(ControlCommand::AttachResult { boot_id: BootId(7), request_id: client_id.0, result });
-    assert!(matches!(scenario.wait_for_event(), tervol_gateway::GuestEvent::Attached { result: Ok(_), .. }));
+    let event = scenario.wait_for_event();
+    assert!(matches!(event, tervol_gateway::GuestEvent::Attached { result: Ok(_), .. }), "event={event:?}");
     scenario.execute_request(client_id, tervol_gateway::IoRequest::Read { offset: 0, length: 4096 }).unwrap();
 
     scenario.cluster.attach_gateway("gateway");

@@ -110,6 +110,11 @@ impl MockCluster {
             {
                 self.config.revision.0 += u64::from(self.config.apply_writer_update(false, &update));
             }
+            ControlRequest::UpdateWriter { generation, update, .. }
+                if self.config.standby.is_some_and(|standby| standby.generation == generation) =>
+            {
+                self.config.revision.0 += u64::from(self.config.apply_writer_update(true, &update));
+            }
             ControlRequest::GatewayReport(_) => return None,
             ControlRequest::SuspectPrimary { epoch, .. } if epoch == self.config.epoch => return None,
             _ => {}

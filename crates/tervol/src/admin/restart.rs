@@ -5,7 +5,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tervol_api::{ServerMode, ServerStatus};
+use tervol_api::client::ClientError;
+use tervol_api::{ApiError, Health, ServerDetails, ServerMode, ServerStatus};
 
 use super::Client;
 use crate::output::{create_spinner, print_line};
@@ -40,32 +41,34 @@ pub struct RestartCommand {
 
 impl RestartCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
-        let mut servers = self.select_servers(client).await?;
+        let servers = self.select_servers(client).await?;
         if servers.is_empty() {
             return Ok(());
         }
         // A rebuild may take hours, and a full disk or a held region may prevent a catch-up.
-        let mut ignored_volumes = BTreeMap::new();
+        let mut previous_details = BTreeMap::new();
         for ServerStatus { name, .. } in &servers {
-            ignored_volumes.insert(name.clone(), client.api.get_server(name).await?.lagging_volumes);
+            previous_details.insert(name, client.api.get_server(name).await?);
         }
         if let Err(error) = self.enter_maintenance(client, &servers).await {
             restore_modes(client, &servers).await?;
             return Err(error.context("no server was restarted"));
         }
-        self.restart_servers(client, &servers).await.context("the servers stay in maintenance")?;
-        // An interrupted run has probably left them in that mode.
-        servers
-            .iter_mut()
-            .filter(|server| server.mode == ServerMode::Maintenance)
-            .for_each(|server| server.mode = ServerMode::Active);
+        self.restart_servers(client, &servers).await.with_context(|| {
+            let modes = Vec::from_iter(servers.iter().map(|server| format!("{} was {}", server.name, server.mode)));
+            format!("the servers stay in maintenance until you restore their modes ({})", modes.join(", "))
+        })?;
         restore_modes(client, &servers).await?;
-        let find_lagging_replica = async |server: &ServerStatus| {
-            let names = client.api.get_server(&server.name).await?.lagging_volumes;
-            let name = names.iter().find(|name| !ignored_volumes[&server.name].contains(name));
-            Ok(name.map(|name| format!("its replica of volume {name:?} is not in sync")))
-        };
-        self.wait_for_servers(&servers, find_lagging_replica).await?;
+        self.wait_for_servers(&servers, async |server| {
+            find_lagging_replica(client, &previous_details[&server.name]).await
+        })
+        .await?;
+        for server in servers.iter().filter(|server| server.mode == ServerMode::Maintenance) {
+            print_line(format_args!(
+                "{0} was in maintenance, and stays so until `tervol server activate {0}`",
+                server.name
+            ))?;
+        }
         print_line(format_args!("Restarted server_count={}, and their replicas are in sync", servers.len()))
     }
 
@@ -95,6 +98,11 @@ impl RestartCommand {
     async fn restart_servers(&self, client: &Client, servers: &[ServerStatus]) -> Result<()> {
         let names = Vec::from_iter(servers.iter().map(|server| server.name.as_str()));
         let hosts = BTreeSet::from_iter(servers.iter().map(|server| server.host.as_str()));
+        // A server may have restarted by itself while it was not yet safe to stop.
+        let mut boot_generations = BTreeMap::new();
+        for server in servers {
+            boot_generations.insert(&server.name, client.api.get_server(&server.name).await?.status.boot_generation);
+        }
         let (program, arguments) = self.command.split_first().expect("clap requires the command");
         let status = Command::new(program)
             .args(arguments)
@@ -105,7 +113,7 @@ impl RestartCommand {
         ensure!(status.success(), "program={program:?} has failed with {status}");
         self.wait_for_servers(servers, async |server| {
             let current = client.api.get_server(&server.name).await?.status;
-            let has_restarted = current.is_online && current.boot_generation != server.boot_generation;
+            let has_restarted = current.is_online && current.boot_generation != boot_generations[&server.name];
             Ok((!has_restarted).then(|| "it has not started again".into()))
         })
         .await
@@ -130,6 +138,25 @@ impl RestartCommand {
             return Ok(());
         }
     }
+}
+
+/// Considers each replica that was in sync in `previous`, or is new. One that the server has lost needs a replacement.
+async fn find_lagging_replica(client: &Client, previous: &ServerDetails) -> Result<Option<String>> {
+    let current = client.api.get_server(&previous.status.name).await?;
+    let is_expected = |name: &&String| !previous.lagging_volumes.contains(name);
+    if let Some(name) = current.lagging_volumes.iter().find(is_expected) {
+        return Ok(Some(format!("its replica of volume {name:?} is not in sync")));
+    }
+    for name in previous.volumes.iter().filter(is_expected).filter(|name| !current.volumes.contains(name)) {
+        match client.api.get_volume(name).await {
+            Ok(volume) if volume.health != Health::Healthy => {
+                return Ok(Some(format!("it no longer has its replica of volume {name:?}, which is not healthy")));
+            }
+            Ok(_) | Err(ClientError::Api(ApiError::UnknownVolume { .. })) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(None)
 }
 
 async fn restore_modes(client: &Client, servers: &[ServerStatus]) -> Result<()> {

@@ -162,6 +162,82 @@ fn restart_every_node_in_turn() -> Result<()> {
     cluster.finish("rolling restart")
 }
 
+/// Starts `server restart` with a program that only reports its run, and returns once that has run.
+fn start_restart(
+    scenario: &Scenario,
+    server: &str,
+    prepare: impl FnOnce() -> Result<()>,
+) -> Result<std::process::Child> {
+    let marker_path = scenario.get_scratch_directory().join("restart-requested");
+    let mut command = scenario.create_tervol_command();
+    let restart = command.args(["server", "restart", "--server", server, "--", "touch"]).arg(&marker_path).spawn()?;
+    prepare()?;
+    wait_for_condition("the program has run", || Ok(marker_path.exists()))?;
+    Ok(restart)
+}
+
+fn get_server_details(scenario: &Scenario, server: &str) -> Result<serde_json::Value> {
+    Ok(serde_json::from_str(&scenario.run_tervol(&["server", "show", server, "--json"])?)?)
+}
+
+#[test]
+fn keep_maintenance_and_await_replacement_of_replica_lost_in_restart() -> Result<()> {
+    let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    let server = &scenario.backups[0];
+    // The new disk must have another boot generation.
+    scenario.kill_node(server)?;
+    scenario.start_node(server)?;
+    wait_for_condition("the server has caught up", || {
+        let details = get_server_details(&scenario, server)?;
+        Ok(details["boot_generation"] == 2 && details["lagging_volumes"] == serde_json::json!([]))
+    })?;
+    scenario.run_tervol(&["server", "maintenance", server])?;
+    let mut restart = start_restart(&scenario, server, || Ok(()))?;
+    scenario.kill_node(server)?;
+    scenario.wipe_node(server)?;
+    scenario.start_node(server)?;
+    wait_for_condition("the server has lost its replica", || {
+        Ok(get_server_details(&scenario, server)?["replica_count"] == 0)
+    })?;
+    // No server can take the replacement during the maintenance.
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(restart.try_wait()?.is_none() && get_server_details(&scenario, server)?["mode"] == "maintenance");
+    wait_for_condition("the command has ended", || {
+        scenario.run_tervol(&["server", "activate", server])?;
+        Ok(restart.try_wait()?.is_some())
+    })?;
+    assert!(restart.wait()?.success());
+    Ok(())
+}
+
+#[test]
+fn await_restart_of_server_that_has_crashed_before_the_program_ran() -> Result<()> {
+    let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    let (server, other) = (&scenario.backups[0], &scenario.backups[1]);
+    // The server that has entered maintenance first keeps the other from being safe to stop.
+    scenario.run_tervol(&["server", "maintenance", other])?;
+    let mut restart =
+        start_restart(&scenario, server, || {
+            wait_for_condition("the command waits", || {
+                Ok(get_server_details(&scenario, server)?["mode"] == "maintenance")
+            })?;
+            scenario.kill_node(server)?;
+            scenario.start_node(server)?;
+            wait_for_condition("the server is back", || {
+                Ok(get_server_details(&scenario, server)?["boot_generation"] == 2)
+            })?;
+            scenario.run_tervol(&["server", "activate", other]).map(drop)
+        })?;
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(get_server_details(&scenario, server)?["mode"], "maintenance");
+    scenario.kill_node(server)?;
+    scenario.start_node(server)?;
+    assert!(restart.wait()?.success());
+    Ok(())
+}
+
 #[test]
 fn restart_each_host_under_load_and_stop_at_a_failure() -> Result<()> {
     let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;

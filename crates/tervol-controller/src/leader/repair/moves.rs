@@ -41,10 +41,8 @@ impl Repair {
         let config = view.config;
         let next_move = find_member_to_move(view).filter(|_| view.record.has_settled_members());
         let target = next_move.and_then(|(member, _)| {
-            config
-                .learners
-                .iter()
-                .rfind(|learner| learner.session_id.is_none() && self.can_replace_member(view, learner, member))
+            let candidates = config.learners.iter().filter(|learner| self.can_replace_member(view, learner, member));
+            candidates.max_by_key(|learner| learner.session_id)
         });
         let is_surplus = |learner: &&Learner| Some(*learner) != target && !is_kept_for_operator(view, learner);
         if let Some(learner) = config.learners.iter().filter(is_surplus).max_by_key(|learner| learner.session_id) {

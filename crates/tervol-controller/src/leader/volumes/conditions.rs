@@ -31,8 +31,12 @@ impl VolumeReconciler {
 
     fn compute_condition(&self, view: &VolumeView) -> Option<Condition> {
         let volume_id = view.config.volume_id;
-        let health = view.compute_health();
         let in_sync_count = view.count_in_sync();
+        // No client has been told yet that the volume exists.
+        let is_being_created = view.config.is_new
+            && in_sync_count == REPLICA_COUNT
+            && self.find_tracker(volume_id).is_none_or(|tracker| !tracker.is_first_election_overdue(view));
+        let health = if is_being_created { Health::Healthy } else { view.compute_health() };
         let is_incomplete = view.record.import_token.is_some();
         let stage = if view.config.learners.iter().any(|learner| learner.session_id.is_some()) {
             RepairStage::Rebuilding

@@ -1,0 +1,13 @@
+# A rejoin discarded the copy of a move
+
+**Found by** a model tester, on release 0.3.0.
+
+**How it showed.** A member was absent for 3 s during a drain. When it rejoined, the move started again from zero. A server that stalled every 20 s was never drained.
+
+**Cause.** The eviction ends the move, and its learner continues its session as a repair. After the rejoin, only a learner without a session qualified as the move's target, so this one was removed as surplus.
+
+**Fix.** A learner with a session qualifies, and is preferred. A move of the balancer or for the separation of racks still ends, because its cause is not recorded.
+
+**Cost.** None.
+
+**Test.** `keep_session_of_move_when_another_member_rejoins`.
