@@ -93,6 +93,10 @@ pub enum ExportError {
         "the replica of volume_name={volume_name:?} has an unfinished import, so only its snapshots are consistent"
     )]
     UnfinishedImport { volume_name: String },
+    #[error(
+        "the replica of volume_name={volume_name:?} was rolled back or has a damaged log, so it may lack acknowledged writes"
+    )]
+    Suspect { volume_name: String },
     #[error("cannot write output={}: {source}", output.display())]
     Output { output: PathBuf, source: io::Error },
 }

@@ -58,6 +58,7 @@ impl ReplicaCommand {
                 let condition = match error {
                     ExportError::Incomplete { .. }
                     | ExportError::UnfinishedImport { .. }
+                    | ExportError::Suspect { .. }
                     | ExportError::Read(ReadError::Damaged { .. }) => " without --salvage",
                     ExportError::Shard { .. } if !salvage => " without --salvage",
                     ExportError::AmbiguousReplica { .. } => " without --replica-id",

@@ -22,7 +22,7 @@ pub struct ExportRequest<'a> {
     pub replica_id: Option<ReplicaId>,
     /// `None` for the head.
     pub snapshot: Option<SnapshotId>,
-    /// Accepts an incomplete replica, skips shards that cannot be opened, and leaves damaged blocks zero instead of failing.
+    /// Accepts an incomplete or suspect replica, skips shards that cannot be opened, and leaves damaged blocks zero instead of failing.
     pub should_salvage: bool,
 }
 
@@ -63,6 +63,10 @@ pub fn export_replica(
     };
     if has_unfinished_import(replica, request) && !request.should_salvage {
         return Err(ExportError::UnfinishedImport { volume_name: request.volume_name.to_owned() });
+    }
+    // A snapshot that the replica has is complete.
+    if replica.header.is_suspect && request.snapshot.is_none() && !request.should_salvage {
+        return Err(ExportError::Suspect { volume_name: request.volume_name.to_owned() });
     }
     let file = File::options().write(true).create_new(true).mode(0o600).open(output);
     let file = file.map_err(|source| ExportError::Output { output: output.to_owned(), source })?;

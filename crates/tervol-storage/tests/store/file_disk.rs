@@ -243,3 +243,23 @@ async fn export_head_of_unfinished_import_only_with_salvage() {
     std::fs::remove_file(&output).unwrap();
     assert!(!export_image(create_request("volume", Some(SnapshotId(4)))).unwrap().has_unfinished_import);
 }
+
+#[tokio::test]
+async fn export_head_of_suspect_replica_only_with_salvage() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, output) = (directory.path().join("data"), directory.path().join("image"));
+    write_records(FileDisk::open(&path).unwrap()).await;
+    wait_for_unlock(&path);
+    run_store(FileDisk::open(&path).unwrap(), async |store, _| {
+        store.write_header(REPLICA, ReplicaHeader { is_suspect: true, ..create_header(1) });
+        store.checkpoint(REPLICA).await;
+    })
+    .await;
+    wait_for_unlock(&path);
+    let request = create_request("volume", None);
+    let export_image = |request| export_replica(&path, request, &output, |_, _| ());
+    assert!(matches!(export_image(request), Err(ExportError::Suspect { .. })));
+    assert!(export_image(ExportRequest { should_salvage: true, ..request }).unwrap().is_suspect);
+    std::fs::remove_file(&output).unwrap();
+    export_image(create_request("volume", Some(SnapshotId(4)))).unwrap();
+}
