@@ -10,7 +10,7 @@ use crate::context::StoreContext;
 use crate::file_name::FileName;
 use crate::geometry::{Address, Extent};
 use crate::index::{IndexUpdate, IndexWriter};
-use crate::io::{HolePuncher, Io, IoClass, OpenFiles};
+use crate::io::{HolePuncher, Io, IoClass, OpenFiles, Throttle};
 use crate::manifest::{ManifestContent, ManifestEntry, ManifestWriter, StoredCheckpoint};
 use crate::map::MapBudget;
 use crate::metadata::ReplicaMetadata;
@@ -49,6 +49,7 @@ pub(crate) struct Checkpointer {
     space: Rc<SpaceAccount>,
     map_budget: Rc<MapBudget>,
     replicas: Rc<ReplicaRegistry>,
+    throttle: Rc<Throttle>,
     io: Rc<Io>,
     open_files: Rc<OpenFiles>,
     puncher: Rc<HolePuncher>,
@@ -64,8 +65,9 @@ impl Checkpointer {
         log: Rc<LogWriter>,
         manifest: Rc<ManifestWriter>,
     ) -> Rc<Self> {
-        let StoreContext { options, runtime, wal, space, map_budget, replicas, io, open_files, puncher, .. } =
-            context.clone();
+        let StoreContext {
+            options, runtime, wal, space, map_budget, replicas, throttle, io, open_files, puncher, ..
+        } = context.clone();
         Rc::new(Self {
             options,
             runtime,
@@ -73,6 +75,7 @@ impl Checkpointer {
             space,
             map_budget,
             replicas,
+            throttle,
             io,
             open_files,
             puncher,
@@ -141,7 +144,7 @@ impl Checkpointer {
             let (coverage, reset_count, end_sequence) = replica.update_state(|state| {
                 (state.metadata.coverage.clone(), state.reset_count, state.operations.get_end_sequence())
             });
-            replica.wait_for_merges(end_sequence).await;
+            self.throttle.wait_for_bulk_work(replica.wait_for_merges(end_sequence)).await;
             if replica.read_state(|state| state.reset_count) == reset_count {
                 return coverage;
             }

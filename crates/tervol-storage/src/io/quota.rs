@@ -218,6 +218,20 @@ mod tests {
     }
 
     #[test]
+    fn stop_pacing_one_second_after_isolated_stalls() {
+        let (quotas, mut now) = (DiskQuotas::default(), Timestamp::default());
+        let stall_duration = Duration::from_millis(150);
+        for latency in [SERVICE_TIME, stall_duration, stall_duration, stall_duration] {
+            quotas.record_transfer(now, BULK_READ);
+            now = now + latency;
+            quotas.record_bulk_latency(now, Direction::Read, latency);
+        }
+        let is_paced = |now| (0..10).any(|_| quotas.request_bulk_transfer(now, BULK_READ).is_err());
+        assert!(is_paced(now));
+        assert!(!is_paced(now + Duration::from_secs(1)));
+    }
+
+    #[test]
     fn keep_the_rate_on_a_machine_that_pauses() {
         let (rate_mb, _) = run_transfers(&[], |_, milliseconds| milliseconds >= 80);
         assert!(rate_mb > 780.0, "rate_mb={rate_mb}");

@@ -15,6 +15,8 @@ use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT};
 use crate::runtime::{Runtime, Signal};
 
 const FOREGROUND_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+/// A bulk transfer that waits for a quota checks at this interval whether it is still paced.
+const MAX_BULK_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Throttle {
     runtime: Rc<Runtime>,
@@ -25,6 +27,8 @@ pub(crate) struct Throttle {
     pacer: RefCell<WritebackPacer>,
     quotas: RefCell<DiskQuotas>,
     is_pacing_enabled: Cell<bool>,
+    /// The waits of checkpoints for merges and for their writes.
+    checkpoint_wait_count: Cell<usize>,
     /// The earliest start time that a paced transfer waits for.
     pacer_deadline: Cell<Option<Timestamp>>,
     pacer_signal: Signal,
@@ -44,6 +48,7 @@ impl Throttle {
             pacer: RefCell::default(),
             quotas: RefCell::default(),
             is_pacing_enabled: Cell::new(false),
+            checkpoint_wait_count: Cell::default(),
             pacer_deadline: Cell::default(),
             pacer_signal: Signal::default(),
             has_foreground_request: Cell::default(),
@@ -163,14 +168,21 @@ impl Throttle {
             .acquire_permit(queue_class, direction, file.get_replica_id(), transfer_bytes, request_count)
             .await;
         let transfer = Transfer { direction, byte_count: transfer_bytes, request_count };
-        // Even if writeback waits for the transfer: exceeding a quota would not make it faster.
-        if class == IoClass::Bulk && self.is_pacing_enabled.get() && !self.is_foreground_idle() {
-            self.wait_for_pacer(|now| self.quotas.borrow().request_bulk_transfer(now, transfer).err()).await;
+        if class == IoClass::Bulk {
+            let request_transfer = |now| {
+                let quotas = self.quotas.borrow();
+                if !self.is_bulk_paced() {
+                    quotas.record_transfer(now, transfer);
+                    return None;
+                }
+                quotas.request_bulk_transfer(now, transfer).err().map(|time| time.min(now + MAX_BULK_RETRY_DELAY))
+            };
+            self.wait_for_pacer(request_transfer).await;
             return permit;
         }
         let now = self.runtime.get_time();
         self.quotas.borrow().record_transfer(now, transfer);
-        if class != IoClass::Bulk && direction == Direction::Write {
+        if direction == Direction::Write {
             self.pacer.borrow_mut().record_write(now, transfer_bytes);
         }
         if class == IoClass::Writeback {
@@ -179,6 +191,20 @@ impl Throttle {
             self.wait_for_pacer(|now| (now < start_time).then_some(start_time)).await;
         }
         permit
+    }
+
+    /// Runs `wait`, in which a checkpoint waits for bulk transfers.
+    pub async fn wait_for_bulk_work(&self, wait: impl Future<Output = ()>) {
+        self.checkpoint_wait_count.update(|count| count + 1);
+        wait.await;
+        self.checkpoint_wait_count.update(|count| count - 1);
+    }
+
+    /// The writes of all replicas would wait for a paced transfer that delays a late checkpoint. Transfers share their permits,
+    /// so none is paced then.
+    fn is_bulk_paced(&self) -> bool {
+        let is_wal_blocked = self.checkpoint_wait_count.get() > 0 && (self.is_writeback_urgent)();
+        self.is_pacing_enabled.get() && !self.is_foreground_idle() && !is_wal_blocked
     }
 
     fn is_writeback_paced(&self) -> bool {

@@ -63,7 +63,8 @@ impl Io {
                         state.dirty_blocks.finish_batch(&batch);
                     });
                 } else if let Some(address) = addresses.first() {
-                    replica.wait_until(|state| !state.dirty_blocks.is_locked(*address)).await;
+                    let wait = replica.wait_until(|state| !state.dirty_blocks.is_locked(*address));
+                    if class == IoClass::Writeback { self.throttle.wait_for_bulk_work(wait).await } else { wait.await }
                 }
                 report_progress(address_count);
             }

@@ -19,6 +19,8 @@ const SAMPLE_DURATIONS: Range<Duration> = Duration::from_millis(80)..Duration::f
 const SAFETY_FACTOR: f64 = 0.93;
 /// A quota is measured again after its lifetime, which takes two stalls. The lifetime doubles while the results agree.
 const LIFETIMES: RangeInclusive<Duration> = Duration::from_secs(15)..=Duration::from_secs(240);
+/// Stalls with another cause can also give an estimate, so it lasts only this long unless they resume when it expires.
+const TRIAL_LIFETIME: Duration = Duration::from_secs(1);
 /// This many samples with stalls despite the limit show another cause, such as a busy machine.
 const MAX_REFUTATION_COUNT: u32 = 2;
 
@@ -74,7 +76,10 @@ impl QuotaEstimator {
         match &mut self.estimate {
             Some(estimate) if now < estimate.expiry_time => {
                 estimate.refutation_count += 1;
-                estimate.expiry_time = estimate.expiry_time.min(now + *LIFETIMES.start());
+                estimate.expiry_time = match estimate.refutation_count == MAX_REFUTATION_COUNT {
+                    true => now + *LIFETIMES.start(),
+                    false => estimate.expiry_time.min(now + *LIFETIMES.start()),
+                };
             }
             // The throughput was the demand.
             _ if sample.bulk_duration < duration / 4 || sample.byte_count == 0 => {}
@@ -84,8 +89,13 @@ impl QuotaEstimator {
 
     fn start_estimate(&mut self, now: Timestamp, rate: u64) {
         let is_confirmed = |old: &Estimate| old.refutation_count == 0 && old.pacer.quota.rate.abs_diff(rate) < rate / 8;
-        let confirmed = self.estimate.take().filter(is_confirmed);
-        let lifetime = confirmed.map_or(*LIFETIMES.start(), |old| (2 * old.lifetime).min(*LIFETIMES.end()));
+        let lifetime = match self.estimate.take() {
+            Some(old) if is_confirmed(&old) => (2 * old.lifetime).clamp(*LIFETIMES.start(), *LIFETIMES.end()),
+            Some(old) if old.refutation_count < MAX_REFUTATION_COUNT && now < old.expiry_time + TRIAL_LIFETIME => {
+                *LIFETIMES.start()
+            }
+            _ => TRIAL_LIFETIME,
+        };
         let pacer = QuotaPacer::new(DiskQuota { direction: None, unit: QuotaUnit::Bytes, rate });
         self.estimate = Some(Estimate { pacer, lifetime, expiry_time: now + lifetime, refutation_count: 0 });
     }
