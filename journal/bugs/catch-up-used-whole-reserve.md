@@ -14,4 +14,4 @@ the session of a learner that was full from its start.
 
 **Cost.** Some catch-ups on a full server wait for space, so their volumes stay degraded longer.
 
-**Tests.** The simulator's `keep_reserve_during_catch_up_on_full_disk` and `deliver_trims_behind_a_missed_write`.
+**Tests.** The simulator's `keep_reserve_during_catch_up_on_full_disk` and `deliver_trims_behind_a_missed_write`. `complete_catch_up_whose_result_fits_on_full_disk` is an expected failure.

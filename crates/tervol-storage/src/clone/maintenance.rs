@@ -55,7 +55,7 @@ impl DescendantState {
     fn capture(replica: &Rc<DiskReplica>) -> Self {
         Self {
             cache_key: replica.cache_key,
-            catalog: replica.get_retention().catalog,
+            catalog: (!replica.read_state(|state| state.metadata.is_retired)).then(|| replica.get_catalog()),
             has_reliable_map: replica.has_reliable_map(),
             is_flattened: replica.is_flattened(),
         }
@@ -69,7 +69,7 @@ fn list_step_regions(replica: &DiskReplica, first_region: Region) -> Vec<Region>
 
 pub(crate) struct Pruner {
     options: Rc<StoreOptions>,
-    runtime: Rc<Runtime>,
+    pub(super) runtime: Rc<Runtime>,
     pub(super) replicas: Rc<ReplicaRegistry>,
     pub(super) reader: Rc<BlockReader>,
     manifest: Rc<ManifestWriter>,
@@ -98,6 +98,8 @@ impl Pruner {
             let replicas = self.replicas.list_all();
             for replica in replicas {
                 if replica.has_clones() {
+                    // A pass lists all descendants of its source, so a chain of clones needs quadratic time.
+                    self.runtime.steps.wait_for_step().await;
                     let last_pass = last_passes.remove(&replica.cache_key);
                     let pass = self.run_pass(&replica, last_pass.as_ref()).await.or(last_pass);
                     passes.extend(pass.map(|pass| (replica.cache_key, pass)));

@@ -81,21 +81,29 @@ impl Pruner {
         regions: &[Region],
         mut blocks: RoaringBitmap,
     ) -> Option<RoaringBitmap> {
-        if blocks.is_empty() || !clone.has_reliable_map() {
-            return Some(RoaringBitmap::new());
-        }
-        // The descendants, the catalog and the versions are captured without a suspension in between.
-        let children = self.replicas.list_clones(clone)?;
-        let catalog = clone.get_retention().catalog;
-        let contents = self.reader.load_own_regions(clone, regions, IoClass::Bulk).await;
-        if let Some(catalog) = catalog {
-            // Inherited versions belong to the root layer, so only a version of that layer makes one dead.
-            blocks &= list_blocks(&contents, |stamp| catalog.is_in_root_layer(stamp));
-        }
-        for (child, stamps) in children {
-            let inherited_blocks = &blocks - list_blocks(&contents, |stamp| stamps.contains(stamp));
-            blocks -= &inherited_blocks;
-            blocks |= Box::pin(self.filter_shadowed_blocks(&child, regions, inherited_blocks)).await?;
+        // Each descendant with the blocks that it inherits. A recursion would be as deep as the chain.
+        let mut descendants = vec![(clone.clone(), blocks.clone())];
+        while let Some((descendant, mut inherited_blocks)) = descendants.pop() {
+            inherited_blocks &= &blocks;
+            if inherited_blocks.is_empty() {
+                continue;
+            }
+            self.runtime.steps.wait_for_step().await;
+            if !descendant.has_reliable_map() {
+                blocks -= inherited_blocks;
+                continue;
+            }
+            // The children, the catalog and the versions are captured without a suspension in between.
+            let children = self.replicas.list_clones(&descendant)?;
+            let catalog = descendant.get_retention().catalog;
+            let contents = self.reader.load_own_regions(&descendant, regions, IoClass::Bulk).await;
+            if let Some(catalog) = catalog {
+                // Inherited versions belong to the root layer, so only a version of that layer makes one dead.
+                blocks -= &inherited_blocks - list_blocks(&contents, |stamp| catalog.is_in_root_layer(stamp));
+            }
+            for (child, stamps) in children {
+                descendants.push((child, &inherited_blocks - list_blocks(&contents, |stamp| stamps.contains(stamp))));
+            }
         }
         Some(blocks)
     }

@@ -157,7 +157,15 @@ fn load_item(state: &mut ReplicaState, item: IndexItem, is_last_checkpoint: bool
             checksums.into_iter().for_each(|(section, checksum)| map.allocator.set_slot_checksum(section, checksum));
         }
         IndexItem::GroupSummaries(summaries) => {
-            summaries.into_iter().for_each(|(index, summary)| map.update_group(index, |group| group.summary = summary));
+            for (index, summary) in summaries {
+                map.update_group(index, |group| {
+                    group.summary = summary;
+                    // No summary in a log is older than the frames that precede the log.
+                    if group.history.frame.is_some() {
+                        group.history.frame_max_stamp.get_or_insert(summary.max_stamp);
+                    }
+                });
+            }
         }
         IndexItem::FrameReferences(references) => {
             references.into_iter().for_each(|reference| map.restore_frame_reference(reference));

@@ -60,8 +60,8 @@ impl IndexRewrite {
 
     /// Makes `map` refer to the new generation.
     pub fn install_frames(&self, map: &mut BlockMap, frames: StoredFrames) {
-        for ((index, _, history), frame) in self.groups.iter().zip(frames.groups) {
-            map.update_group(*index, |group| group.history.replace_prefix(history, frame));
+        for ((index, summary, history), frame) in self.groups.iter().zip(frames.groups) {
+            map.update_group(*index, |group| group.history.replace_prefix(history, frame, summary.max_stamp));
             // The new generation has a copy only of a frame that was replaced after the capture.
             let copy = history.frame.and(Some(frame));
             map.relocate_replaced_frames(*index, self.old_generation, copy, &self.frame_references);

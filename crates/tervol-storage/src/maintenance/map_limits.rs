@@ -6,7 +6,7 @@ use std::rc::Rc;
 use crate::checkpoint::Checkpointer;
 use crate::context::StoreContext;
 use crate::index::GroupCache;
-use crate::map::MapBudget;
+use crate::map::{MapBudget, MapExcess};
 use crate::memory::{MemoryBudget, MemoryKind};
 use crate::options::{CHANGE_BYTES, StoreOptions};
 use crate::replica::{ReplicaRegistry, ReplicaState};
@@ -19,6 +19,8 @@ use crate::write::LogWriter;
 const TOTAL_LOG_FACTOR: u64 = 4;
 /// On an exhausted disk, rewrites and merges may wait for the space that trims free, so the limits are this much higher.
 const EXHAUSTED_DISK_FACTOR: usize = 2;
+/// While a limit is exceeded, a replica that uses at most this fraction of it continues to write.
+const REPLICA_SHARE_DIVISOR: usize = 3;
 
 pub(crate) struct MapLimiter {
     options: Rc<StoreOptions>,
@@ -111,11 +113,32 @@ impl MapLimiter {
         let is_exhausted = has_delta_excess || excess_count > change_limit;
         let is_forced = excess_count > change_limit && postponed_count > postponed_limit;
         self.map_budget.set_forced_change_count(is_forced.then(|| self.find_max_postponed_count()).flatten());
+
+        let get_delta_cost = ReplicaState::get_mergeable_delta_cost;
+        let get_change_count = |state: &ReplicaState| state.map.get_tail_change_count();
+        let min_delta_cost = has_delta_excess.then(|| self.find_min_blocked_size(delta_limit, get_delta_cost));
+        let min_change_count = (excess_count > change_limit)
+            .then(|| self.find_min_blocked_size(change_limit.saturating_mul(2), get_change_count));
+        let is_wal_blocked = min_delta_cost == Some(0) || min_change_count == Some(0);
         let was_exhausted = self.map_budget.is_exhausted();
-        self.map_budget.finish_check(excess_count > change_limit / 2, is_exhausted);
-        if was_exhausted && !is_exhausted {
+        self.map_budget.finish_check(excess_count > change_limit / 2, is_exhausted, is_wal_blocked);
+        if was_exhausted || is_exhausted {
+            for replica in self.replicas.list_all() {
+                let excess = replica.read_state(|state| MapExcess {
+                    has_delta_excess: min_delta_cost.is_some_and(|min_cost| get_delta_cost(state) >= min_cost),
+                    has_change_excess: min_change_count.is_some_and(|min_count| get_change_count(state) >= min_count),
+                });
+                self.log.set_map_excess(&replica, excess);
+            }
             self.log.submit_wal_batches();
         }
+    }
+
+    /// Returns the size from which a replica waits while all sizes together exceed `limit`. It is zero if they would exceed
+    /// `limit` even if no replica had more than its share.
+    fn find_min_blocked_size(&self, limit: usize, get_size: fn(&ReplicaState) -> usize) -> usize {
+        let share = limit / REPLICA_SHARE_DIVISOR;
+        if self.replicas.sum_states(|state| get_size(state).min(share)) > limit { 0 } else { share + 1 }
     }
 
     /// Returns the changes of the largest waiting rewrite. Only that one is forced, so an idle replica keeps its frames.

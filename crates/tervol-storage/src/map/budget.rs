@@ -4,12 +4,24 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use crate::memory::{MemoryBudget, MemoryKind};
-use crate::runtime::Signal;
 
 /// Below this size the summaries are accepted whatever `map_bytes` is.
 const MIN_SUMMARY_LIMIT_BYTES: usize = 16 << 20;
 /// The part of `map_bytes` for the available slots.
 const SLOT_SHARE_DIVISOR: usize = 32;
+
+/// The exceeded limits for which one replica waits.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct MapExcess {
+    pub has_delta_excess: bool,
+    pub has_change_excess: bool,
+}
+
+impl MapExcess {
+    pub fn blocks_writes(self) -> bool {
+        self.has_delta_excess || self.has_change_excess
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct MapBudget {
@@ -22,12 +34,13 @@ pub(crate) struct MapBudget {
     is_rewrite_late: Cell<bool>,
     summary_bytes: Cell<usize>,
     other_summary_bytes: Cell<usize>,
-    /// Nothing may be added until rewrites or table merges have caught up.
+    /// The replicas with a [`MapExcess`] may add nothing until rewrites or table merges have caught up.
     is_exhausted: Cell<bool>,
+    /// That applies to all replicas.
+    is_wal_blocked: Cell<bool>,
     /// The rewrite of a map with this many changes must start, even if it waits for the recovery of a frame.
     forced_change_count: Cell<Option<usize>>,
     has_write_blocking_region: Cell<bool>,
-    signal: Signal,
 }
 
 impl MapBudget {
@@ -108,6 +121,10 @@ impl MapBudget {
         self.is_exhausted.get()
     }
 
+    pub fn is_wal_blocked(&self) -> bool {
+        self.is_wal_blocked.get()
+    }
+
     pub fn is_rewrite_forced(&self, tail_change_count: usize) -> bool {
         self.forced_change_count.get().is_some_and(|change_count| tail_change_count >= change_count)
     }
@@ -116,15 +133,9 @@ impl MapBudget {
         self.forced_change_count.set(change_count);
     }
 
-    pub fn finish_check(&self, is_rewrite_late: bool, is_exhausted: bool) {
+    pub fn finish_check(&self, is_rewrite_late: bool, is_exhausted: bool, is_wal_blocked: bool) {
         self.is_rewrite_late.set(is_rewrite_late);
         self.is_exhausted.set(is_exhausted);
-        if !is_exhausted {
-            self.signal.notify_all();
-        }
-    }
-
-    pub async fn wait_until_available(&self) {
-        self.signal.wait_until(|| !self.is_exhausted()).await;
+        self.is_wal_blocked.set(is_wal_blocked);
     }
 }

@@ -88,6 +88,11 @@ impl RegionEntry {
     pub fn has_page(self) -> bool {
         self.page_count > 0 || self.first_page == Self::LOST.first_page
     }
+
+    /// Returns whether the position of the page is unknown.
+    pub fn is_lost(self) -> bool {
+        self.has_page() && self.page_count == 0
+    }
 }
 
 /// The index log holds these in order.
@@ -284,6 +289,8 @@ impl Default for GroupSummary {
 pub(crate) struct GroupHistory {
     /// `None` if the changes start from an empty group.
     pub frame: Option<FrameLocation>,
+    /// No version in `frame` has a higher stamp, so a peer that is complete through it can repair a lost frame.
+    pub frame_max_stamp: Option<Lsn>,
     /// A shared segment is never extended.
     segments: Vec<Arc<Vec<(u8, MapChange)>>>,
     /// Count the changes since the start of the store: those before the segments, and all.
@@ -319,11 +326,12 @@ impl GroupHistory {
     }
 
     /// Replaces the changes of the earlier copy `stored` with the `frame` that holds their result.
-    pub fn replace_prefix(&mut self, stored: &Self, frame: FrameLocation) {
+    pub fn replace_prefix(&mut self, stored: &Self, frame: FrameLocation, max_stamp: Lsn) {
         // Otherwise the group was cleared since.
         if self.first_sequence == stored.first_sequence {
             self.segments = self.segments.split_off(stored.segments.len());
             self.frame = Some(frame);
+            self.frame_max_stamp = Some(max_stamp);
             self.first_sequence = stored.end_sequence;
         }
     }
@@ -339,7 +347,10 @@ impl GroupHistory {
     /// Returns what the changes alone tell about `regions`. The rest of each is lost, like a damaged table page.
     pub fn salvage_content(&self, regions: impl Iterator<Item = Region>) -> GroupContent {
         let mut content = GroupContent::default();
-        regions.for_each(|region| *content.entries.get_or_insert_default(region as u8) = RegionEntry::LOST);
+        let entry = self
+            .frame_max_stamp
+            .map_or(RegionEntry::LOST, |page_stamp| RegionEntry { page_stamp, ..RegionEntry::LOST });
+        regions.for_each(|region| *content.entries.get_or_insert_default(region as u8) = entry);
         for (index, change) in self.iter_changes() {
             // A restoration mark claims that the deltas are complete, but the frame may have held some of them.
             if change.get_stamp() != Some(Lsn(0)) {

@@ -16,7 +16,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{BLOCKS_PER_REGION, LayerId, Lsn, SnapshotCatalog, Timestamp};
 
-pub(crate) use self::budget::MapBudget;
+pub(crate) use self::budget::{MapBudget, MapExcess};
 pub(crate) use self::group::{
     DeltaCounts, END_GROUP, Group, GroupContent, GroupHistory, GroupIndex, GroupSummary, MapChange, REGIONS_PER_GROUP,
     RegionEntry, get_group, get_group_regions, get_groups, intersect_group,

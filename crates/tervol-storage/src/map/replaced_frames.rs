@@ -46,10 +46,6 @@ impl ReplacedFrame {
     }
 }
 
-fn is_entry_lost(entry: RegionEntry) -> bool {
-    entry.has_page() && entry.page_count == 0
-}
-
 impl BlockMap {
     /// Must precede the clearing of the group `index`.
     pub fn retain_frame(&mut self, index: GroupIndex) {
@@ -107,7 +103,7 @@ impl BlockMap {
 
     /// Returns the regions of the group `index` whose entry is lost. The group must be resident.
     pub fn list_lost_regions(&self, index: GroupIndex) -> Vec<Region> {
-        get_group_regions(index).filter(|region| self.find_entry(*region).is_some_and(is_entry_lost)).collect()
+        get_group_regions(index).filter(|region| self.find_entry(*region).is_some_and(RegionEntry::is_lost)).collect()
     }
 
     /// Gives the lost regions of the group `index` their page and deltas from `stored`, the content of its last replaced frame.
@@ -120,7 +116,7 @@ impl BlockMap {
         self.loss_count += 1;
         for region in self.list_lost_regions(index) {
             let entry = stored.get_entry(region);
-            if is_entry_lost(entry) && !(has_older_frame && stored.get_deltas(region).is_some()) {
+            if entry.is_lost() && !(has_older_frame && stored.get_deltas(region).is_some()) {
                 continue;
             }
             let later_deltas = self.find_region(region).and_then(|(_, deltas)| deltas.cloned());

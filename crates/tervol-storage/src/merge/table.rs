@@ -45,6 +45,9 @@ const COLD_MERGE_FACTOR: u64 = 16;
 /// The store refuses writes once the region of a page that clones require has this many more deltas than live versions.
 const MAX_DEAD_DELTA_COUNT: usize = 16 * REGION_BLOCK_COUNT;
 
+/// Per table page of a learner that does not read back as it was written. The page then counts as damaged.
+const MAX_WRITE_ATTEMPT_COUNT: usize = 4;
+
 /// Each includes the previous one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum MergeScope {
@@ -420,6 +423,8 @@ impl TableMerger {
         for content in &contents {
             postponed_regions.extend(self.postpone_merge(replica, content).await.then_some(content.region));
         }
+        let lost_contents = contents.iter().filter(|content| content.is_page_lost() && !replica.is_gone());
+        let lost_regions = &lost_contents.map(|content| content.region).collect::<BTreeSet<_>>() - &postponed_regions;
         let merge_region = move |(region, content)| match postponed_regions.contains(&region) {
             true => (region, (None, false)),
             false => {
@@ -429,6 +434,11 @@ impl TableMerger {
         let results: Vec<_> = self.io.compute(|| regions.into_iter().zip(contents).map(merge_region).collect()).await;
         let mut merged_regions = Vec::new();
         for (region, (merged, is_exact)) in results {
+            // Nothing else reads the pages of a backup before the scrub, and their deltas would grow until then.
+            if merged.is_none() && lost_regions.contains(&region) {
+                let volume_id = replica.read_state(|state| state.metadata.header.volume_id);
+                self.replicas.repair_requests.borrow_mut().insert((volume_id, region));
+            }
             merged_regions.extend(merged);
             let has_hash = |group: &Group| group.summary.page_hash.is_some();
             if !is_exact && replica.read_state(|state| state.map.find_group(get_group(region)).is_some_and(has_hash)) {
@@ -488,7 +498,15 @@ impl TableMerger {
         let mut offset = u64::from(first_page) * PAGE_BYTES;
         for part in buffer.chunks(MAX_BACKGROUND_PAGE_COUNT * PAGE_SIZE) {
             let target = (FileName::Table { replica_id: replica.id }, offset, part.len());
-            self.io.write_replica_file(replica, class, target, || buffer.slice_ref(part)).await;
+            for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
+                self.io.write_replica_file(replica, class, target, || buffer.slice_ref(part)).await;
+                // The proof of a learner cannot read a page that is installed after its barrier.
+                if replica.read_state(|state| state.is_deleted || state.has_reliable_map())
+                    || self.io.read_file(class, target.0, offset, part.len()).await.is_some_and(|data| data == part)
+                {
+                    break;
+                }
+            }
             offset += part.len() as u64;
         }
     }

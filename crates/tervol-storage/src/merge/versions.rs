@@ -17,7 +17,7 @@ use crate::geometry::{
 };
 use crate::index::GroupCache;
 use crate::io::{Io, IoClass};
-use crate::map::{MapBudget, RegionEntry, get_group};
+use crate::map::{MapExcess, RegionEntry, get_group};
 use crate::read::{BlockReader, CachePolicy, View};
 use crate::replica::{DiskReplica, NewVersion, ReplicaRegistry, ReplicaState};
 use crate::table::{LiveVersions, RegionContent, StoredChecksum, Tombstone};
@@ -78,7 +78,6 @@ impl MergeStart {
 }
 
 pub(crate) struct VersionMerger {
-    map_budget: Rc<MapBudget>,
     replicas: Rc<ReplicaRegistry>,
     io: Rc<Io>,
     groups: Rc<GroupCache>,
@@ -87,8 +86,8 @@ pub(crate) struct VersionMerger {
 
 impl VersionMerger {
     pub fn new(context: &StoreContext, groups: Rc<GroupCache>, reader: Rc<BlockReader>) -> Rc<Self> {
-        let StoreContext { map_budget, replicas, io, .. } = context.clone();
-        Rc::new(Self { map_budget, replicas, io, groups, reader })
+        let StoreContext { replicas, io, .. } = context.clone();
+        Rc::new(Self { replicas, io, groups, reader })
     }
 
     /// Starts the merge of all `parts` at once. The future resolves when the accepted blocks are written.
@@ -122,7 +121,12 @@ impl VersionMerger {
             let addresses = merger.insert_versions(&replica, &versions, &start, kind).await;
             replica.finish_merge(sequence);
             merger.io.write_back_buffer(&replica, addresses, &versions.payload.data).await;
-            merger.map_budget.wait_until_available().await;
+            // The deltas of a region with a lost page can be merged only after its repair.
+            let is_blocked = |excess: MapExcess| match kind {
+                MergeKind::Repair => excess.has_change_excess,
+                _ => excess.blocks_writes(),
+            };
+            replica.wait_until(|state| !is_blocked(state.map_excess)).await;
             if !replica.is_gone() {
                 let _ = sender.send(Ok(()));
             }

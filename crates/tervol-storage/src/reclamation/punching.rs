@@ -20,6 +20,7 @@ use crate::read::{BlockReader, CachePolicy, FileView};
 use crate::replica::{DiskReplica, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
 use crate::space::{MAX_PUNCH_BYTES, MIN_EXTENT_BLOCK_COUNT, Pressure, Section, SpaceAccount, UnitKind};
+use crate::table::{Retention, StoredRegion};
 use crate::wal::Wal;
 
 /// Without pacing, the reads and punches of this many regions overlap.
@@ -218,14 +219,11 @@ impl Reclaimer {
         if contents[0].may_hide_cloned_versions() && !retention.cloned_stamps.is_empty() {
             return;
         }
-        let Some(page) = contents[0].compute_merged_page(&retention) else { return };
-        let versions = contents[0].iter_sets().flat_map(|set| &set.data_versions);
-        let mut extents: BTreeSet<_> = versions.map(|version| Extent::from_address(version.address)).collect();
-        extents.retain(|extent| matches!(extent, Extent::Chunk(_)) || self.space.is_disk_exhausted());
-        let mut addresses: BTreeSet<Address> = extents.into_iter().flat_map(Extent::get_addresses).collect();
-        for version in &page.data_versions {
-            addresses.remove(&version.address);
-        }
+        // Nothing bounds the number of versions that clones keep.
+        let (has_clones, includes_slots) = (!retention.cloned_stamps.is_empty(), self.space.is_disk_exhausted());
+        let list_addresses = move || list_dead_addresses(&contents[0], &retention, includes_slots);
+        let addresses = if has_clones { self.io.compute(list_addresses).await } else { list_addresses() };
+        let Some(addresses) = addresses else { return };
         replica
             .wait_for_readers(view.get_guard().get_sequence(), |reader| reader.reads_blocks(&get_blocks(region)))
             .await;
@@ -241,4 +239,21 @@ impl Reclaimer {
             }
         }
     }
+}
+
+/// Returns the addresses in the extents of `content` that no retained version has, or `None` if its page is lost.
+fn list_dead_addresses(
+    content: &StoredRegion,
+    retention: &Retention,
+    includes_slots: bool,
+) -> Option<BTreeSet<Address>> {
+    let page = content.compute_merged_page(retention)?;
+    let versions = content.iter_sets().flat_map(|set| &set.data_versions);
+    let mut extents: BTreeSet<_> = versions.map(|version| Extent::from_address(version.address)).collect();
+    extents.retain(|extent| matches!(extent, Extent::Chunk(_)) || includes_slots);
+    let mut addresses: BTreeSet<Address> = extents.into_iter().flat_map(Extent::get_addresses).collect();
+    for version in &page.data_versions {
+        addresses.remove(&version.address);
+    }
+    Some(addresses)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tervol_protocol::{Lsn, StampSet};
+use tervol_protocol::{Lsn, ReplicaId, StampSet};
 
 use super::DiskReplica;
 use super::set::ReplicaRegistry;
@@ -13,8 +13,8 @@ use crate::metadata::CloneSource;
 /// The clones of one replica.
 #[derive(Default)]
 pub(crate) struct CloneLinks {
-    /// The snapshot that each clone shares, by the clone's `cache_key`.
-    stamps: BTreeMap<u64, Arc<StampSet>>,
+    /// The snapshot that each clone shares, by the clone's `id` and `cache_key`.
+    stamps: BTreeMap<(ReplicaId, u64), Arc<StampSet>>,
     last_stamp: Lsn,
 }
 
@@ -28,7 +28,7 @@ impl CloneLinks {
     }
 
     pub fn contains_clone(&self, clone: &DiskReplica) -> bool {
-        self.stamps.contains_key(&clone.cache_key)
+        self.stamps.contains_key(&(clone.id, clone.cache_key))
     }
 
     pub fn iter_stamps(&self) -> impl Iterator<Item = &Arc<StampSet>> {
@@ -65,19 +65,17 @@ impl ReplicaRegistry {
 
     /// Returns the clones with their stamps, or `None` while one is being deleted or linked to another source.
     pub fn list_clones(&self, source: &DiskReplica) -> Option<Vec<(Rc<DiskReplica>, Arc<StampSet>)>> {
-        source.read_state(|state| {
-            let links = &state.clones.stamps;
-            let find_link = |replica: &Rc<DiskReplica>| Some((replica.clone(), links.get(&replica.cache_key)?.clone()));
-            let clones: Vec<_> = self.by_id.borrow().values().filter_map(find_link).take(links.len()).collect();
-            (clones.len() == links.len()).then_some(clones)
-        })
+        let find_clone = |(&(id, cache_key), stamps): (&(ReplicaId, u64), &Arc<StampSet>)| {
+            Some((self.find_by_id(id).filter(|clone| clone.cache_key == cache_key)?, stamps.clone()))
+        };
+        source.read_state(|state| state.clones.stamps.iter().map(find_clone).collect())
     }
 
     /// Does nothing unless `replica` is a clone whose source exists.
     pub fn link_clone(&self, replica: &DiskReplica) {
         let Some((source, stamps)) = self.find_source(replica) else { return };
         source.update_state(|state| {
-            state.clones.stamps.insert(replica.cache_key, stamps);
+            state.clones.stamps.insert((replica.id, replica.cache_key), stamps);
             state.clones.update_last_stamp();
         });
         self.inherit_regions(replica);
@@ -101,7 +99,7 @@ impl ReplicaRegistry {
 
     pub fn remove_link(&self, source: &DiskReplica, clone: &DiskReplica) {
         self.change_replica(source, |state| {
-            let Some(stamps) = state.clones.stamps.remove(&clone.cache_key) else { return };
+            let Some(stamps) = state.clones.stamps.remove(&(clone.id, clone.cache_key)) else { return };
             state.clones.update_last_stamp();
             if !state.is_snapshot_retained(stamps.get_last_stamp()) {
                 state.map.mark_all_garbage();

@@ -45,7 +45,7 @@ pub(crate) use self::streams::Stream;
 use self::streams::Streams;
 use crate::error::StoreError;
 use crate::geometry::{BLOCKS_PER_SEGMENT, Region};
-use crate::map::{BlockMap, MapBudget};
+use crate::map::{BlockMap, MapBudget, MapExcess};
 use crate::metadata::{CloneSource, ReplicaCondition, ReplicaMetadata};
 use crate::options::StoreOptions;
 use crate::runtime::Signal;
@@ -87,6 +87,7 @@ pub(crate) struct ReplicaState {
     pub is_flattened: bool,
 
     pub map: BlockMap,
+    pub map_excess: MapExcess,
     /// The block after the last applied write.
     next_sequential_block: u64,
     /// The sequential streams after the last appended record.
@@ -293,6 +294,11 @@ impl ReplicaState {
 
     pub fn is_quarantined(&self) -> bool {
         self.metadata.condition == ReplicaCondition::Quarantined
+    }
+
+    /// Counts only the deltas that a merge can remove.
+    pub fn get_mergeable_delta_cost(&self) -> usize {
+        if self.is_quarantined() { 0 } else { self.map.get_totals().delta_cost }
     }
 
     pub fn get_referenced_bytes(&self) -> u64 {

@@ -67,6 +67,10 @@ impl ReplicaWrites {
         self.scheduled_count += 1;
         Some(cost)
     }
+
+    pub fn unschedule_writes(&mut self) {
+        self.scheduled_count = 0;
+    }
 }
 
 impl ReplicaState {

@@ -19,11 +19,11 @@ pub(crate) struct ReplicaRegistry {
     space: Rc<SpaceAccount>,
     map_budget: Rc<MapBudget>,
     /// By `DiskReplica::id`. Includes retired replicas.
-    pub(super) by_id: RefCell<BTreeMap<ReplicaId, Rc<DiskReplica>>>,
+    by_id: RefCell<BTreeMap<ReplicaId, Rc<DiskReplica>>>,
     /// By the ID that callers use.
     by_public_id: RefCell<BTreeMap<ReplicaId, Rc<DiskReplica>>>,
     next_cache_key: Cell<u64>,
-    /// The regions in which clones need a kept page of a source, since the last poll.
+    /// The regions whose merge waits for their repair, since the last poll.
     pub repair_requests: RefCell<BTreeSet<(VolumeId, Region)>>,
 }
 
@@ -67,9 +67,8 @@ impl ReplicaRegistry {
         self.by_id.borrow().values().map(|replica| replica.read_state(&get_value)).sum()
     }
 
-    /// Counts only the deltas that a merge can remove.
     pub fn get_total_delta_cost(&self) -> usize {
-        self.sum_states(|state| if state.is_quarantined() { 0 } else { state.map.get_totals().delta_cost })
+        self.sum_states(ReplicaState::get_mergeable_delta_cost)
     }
 
     pub fn is_any_merging(&self) -> bool {

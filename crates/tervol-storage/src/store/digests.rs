@@ -40,7 +40,10 @@ impl Store {
         let start = self.get_replica(id).and_then(|replica| {
             let (barrier, has_crc_only_versions) = replica.modify_state(|state| {
                 state.first_undigested_region = state.first_undigested_region.max(regions.end);
-                (BarrierState::capture(state, &scope, &self.engine.context.options), state.map.is_converting())
+                (
+                    BarrierState::capture(state, &scope, read_back, &self.engine.context.options),
+                    state.map.is_converting(),
+                )
             });
             // Only the computation of a missing checksum needs the data of exactly this moment.
             let reads_data = if barrier.is_some() { replica.is_conversion_overdue() } else { has_crc_only_versions };

@@ -118,6 +118,12 @@ pub(crate) fn visit_versions(set: &VersionSet, indexes: &Range<usize>, mut visit
     }
 }
 
+/// `versions` belong to one block, and ascend by stamp.
+fn find_newest_version(versions: &[BlockEntry], stamps: &StampSet) -> Option<BlockEntry> {
+    let end = versions.partition_point(|version| version.stamp <= stamps.get_last_stamp());
+    versions[..end].iter().rfind(|version| stamps.contains(version.stamp)).copied()
+}
+
 fn find_marked_blocks<'a>(marks: impl Iterator<Item = &'a Tombstone>) -> [bool; REGION_BLOCK_COUNT] {
     let mut is_marked = [false; REGION_BLOCK_COUNT];
     marks.for_each(|mark| is_marked[mark.intersect_indexes(&ALL_INDEXES)].fill(true));
@@ -271,6 +277,27 @@ impl StoredRegion {
         std::array::from_fn(|index| !is_restored[index] && !is_logged[index])
     }
 
+    /// Returns the version of each block that each cloned snapshot reads. Deleted snapshots count too, so there can be thousands.
+    fn list_cloned_versions(&self, retention: &Retention) -> Vec<BlockEntry> {
+        let (mut stored_versions, mut cloned_versions) = (Vec::new(), Vec::new());
+        if !retention.cloned_stamps.is_empty() {
+            self.visit_versions(&ALL_INDEXES, |version| stored_versions.push(version));
+        }
+        stored_versions.sort_by_key(|version| (version.index, version.stamp));
+        for versions in stored_versions.chunk_by(|left, right| left.index == right.index) {
+            let logged_versions: Vec<_> = versions.iter().filter(|version| version.is_logged).copied().collect();
+            let is_read =
+                |stamps: &&Arc<StampSet>| !retention.shadowed_blocks.contains(stamps, self.region, versions[0].index);
+            for stamps in retention.cloned_stamps.iter().filter(is_read) {
+                // The newest version keeps the flag of a logged one that the merge drops.
+                let is_logged = find_newest_version(&logged_versions, stamps).is_some();
+                cloned_versions
+                    .extend(find_newest_version(versions, stamps).map(|newest| BlockEntry { is_logged, ..newest }));
+            }
+        }
+        cloned_versions
+    }
+
     /// Returns the page that replaces this page and these deltas, or `None` while a lost page is not yet repaired: a
     /// read error may be transient.
     pub fn compute_merged_page(&self, retention: &Retention) -> Option<VersionSet> {
@@ -291,18 +318,10 @@ impl StoredRegion {
             let is_restored = self.find_restored_blocks();
             versions.iter_mut().for_each(|version| version.is_logged |= !is_restored[usize::from(version.index)]);
         }
-        for stamps in &retention.cloned_stamps {
-            let is_read = |version: &BlockEntry| {
-                !version.is_unwritten() && !retention.shadowed_blocks.contains(stamps, self.region, version.index)
-            };
-            // The newest version keeps the flag of a logged one that this merge drops.
-            let is_logged = self.find_logged_blocks(|stamp| stamps.contains(stamp));
-            let set_flag =
-                |version: BlockEntry| BlockEntry { is_logged: is_logged[usize::from(version.index)], ..version };
-            versions.extend(self.find_newest_versions(stamps, &ALL_INDEXES).into_iter().filter(is_read).map(set_flag));
-            if self.is_page_lost() {
-                page.lost_lsn = page.lost_lsn.max(stamps.get_last_stamp());
-            }
+        versions.extend(self.list_cloned_versions(retention));
+        if self.is_page_lost() {
+            let last_stamps = retention.cloned_stamps.iter().map(|stamps| stamps.get_last_stamp());
+            page.lost_lsn = last_stamps.fold(page.lost_lsn, Lsn::max);
         }
         if retention.is_clone || page.lost_lsn > Lsn(0) {
             page.tombstones = self.coalesce_restoration_marks();

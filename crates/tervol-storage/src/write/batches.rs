@@ -72,7 +72,7 @@ impl LogWriter {
 
     pub fn submit_wal_batches(self: &Rc<Self>) {
         let now = self.runtime.get_time();
-        while !self.map_budget.is_exhausted() && self.space.get_budget().get_batch_deadline(now).is_none() {
+        while !self.map_budget.is_wal_blocked() && self.space.get_budget().get_batch_deadline(now).is_none() {
             let Some((position, frame)) = self.wal.build_batch() else { return };
             self.space.record_wal_batch(now, frame.len() as f64 / MAX_BATCH_BYTES as f64);
             self.runtime.spawn_task(self.clone().write_wal_batch(position, frame));

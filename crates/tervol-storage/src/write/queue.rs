@@ -12,7 +12,7 @@ use tervol_protocol::{ReplicaId, Timestamp};
 
 use crate::context::StoreContext;
 use crate::io::{Io, Throttle, create_device_window};
-use crate::map::MapBudget;
+use crate::map::{MapBudget, MapExcess};
 use crate::replica::{DiskReplica, LogWrite, ReplicaRegistry, ReplicaState, WriteTicket};
 use crate::runtime::Runtime;
 use crate::space::SpaceAccount;
@@ -113,10 +113,27 @@ impl LogWriter {
 
     /// Lets the ready writes of `replica` compete for the WAL.
     pub fn schedule_writes(&self, replica: &Rc<DiskReplica>) {
-        while let Some(cost) = replica.modify_state(|state| state.queued_writes.schedule_next_write()) {
+        let schedule_next_write = |state: &mut ReplicaState| match state.map_excess.blocks_writes() {
+            true => None,
+            false => state.queued_writes.schedule_next_write(),
+        };
+        while let Some(cost) = replica.modify_state(schedule_next_write) {
             self.queue.borrow_mut().scheduler.push(Class::Guest, replica.id, cost, replica.clone());
         }
         self.admit_writes();
+    }
+
+    /// Keeps the queued writes of `replica` out of the WAL while `excess` blocks writes.
+    pub fn set_map_excess(&self, replica: &Rc<DiskReplica>, excess: MapExcess) {
+        if replica.read_state(|state| state.map_excess == excess) {
+            return;
+        }
+        self.queue.borrow_mut().scheduler.retain(|replica_id, _| *replica_id != replica.id);
+        replica.update_state(|state| {
+            state.map_excess = excess;
+            state.queued_writes.unschedule_writes();
+        });
+        self.schedule_writes(replica);
     }
 
     /// Moves writes into the WAL as far as its window and the pace of the checkpoints allow.

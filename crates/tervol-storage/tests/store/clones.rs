@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use tervol_protocol::*;
+use tervol_storage::DiskOperation;
 
 use crate::crash_property::verify_content;
-use crate::driver::Driver;
+use crate::driver::{Driver, Fault};
 use crate::model::*;
 use crate::scenarios::*;
 
@@ -128,4 +129,46 @@ fn remove_the_source_of_a_flattened_clone_unless_a_descendant_reads_it() {
         let (page_count, replica_count) = measure_files(driver, &volumes);
         assert_eq!((page_count, replica_count > 1), (if has_descendant { 23 } else { 20 }, has_descendant));
     }
+}
+
+#[test]
+fn yield_between_the_sources_in_a_chain_of_clones() {
+    const DEPTH: u64 = 30;
+    let (mut driver, mut volume) = Volume::start_source();
+    for generation in 1..=DEPTH {
+        let mut clone = volume.create_clone(&mut driver, 100 + generation, SnapshotId(generation).into());
+        driver.store.delete_replica(volume.id);
+        clone.commit_record(&mut driver, |lsn| create_write(lsn, 20 + generation..21 + generation));
+        let id = SnapshotId(generation + 1);
+        clone.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::CreateSnapshot { id }));
+        volume = clone;
+    }
+    driver.run_for(60 * SECOND);
+
+    // Nothing has changed, so the passes read nothing, and only their own steps suspend them.
+    driver.store.defer_background_steps();
+    let mut step_count = 0;
+    for _ in 0..200 {
+        driver.run_step(1.0);
+        step_count += u64::from(driver.store.start_background_step());
+    }
+    assert!(step_count >= DEPTH, "step_count={step_count}");
+}
+
+#[test]
+fn find_the_gaps_of_a_source_on_a_compute_thread() {
+    let (mut driver, mut source) = Volume::start_source();
+    let clone = source.create_clone(&mut driver, 8, SNAPSHOT.into());
+    source.commit_record(&mut driver, |lsn| create_write(lsn, 0..20));
+    driver.run_for(10 * SECOND);
+    driver.select_fault = |operation| match operation {
+        DiskOperation::Compute(_) => Fault::Hang,
+        _ => Fault::None,
+    };
+    // The partly filled chunk of this write makes the store look for gaps in the region.
+    source.commit_record(&mut driver, |lsn| create_write(lsn, 0..20));
+    driver.run_for(10 * SECOND);
+    assert_eq!(driver.count_data_pages(), 60);
+    driver.select_fault = |_| Fault::None;
+    assert_eq!(measure_files(driver, &[&source, &clone]).0, 40);
 }

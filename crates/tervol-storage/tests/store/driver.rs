@@ -20,6 +20,8 @@ pub enum Fault {
     None,
     Hang,
     Fail,
+    /// Reports success without any effect.
+    Drop,
 }
 
 pub struct Driver {
@@ -99,6 +101,7 @@ impl Driver {
             match (self.select_fault)(&request.operation) {
                 Fault::None if self.rng.random_bool(probability) => self.completions.push(self.disk.execute(request)),
                 Fault::None | Fault::Hang => self.requests.push(request),
+                Fault::Drop => self.completions.push(DiskCompletion { id: request.id, result: Ok(DiskOutput::Done) }),
                 Fault::Fail => {
                     self.completions.push(DiskCompletion { id: request.id, result: Err(std::io::Error::other("EIO")) });
                 }

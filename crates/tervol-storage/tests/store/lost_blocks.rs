@@ -87,3 +87,19 @@ fn prove_no_clone_that_reads_a_lost_page_which_its_source_has_added_later() {
     let result = driver.resolve_future(driver.store.compute_digest(CLONE, DigestScope::Barrier));
     assert!(matches!(result, Err(ReadError::Damaged { .. })), "result={result:?}");
 }
+
+#[test]
+fn request_the_repair_of_a_lost_page_that_a_merge_needs() {
+    let (mut driver, content) = start_with_damaged_table(&[create_write(1, 0..40)]);
+    let record = create_write(2, 100..140);
+    commit_record(&mut driver, &record);
+    driver.run_for(SECOND);
+    assert_eq!(Vec::from_iter(driver.store.take_repair_requests()), [(create_header(0).volume_id, 0)]);
+
+    let versions = content.apply_records(&[record]).read_versions(0..256, ALL_STAMPS);
+    driver.resolve_future(driver.store.merge_versions(REPLICA, versions)).unwrap();
+    driver.run_for(SECOND);
+    driver.store.take_repair_requests().for_each(drop);
+    driver.run_for(SECOND);
+    assert_eq!(driver.store.take_repair_requests().count(), 0);
+}

@@ -306,6 +306,16 @@ fn refuse_writes_instead_of_discarding_the_table_page_of_a_former_member() {
 }
 
 #[test]
+fn accept_writes_of_other_volumes_while_a_clone_needs_an_unreadable_table_page() {
+    let (fixture, _) = start_with_dead_deltas();
+    let check_status = || {
+        assert!(!fixture.driver.store.get_status().is_disk_full, "the whole store reports a full disk");
+        Ok(())
+    };
+    tervol_harness::known_issue::expect_known_failure("the whole store reports a full disk", check_status).unwrap();
+}
+
+#[test]
 fn accept_writes_once_the_clone_that_needs_an_unreadable_table_page_is_deleted() {
     let (mut fixture, _) = start_with_dead_deltas();
     fixture.driver.store.delete_replica(CLONE);
@@ -326,6 +336,32 @@ fn replace_an_unreadable_table_page_after_the_requested_repair_of_its_clone() {
     assert!(!driver.store.get_status().is_disk_full);
     let mut driver = fixture.driver.restart_randomly();
     verify_content(&mut driver, CLONE, &clone_content);
+}
+
+/// The peer lacks only the last write. With an odd seed, the store has restarted since it has written the frame.
+#[test]
+fn restore_a_damaged_frame_from_a_peer_that_is_behind() {
+    crate::check_seeds(2, |seed| {
+        let mut fixture = Fixture::new(6 * seed);
+        (0..20).for_each(|region| fixture.write_blocks(region * 256..region * 256 + 4));
+        fixture.driver.run_for(8 * SECOND);
+        let (peer_content, file) = (fixture.content.clone(), fixture.find_index_file().unwrap());
+        if seed % 2 == 1 {
+            fixture.driver = fixture.driver.restart_randomly();
+            fixture.driver.run_for(SECOND);
+        }
+        assert!(fixture.driver.disk.flip_bit(file, 30, 0));
+        fixture.write_blocks(2..3);
+        assert!(matches!(read_blocks(&mut fixture.driver, 0..4), Err(ReadError::Damaged { .. })));
+
+        for region in 0..20 {
+            let versions = peer_content.read_versions(get_region_blocks(region..region + 1), ALL_STAMPS);
+            let restoration = fixture.driver.store.restore_versions(REPLICA, versions, Some(peer_content.applied.lsn));
+            fixture.driver.resolve_future(restoration).unwrap();
+        }
+        assert!(read_blocks(&mut fixture.driver, 0..4).unwrap() == fixture.content.head.read_blocks(0..4));
+        verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+    });
 }
 
 /// Each of three earlier index files has a replaced frame of group 0, with the only reference to some blocks.

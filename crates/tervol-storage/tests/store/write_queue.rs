@@ -1,5 +1,7 @@
 //! Replicas take turns at the WAL.
 
+use std::time::Duration;
+
 use tervol_protocol::*;
 use tervol_storage::*;
 
@@ -41,6 +43,67 @@ fn unfinished_redirected_write_delays_only_its_own_replica() {
     assert_eq!(list_durable_tickets(&mut driver), [light_ticket]);
     driver.select_fault = |_| Fault::None;
     assert_eq!(list_durable_tickets(&mut driver), delayed_tickets);
+}
+
+/// Returns the longest time that one of `write_count` consecutive writes of 64 KiB to `LIGHT_REPLICA` takes.
+fn measure_max_latency(driver: &mut Driver, write_count: u64) -> Duration {
+    let measure_latency = |lsn| {
+        let start_time = driver.now;
+        let ticket = append_write(driver, LIGHT_REPLICA, lsn, 16);
+        while driver.store.get_durable_ticket() < ticket {
+            // Without any request, the store would stop pacing.
+            drop(driver.store.read_blocks(LIGHT_REPLICA, 0..1));
+            driver.run_step(1.0);
+        }
+        driver.store.apply_through(LIGHT_REPLICA, Lsn(lsn));
+        driver.now - start_time
+    };
+    (1..=write_count).map(measure_latency).max().unwrap()
+}
+
+#[test]
+fn free_the_wal_although_the_merges_of_a_learner_are_paced() {
+    let options = StoreOptions { wal_bytes: 8 << 20, ..StoreOptions::default() };
+    let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
+    let quotas = DiskQuotas::default();
+    quotas.set_known_quotas(&[DiskQuota { direction: None, unit: QuotaUnit::Bytes, rate: 1_000_000 }]);
+    driver.store.share_disk_quotas(quotas);
+    driver.store.set_pacing(true);
+    create_complete_replica(&driver.store, LIGHT_REPLICA);
+    driver.store.create_replica(REPLICA, create_header(0), create_state(), Coverage::default());
+    driver.store.reset_replica(REPLICA, Position { epoch: Epoch(1), lsn: Lsn(1) }, create_state(), Coverage::default());
+    commit_record(&mut driver, &create_write(2, 4096..4097));
+
+    let source = Content::from_records(&[create_write(1, get_region_blocks(0..8))]);
+    let merge_region = |region| {
+        let chunk = source.read_versions(get_region_blocks(region..region + 1), ALL_STAMPS);
+        driver.spawn_future(driver.store.merge_base_chunks(REPLICA, vec![chunk]))
+    };
+    let merges: Vec<_> = (0..8).map(merge_region).collect();
+    let max_latency = measure_max_latency(&mut driver, 300);
+    assert!(max_latency < SECOND, "max_latency={max_latency:?}");
+    driver.wait_until(|_| merges.iter().all(|merge| merge.borrow().is_some()));
+}
+
+#[test]
+fn delay_only_the_replica_whose_trims_exceed_the_map_limits() {
+    let options =
+        StoreOptions { wal_bytes: 32 << 20, tail_change_limit: 64, total_delta_limit: 64, ..StoreOptions::default() };
+    let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
+    create_complete_replica(&driver.store, REPLICA);
+    create_complete_replica(&driver.store, LIGHT_REPLICA);
+    driver.select_fault = |operation| match operation.get_file() {
+        Some(FileName::Table { .. } | FileName::Index { .. }) => Fault::Hang,
+        _ => Fault::None,
+    };
+    commit_record(&mut driver, &create_trim(1, get_region_blocks(0..1024)));
+    list_durable_tickets(&mut driver);
+
+    let delayed_ticket = append_write(&driver, REPLICA, 2, 1);
+    let light_ticket = append_write(&driver, LIGHT_REPLICA, 1, 1);
+    assert_eq!(list_durable_tickets(&mut driver), [light_ticket]);
+    driver.select_fault = |_| Fault::None;
+    driver.wait_for_ticket(delayed_ticket);
 }
 
 #[test]

@@ -293,7 +293,7 @@ fn move_shared_data_off_full_servers(seed: u64) -> Outcome {
 }
 
 /// The base lane reaches the new blocks before the trimmed ones.
-fn keep_reserve_during_catch_up_on_full_disk(seed: u64) -> Outcome {
+fn start_catch_up_on_full_disk(seed: u64) -> Outcome<(Simulation, Client, usize)> {
     let (mut simulation, client, [_, b, _]) = start_small_cluster(seed, 3)?;
     write_range(&mut simulation, client, DATA_BYTES..3 * DATA_BYTES)?;
     simulation.isolate_node(Address::Server(b));
@@ -302,8 +302,22 @@ fn keep_reserve_during_catch_up_on_full_disk(seed: u64) -> Outcome {
     write_range(&mut simulation, client, 0..DATA_BYTES)?;
     limit_free_space(&mut simulation, b, -(DATA_BYTES as i64) * 5 / 16);
     simulation.run_for(OBSERVATION_DURATION)?;
-    let used_bytes = simulation.get_used_bytes(b);
     simulation.heal_network();
+    Ok((simulation, client, b))
+}
+
+/// An expected failure: the base lane sends the missed writes before the trim that would make room for them.
+#[test]
+#[should_panic(expected = "the catch-up waits for space")]
+fn complete_catch_up_whose_result_fits_on_full_disk() {
+    let (mut simulation, _, b) = start_catch_up_on_full_disk(0).unwrap();
+    simulation.run_for(2 * TIMEOUT).unwrap();
+    assert!(simulation.list_members(0).contains(&b), "the catch-up waits for space");
+}
+
+fn keep_reserve_during_catch_up_on_full_disk(seed: u64) -> Outcome {
+    let (mut simulation, client, b) = start_catch_up_on_full_disk(seed)?;
+    let used_bytes = simulation.get_used_bytes(b);
     simulation.run_for(OBSERVATION_DURATION)?;
     let growth_bytes = simulation.get_used_bytes(b).saturating_sub(used_bytes);
     assert!(growth_bytes < DATA_BYTES / 16, "growth_bytes={growth_bytes}");

@@ -11,12 +11,12 @@ use futures::{StreamExt, TryStreamExt};
 use lru::LruCache;
 use roaring::RoaringBitmap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use tervol_protocol::{Digest, DigestScope, Lsn, VolumeState};
+use tervol_protocol::{Digest, DigestScope, Lsn, ReadBack, VolumeState};
 
 use super::{CONCURRENT_STEP_COUNT, RegionSummary, SummaryOptions};
 use crate::error::ReadError;
 use crate::geometry::{Region, get_blocks};
-use crate::map::{GroupIndex, RegionEntry, get_group, get_group_regions};
+use crate::map::{GroupIndex, get_group, get_group_regions};
 use crate::options::StoreOptions;
 use crate::read::view::{CachePolicy, InheritedGroupId, View};
 use crate::replica::ReplicaState;
@@ -42,14 +42,21 @@ pub(crate) struct BarrierState {
 }
 
 impl BarrierState {
-    pub fn capture(state: &ReplicaState, scope: &DigestScope, options: &StoreOptions) -> Option<Self> {
+    pub fn capture(
+        state: &ReplicaState,
+        scope: &DigestScope,
+        read_back: ReadBack,
+        options: &StoreOptions,
+    ) -> Option<Self> {
         let is_large = state.map.get_allocated_regions().len() > options.max_scanned_region_count;
+        // A learner writes most table pages after the digests of their regions.
+        let can_skip_pages = is_large && !matches!(read_back, ReadBack::AllVersions { .. });
         // The stored hashes cover each checksum in its stored form.
         let has_comparable_hashes =
             !state.map.is_converting() && state.metadata.volume_state.checksum_phase.get_last_crc_lsn() == Lsn(0);
         let garbage_regions = match scope {
             DigestScope::Content { .. } | DigestScope::Blocks { .. } => return None,
-            DigestScope::Barrier if is_large && has_comparable_hashes => Some(state.map.list_garbage_regions()),
+            DigestScope::Barrier if can_skip_pages && has_comparable_hashes => Some(state.map.list_garbage_regions()),
             DigestScope::Barrier | DigestScope::TableScan => None,
         };
         Some(Self { volume_state: state.metadata.volume_state.clone(), garbage_regions })
@@ -117,7 +124,7 @@ impl View {
             return self.reader.inherited_hashes.0.borrow_mut().get(&key)?.get(&region).copied();
         }
         let (entry, deltas) = self.own.get_region(region);
-        let is_merged = deltas.is_none() && entry != RegionEntry::LOST && !state.has_garbage(region..region + 1);
+        let is_merged = deltas.is_none() && !entry.is_lost() && !state.has_garbage(region..region + 1);
         (is_merged && self.find_page_hash(state, get_group(region)).is_some()).then_some(0)
     }
 
