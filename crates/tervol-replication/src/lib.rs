@@ -5,6 +5,7 @@
 
 mod context;
 mod counters;
+mod cross_checks;
 mod follower;
 mod hedged_reads;
 mod inspection;

@@ -49,6 +49,13 @@ impl Repair {
         self.blocks.start < blocks.end && blocks.start < self.blocks.end
     }
 
+    /// The first refusal makes a request to all other peers due.
+    fn record_refusal(&mut self, local: &LocalState, source: ServerId) {
+        if !std::mem::replace(&mut self.is_refused, true) {
+            self.due_peers = iter_peers(local).map(|peer| peer.server_id).filter(|id| *id != source).collect();
+        }
+    }
+
     /// Asks one member first, and all peers at each retry. Adds the peers whose budget it waits for to `busy_peers`.
     fn send_due_requests(&mut self, local: &LocalState, context: &mut Context, busy_peers: &mut BTreeSet<ServerId>) {
         let (now, timeouts, volume_id) = (context.server.now, context.server.timeouts, local.header.volume_id);
@@ -275,7 +282,7 @@ impl Repairer {
         match message {
             // Even a learner answers: after the set has shrunk to one member, no one else has an intact copy.
             RepairMessage::Request { blocks, .. } => {
-                let job = Job::ReadVersions { blocks: blocks.clone(), stamps: Lsn(0)..=Lsn(u64::MAX) };
+                let job = Job::ReadVersionsForPeer(blocks.clone());
                 let current_lsn = is_readable.then_some(applied_lsn);
                 let known_lsns =
                     find_watermark_lsn(local, blocks.start / BLOCKS_PER_REGION).map(|lsn| lsn..=applied_lsn);
@@ -287,10 +294,8 @@ impl Repairer {
             RepairMessage::Reply { replica_id, blocks, end_block, .. }
                 if end_block == blocks.start || !local.can_repair_from(replica_id, &blocks) =>
             {
-                for repair in self.repairs.iter_mut().filter(|repair| repair.blocks == blocks && !repair.is_refused) {
-                    repair.is_refused = true;
-                    repair.due_peers =
-                        iter_peers(local).map(|peer| peer.server_id).filter(|id| *id != source).collect();
+                for repair in self.repairs.iter_mut().filter(|repair| repair.blocks == blocks) {
+                    repair.record_refusal(local, source);
                 }
             }
             RepairMessage::Reply { blocks, end_block, current_lsn, known_lsns, versions, .. } => {
@@ -309,7 +314,9 @@ impl Repairer {
                 let is_unchanged =
                     watermark.is_some_and(|lsn| context.io.find_changed_region(region..region + 1, lsn).0.is_none());
                 let current_lsn = if is_unchanged { Some(applied_lsn) } else { current_lsn };
-                repair.is_refused |= current_lsn.is_none();
+                if current_lsn.is_none() {
+                    repair.record_refusal(local, source);
+                }
                 let current_lsn = current_lsn.filter(|lsn| *lsn >= repair.minimum_lsn);
                 if current_lsn.is_none_or(|lsn| lsn > applied_lsn) {
                     start_write(
@@ -335,9 +342,18 @@ impl Repairer {
             context.server.repair_budget.write_count -= 1;
         }
         match (tag, output) {
+            // The requester may lack other versions than this replica. Without LSNs, it takes the reply for incomplete.
+            (JobTag::RepairRead { requester, blocks, .. }, JobOutput::Damaged(_)) => {
+                let job = Job::ReadIntactVersions(blocks.clone());
+                context
+                    .io
+                    .start_job(JobTag::RepairRead { requester, blocks, current_lsn: None, known_lsns: None }, job);
+            }
             (JobTag::RepairRead { requester, blocks, current_lsn, known_lsns }, output) => {
                 let (versions, end_block) = match output {
-                    JobOutput::Versions { versions, end_block } if local.can_repair_from(local.replica_id, &blocks) => {
+                    JobOutput::Versions { versions, end_block }
+                        if !versions.runs.is_empty() && local.can_repair_from(local.replica_id, &blocks) =>
+                    {
                         (versions, end_block)
                     }
                     _ => (BlockVersions::default(), blocks.start),

@@ -7,17 +7,19 @@ use std::ops::Range;
 
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Epoch, Fenced, FollowerMessage, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody, InventoryEntry,
-    NodeId, PrimaryMessage, REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaId, ServerId, SnapshotId,
-    StoredReplica, VolumeConfig, VolumeReport, mutation,
+    BLOCKS_PER_REGION, Epoch, Fenced, FollowerMessage, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody,
+    InventoryEntry, NodeId, PrimaryMessage, REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaId, ServerId,
+    SnapshotId, StoredReplica, VolumeConfig, VolumeReport, mutation,
 };
 
+use crate::cross_checks::CrossChecks;
 use crate::follower::Follower;
 use crate::inspection::Inspection;
 use crate::local_state::LocalState;
 use crate::log::Log;
 use crate::primary::authorization::authorize_stream;
 use crate::primary::{Primary, stream};
+use crate::rebuild::pacing::is_rebuild_urgent;
 use crate::repair::Repairer;
 use crate::snapshot_reads::SnapshotReads;
 use crate::{Context, JobOutput, JobTag, MemoryUsage, ServerState};
@@ -33,6 +35,7 @@ pub struct Replica {
     /// An `Open` that has overtaken the config which elects this replica. A refusal would cost its gateway a retry delay.
     early_open: Option<Box<(GatewayShard, GuestRequest)>>,
     repairer: Repairer,
+    cross_checks: CrossChecks,
     inspection: Option<Inspection>,
     snapshot_reads: SnapshotReads,
     divergence_report_interval: Option<u64>,
@@ -63,6 +66,7 @@ impl Replica {
             role,
             early_open: None,
             repairer: Repairer::default(),
+            cross_checks: CrossChecks::default(),
             inspection: None,
             snapshot_reads: SnapshotReads::default(),
             divergence_report_interval: None,
@@ -280,6 +284,7 @@ impl Replica {
 
     pub fn handle_repair_message(&mut self, context: &mut Context, source: ServerId, message: RepairMessage) {
         let is_readable = self.is_readable();
+        self.cross_checks.handle_message(&self.local, context.server.now, source, &message);
         self.repairer.handle_message(&self.local, context, source, message, is_readable);
     }
 
@@ -369,6 +374,27 @@ impl Replica {
         {
             context.server.counters.disk_read_latency.record_latency(context.server.now - start_time);
         }
+        let result = match output {
+            JobOutput::StampedBlocks { payload, stamps } if !matches!(tag, JobTag::HedgedRead { .. }) => {
+                self.cross_checks.start_check(&self.local, tag, payload, stamps)
+            }
+            output => Some((tag, output)),
+        };
+        if let Some((tag, output)) = result {
+            self.dispatch_job_result(context, tag, output);
+        }
+    }
+
+    fn advance_cross_checks(&mut self, context: &mut Context) {
+        while let Some((tag, output)) = self.cross_checks.poll_result(&self.local, context) {
+            if let (Role::Primary(primary), JobOutput::Damaged(blocks)) = (&mut self.role, &output) {
+                primary.request_comparison(context.server.now, blocks.start / BLOCKS_PER_REGION);
+            }
+            self.dispatch_job_result(context, tag, output);
+        }
+    }
+
+    fn dispatch_job_result(&mut self, context: &mut Context, tag: JobTag, output: JobOutput) {
         match (&mut self.role, tag) {
             (_, tag @ JobTag::SnapshotRead { .. }) => self.snapshot_reads.handle_job_result(context, tag, output),
             (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite { .. } | JobTag::RepairReadBack { .. })) => {
@@ -402,6 +428,11 @@ impl Replica {
         self.repairer.track_overwrites(&self.local);
         if self.repairer.has_pending_repair() {
             self.local.damage_deadline = context.server.now + context.server.timeouts.failure;
+        }
+        self.advance_cross_checks(context);
+        // Its chunks alone would not keep the disk unpaced: they pause while it is paced, and during the proof.
+        if self.local.has_current_session() && is_rebuild_urgent(&self.local.config) {
+            context.server.record_urgent_rebuild();
         }
         let is_waiting = match &mut self.role {
             Role::Primary(primary) => primary.run_due_work(&mut self.local, context),

@@ -130,16 +130,30 @@ impl ReplicaIo for ReplicaEffects<'_> {
     fn start_job(&mut self, tag: JobTag, job: Job) {
         let store = self.effects.store.clone();
         let id = self.key.replica_id;
+        let create_stamped_output = |(payload, stamps)| JobOutput::StampedBlocks { payload, stamps };
+        let create_versions_output = |(versions, end_block)| JobOutput::Versions { versions, end_block };
         match job {
+            Job::ReadBlocks(blocks) if store.is_conversion_in_progress(id) => {
+                self.spawn_job(tag, store.read_stamped_blocks(id, None, blocks), create_stamped_output)
+            }
             Job::ReadBlocks(blocks) => self.spawn_job(tag, store.read_blocks(id, blocks), JobOutput::Blocks),
             Job::ReadAllocation(blocks) => {
                 self.spawn_job(tag, store.read_allocation(id, blocks), JobOutput::Allocation)
             }
             Job::ReadVersions { blocks, stamps } => {
                 let read = store.read_version_prefix(id, blocks, stamps, tervol_protocol::BLOCKS_PER_REGION as usize);
-                self.spawn_job(tag, read, |(versions, end_block)| JobOutput::Versions { versions, end_block })
+                self.spawn_job(tag, read, create_versions_output)
+            }
+            Job::ReadVersionsForPeer(blocks) => {
+                self.spawn_job(tag, store.read_versions_for_peer(id, blocks), create_versions_output)
+            }
+            Job::ReadIntactVersions(blocks) => {
+                self.spawn_job(tag, store.read_intact_versions(id, blocks), create_versions_output)
             }
             Job::ReadSnapshot { snapshot_id, query, blocks } => match (query, Some(snapshot_id)) {
+                (SnapshotQuery::Blocks, target) if store.is_conversion_in_progress(id) => {
+                    self.spawn_job(tag, store.read_stamped_blocks(id, target, blocks), create_stamped_output)
+                }
                 (SnapshotQuery::Blocks, target) => {
                     self.spawn_job(tag, store.read_blocks_at(id, target, blocks), JobOutput::Blocks)
                 }

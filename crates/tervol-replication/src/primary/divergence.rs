@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ControlRequest, HeldRange, HeldRegions, Lane, PrimaryMessage, REPLICA_COUNT, ReplicaId, Timestamp, VerifyOutcome,
+    ControlRequest, HeldRange, HeldRegions, Lane, Lsn, PrimaryMessage, REPLICA_COUNT, ReplicaId, Timestamp,
+    VerifyOutcome,
 };
 
-use super::Peer;
 use super::comparison::{ComparisonScope, MemberComparison};
 use super::comparison_retries::ComparisonRetries;
+use super::{Peer, Primary};
 use crate::local_state::LocalState;
 use crate::rebuild::proof::Prover;
 use crate::{Context, ServerState};
@@ -114,6 +115,9 @@ impl DivergenceMonitor {
             self.retries.insert_scope(now, scope, matches!(purpose, Purpose::Retry(_)));
         }
         match (&*purpose, outcome) {
+            // The data of an unconverted volume may differ in a region that the comparison has not reached.
+            (Purpose::Metadata { .. }, Some(VerifyOutcome::Interrupted))
+                if local.config.members.len() > REPLICA_COUNT && has_crc_digests(local) => {}
             // A member that stays healthy without answering has a stalled disk, which must not prevent its retirement.
             (Purpose::Metadata { start_time }, Some(_)) if are_backups_healthy(context, peers) => {
                 context.server.counters.metadata_comparisons += 1;
@@ -170,8 +174,24 @@ impl DivergenceMonitor {
         }
         let is_busy = is_disk_full || peers.iter().any(|peer| peer.rebuild.is_some());
         let is_due = is_retiring && !self.are_members_compared(local) || now >= self.next_metadata_time && !is_busy;
-        is_due.then_some((ComparisonScope::Metadata { is_table_scanned: false }, Purpose::Metadata { start_time: now }))
+        let scope = match is_retiring && has_crc_digests(local) {
+            true => ComparisonScope::AllData,
+            false => ComparisonScope::Metadata { is_table_scanned: false },
+        };
+        is_due.then_some((scope, Purpose::Metadata { start_time: now }))
     }
+}
+
+impl Primary {
+    /// A read has found that the members differ in `region`. The comparison holds it.
+    pub fn request_comparison(&mut self, now: Timestamp, region: u64) {
+        self.divergence_monitor.retries.insert_scope(now, ComparisonScope::Regions(region..region + 1), false);
+    }
+}
+
+/// Returns whether a barrier covers only the CRC32C of some versions. The digests of `AllData` always cover full checksums.
+fn has_crc_digests(local: &LocalState) -> bool {
+    local.log.get_applied_state().checksum_phase.get_last_crc_lsn() > Lsn(0)
 }
 
 fn are_backups_healthy(context: &Context, peers: &[Peer]) -> bool {

@@ -7,7 +7,7 @@ pub(crate) mod delegation;
 pub(crate) mod learner;
 pub(crate) mod log_lane;
 pub(crate) mod mismatch;
-mod pacing;
+pub(crate) mod pacing;
 pub(crate) mod proof;
 mod receiver;
 mod repair_wait;

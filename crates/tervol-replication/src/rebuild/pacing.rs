@@ -1,6 +1,6 @@
 //! How the base lanes and the log lane of a session share its resources. No promise depends on it.
 
-use tervol_protocol::{BaseLimits, BaseProgress, END_REGION, REGION_BYTES};
+use tervol_protocol::{BaseLimits, BaseProgress, END_REGION, REGION_BYTES, VolumeConfig};
 
 use super::log_lane::Coalescer;
 use crate::Context;
@@ -42,7 +42,7 @@ impl SessionPacer {
         BaseLimits {
             is_overdue: link.acknowledged_bytes + copy.written_bytes > max_bytes,
             is_log_lane_congested: link.is_congested(context.server),
-            is_urgent: local.config.has_rebuild_priority || !can_commit || local.config.members.len() < 2,
+            is_urgent: is_rebuild_urgent(&local.config) || !can_commit,
             is_paused: link.is_copy_paused,
         }
     }
@@ -80,4 +80,9 @@ impl SessionPacer {
         };
         link.send_records(&local.log, context, backlog_window_bytes, |record| self.coalescer.reduce_record(record));
     }
+}
+
+/// Returns whether the operator has given the volume priority, or its guest waits for the rebuild.
+pub(crate) fn is_rebuild_urgent(config: &VolumeConfig) -> bool {
+    config.has_rebuild_priority || config.members.len() < 2
 }

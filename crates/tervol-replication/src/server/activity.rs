@@ -27,8 +27,12 @@ impl Activity {
     pub fn record_chunk(&mut self, now: Timestamp, is_urgent: bool) {
         self.chunk_time = Some(now);
         if is_urgent {
-            self.urgent_chunk_time = Some(now);
+            self.record_urgent_rebuild(now);
         }
+    }
+
+    pub fn record_urgent_rebuild(&mut self, now: Timestamp) {
+        self.urgent_chunk_time = Some(now);
     }
 
     pub fn add_activity(&mut self, other: Self) {

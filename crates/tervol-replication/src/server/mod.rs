@@ -191,6 +191,10 @@ impl ServerState {
         self.settings.is_pacing_enabled && has_guest && !self.activity.has_urgent_rebuild(self.now)
     }
 
+    pub(crate) fn record_urgent_rebuild(&mut self) {
+        self.activity.record_urgent_rebuild(self.now);
+    }
+
     pub(crate) fn record_guest_traffic(&mut self) {
         self.activity.record_guest_traffic(self.now);
     }

@@ -129,18 +129,25 @@ impl View {
         self.load_blocks(&entries, IoClass::Guest).await.verify(self.lineage_id, &entries, get_block)
     }
 
-    pub async fn read_background_blocks(&self, stamps: &StampSet, blocks: Range<u64>) -> Result<Payload, ReadError> {
+    /// Also returns each block and the stamp of its data, which is zero if it has none.
+    pub async fn read_stamped_blocks(
+        &self,
+        stamps: &StampSet,
+        blocks: Range<u64>,
+        class: IoClass,
+    ) -> Result<(Payload, Vec<(u64, Lsn)>), ReadError> {
         let mut entries = Vec::new();
         for region in get_regions(&blocks) {
             let indexes = get_indexes(&intersect_region(&blocks, region));
             // A scan of whole regions needs no page twice, and must not evict those of the guest.
             let policy =
                 if indexes.len() == crate::geometry::REGION_BLOCK_COUNT { CachePolicy::Peek } else { CachePolicy::Use };
-            entries
-                .extend(self.load_region(region, IoClass::Bulk, policy).await.find_visible_versions(stamps, &indexes));
+            entries.extend(self.load_region(region, class, policy).await.find_visible_versions(stamps, &indexes));
         }
-        let loaded_blocks = self.load_blocks(&entries, IoClass::Bulk).await;
-        loaded_blocks.verify(self.lineage_id, &entries, |position| blocks.start + position as u64)
+        let loaded_blocks = self.load_blocks(&entries, class).await;
+        let payload = loaded_blocks.verify(self.lineage_id, &entries, |position| blocks.start + position as u64)?;
+        let data_stamps = entries.iter().map(|entry| if entry.has_data() { entry.stamp } else { Lsn(0) });
+        Ok((payload, blocks.zip(data_stamps).collect()))
     }
 
     /// Flags the blocks in `regions` that have data in `stamps`, or with `base_stamps` those whose versions differ. All
@@ -192,11 +199,13 @@ impl View {
         blocks: Range<u64>,
         stamps: RangeInclusive<Lsn>,
         max_data_block_count: usize,
+        class: IoClass,
     ) -> Result<(BlockVersions, u64), ReadError> {
         let Some(region) = get_regions(&blocks).next() else { return Ok((BlockVersions::default(), blocks.end)) };
         let first_block = get_blocks(region).start;
         let mut indexes = get_indexes(&intersect_region(&blocks, region));
-        let content = self.load_region(region, IoClass::Bulk, CachePolicy::Refresh).await;
+        let policy = if class == IoClass::Guest { CachePolicy::Use } else { CachePolicy::Refresh };
+        let content = self.load_region(region, class, policy).await;
         // A base lane also asks for unchanged regions if their group is not resident. Their damage must not end it.
         let watermark = Lsn(stamps.start().0.saturating_sub(1));
         let (entry, deltas) = self.own.get_region(region);
@@ -251,7 +260,7 @@ impl View {
         let runs = versions.chunk_by(is_same_run).map(create_run).collect();
         versions.retain(BlockEntry::has_data);
         self.detect_fragmentation(region, &versions);
-        let blocks = self.load_scattered_blocks(&versions, IoClass::Bulk).await;
+        let blocks = self.load_scattered_blocks(&versions, class).await;
         let is_large = versions.len() > MAX_BACKGROUND_PAGE_COUNT;
         let lineage_id = self.lineage_id;
         let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(lineage_id, region, &versions);

@@ -3,6 +3,7 @@
 mod blocks;
 mod digest;
 mod file_view;
+mod intact_versions;
 mod view;
 
 use std::rc::Rc;

@@ -6,7 +6,8 @@ use tervol_protocol::{BlockVersions, END_REGION, Lsn, ReplicaId};
 
 use super::Store;
 use crate::error::ReadError;
-use crate::geometry::Region;
+use crate::geometry::{REGION_BLOCK_COUNT, Region};
+use crate::io::IoClass;
 use crate::merge::MergeKind;
 
 impl Store {
@@ -34,7 +35,36 @@ impl Store {
         let view = self.capture_view(id, blocks.clone(), true);
         async move {
             let view = view?;
-            view.check_deletion(view.read_versions(blocks, stamps, max_data_block_count).await)
+            view.check_deletion(view.read_versions(blocks, stamps, max_data_block_count, IoClass::Bulk).await)
+        }
+    }
+
+    /// Like [`Self::read_version_prefix`] for all stamps and one region of data. During a checksum conversion, a peer's guest
+    /// waits for the result, so this is guest I/O and uses the page cache.
+    pub fn read_versions_for_peer(
+        &self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+    ) -> impl Future<Output = Result<(BlockVersions, u64), ReadError>> + use<> {
+        let class = if self.is_conversion_in_progress(id) { IoClass::Guest } else { IoClass::Bulk };
+        let view = self.capture_view(id, blocks.clone(), true);
+        async move {
+            let view = view?;
+            view.check_deletion(view.read_versions(blocks, Lsn(0)..=Lsn(u64::MAX), REGION_BLOCK_COUNT, class).await)
+        }
+    }
+
+    /// Returns those live versions with data that match their checksums, of a prefix of `blocks` with about one region of
+    /// data, and the end of the prefix. `blocks` lie within one region. The result says nothing about any other version.
+    pub fn read_intact_versions(
+        &self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+    ) -> impl Future<Output = Result<(BlockVersions, u64), ReadError>> + use<> {
+        let view = self.capture_view(id, blocks.clone(), true);
+        async move {
+            let view = view?;
+            view.check_deletion(Ok(view.read_intact_versions(blocks).await))
         }
     }
 
@@ -89,7 +119,7 @@ impl Store {
         async move { merge?.await }
     }
 
-    /// Returns the volumes and regions of clones whose repair an unreadable table page waits for. They repeat every 5 s.
+    /// Returns the volumes and regions for whose repair the merge of a lost table page waits. Each attempt repeats them.
     pub fn take_repair_requests(&self) -> impl Iterator<Item = (tervol_protocol::VolumeId, u64)> + use<> {
         let requests = self.engine.context.replicas.repair_requests.take();
         requests.into_iter().map(|(volume_id, region)| (volume_id, region.into()))

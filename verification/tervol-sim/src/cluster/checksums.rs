@@ -3,11 +3,11 @@
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use tervol_protocol::{BLOCK_SIZE, BlockVersions, Lsn, Payload, Record, RecordBody, ReplicaId};
+use tervol_protocol::{BLOCK_SIZE, BlockVersions, Lsn, Message, Payload, Record, RecordBody, RepairMessage, ReplicaId};
 use tervol_storage::Store;
 
 use super::Simulation;
-use crate::{CrashKind, Violation};
+use crate::{Address, CrashKind, Envelope, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_COUNT: usize = 60_000;
@@ -87,6 +87,26 @@ impl Simulation {
         self.config.scrub.conversion_bytes_per_second = conversion_bytes_per_second;
         (0..self.servers.len()).for_each(|server| self.restart_server(server, CrashKind::Process));
         Ok(())
+    }
+
+    /// Reads that start during a conversion send repair requests too, so such a request shows no damage.
+    pub(super) fn may_be_cross_check_request(&self, envelope: &Envelope) -> bool {
+        let (Address::Server(server), Message::Repair(RepairMessage::Request { volume_id, .. })) =
+            (envelope.source, &envelope.message)
+        else {
+            return false;
+        };
+        let (record, store) =
+            (self.get_cluster_state().get_volumes().get(volume_id), self.servers[server].find_store(*volume_id));
+        self.get_server_counters(server).damaged_reads == 0
+            || record.zip(store).is_some_and(|(record, store)| {
+                record.config.iter_locations().any(|location| store.is_conversion_in_progress(location.replica_id))
+            })
+    }
+
+    /// Such an audit would end the run at a block with the wrong data and the right CRC32C, before a guest has read it.
+    pub(crate) fn disable_acknowledgment_audits(&mut self) {
+        self.config.audit_probability = 0.0;
     }
 
     /// Returns false while a store of the server is not open.

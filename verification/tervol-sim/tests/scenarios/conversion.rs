@@ -1,11 +1,15 @@
 //! A volume whose blocks have only a CRC32C, as after a migration.
 
+use tervol_api::{BaseSource, ServerMode};
 use tervol_controller::SnapshotCommandKind;
-use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion};
-use tervol_sim::{Client, CrashKind, Simulation};
+use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion, REGION_BYTES};
+use tervol_sim::{Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, Violation};
 
 use crate::divergence::resolution::resolve_divergence;
-use crate::divergence::{assert_region_held, evict_server, start_without_audits, wait_for_held_regions};
+use crate::divergence::{
+    assert_region_held, evict_server, expect_io_error, start_without_audits, wait_for_held_regions,
+    wait_for_promotion_of_wrong_copy,
+};
 use crate::support::*;
 
 define_tests!(
@@ -14,6 +18,12 @@ define_tests!(
     hold_block_that_was_wrong_before_its_conversion,
     compare_member_that_missed_the_conversion,
     repair_damage_that_the_conversion_finds,
+    refuse_stale_block_before_its_conversion,
+    refuse_stale_block_that_only_the_primary_has_converted,
+    refuse_stale_block_of_snapshot,
+    keep_drained_member_that_differs_before_its_conversion,
+    drain_member_before_its_conversion,
+    read_unconverted_blocks_after_loss_of_requests_to_peers,
 );
 
 /// Returns with all members stopped. Their disks are full, so none converts anything before [`start_conversion`].
@@ -149,4 +159,85 @@ fn repair_damage_that_the_conversion_finds(seed: u64) -> Outcome {
     wait_for_conversion(&mut simulation, 0)?;
     assert!(simulation.get_server_counters(server).repairs > 0);
     simulation.finish().map(drop)
+}
+
+/// No server ever converts. The snapshot "base" has the same blocks as the head, and the primary sends each base image.
+fn start_without_conversion(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let mut config = SimulationConfig { server_count: 4, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    config.scrub.conversion_bytes_per_second = 0;
+    let (mut simulation, client, mut members) = start_cluster_with_source(config, BaseSource::Primary)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
+    simulation.run_for(TIMEOUT / 10)?;
+    members.into_iter().try_for_each(|server| simulation.truncate_checksums(server, 0))?;
+    members.into_iter().for_each(|server| simulation.restart_server(server, CrashKind::Process));
+    simulation.run_for(TIMEOUT / 10)?;
+    members.sort_by_key(|server| simulation.find_primary(0) != Some(*server));
+    Ok((simulation, client, members))
+}
+
+/// With an odd seed, a partial write is the first request.
+fn refuse_stale_block_before_its_conversion(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_without_conversion(seed)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    if seed % 2 == 1 {
+        let write = simulation.submit_write(client, 0..512);
+        expect_io_error(&mut simulation, write)?;
+    }
+    assert_region_held(&mut simulation, client)?;
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    resolve_divergence(&mut simulation, 0, b)?;
+    wait_for_held_regions(&mut simulation, 0, &[])?;
+    simulation.read_block(client, 0).map(drop)
+}
+
+fn refuse_stale_block_that_only_the_primary_has_converted(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_migrated_cluster(seed)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    start_conversion(&mut simulation, &[a, b]);
+    simulation.run_for(TIMEOUT / 6)?;
+    assert_eq!(simulation.count_crc_only_versions(a, 0)?, 0);
+    let read = simulation.submit_read(client, 0..512);
+    expect_io_error(&mut simulation, read)
+}
+
+fn refuse_stale_block_of_snapshot(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, ..]) = start_without_conversion(seed)?;
+    simulation.read_back_snapshots(0)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    let expected = tervol_gateway::IoError::Unreadable.to_string();
+    let outcome = simulation.read_back_snapshots(0);
+    let is_refused =
+        matches!(&outcome, Err(Violation::SnapshotDiffers { difference, .. }) if difference.ends_with(&expected));
+    assert!(is_refused, "outcome={outcome:?}");
+    Ok(())
+}
+
+/// The new member is a copy of the wrong primary, so B has one of the two right copies.
+fn keep_drained_member_that_differs_before_its_conversion(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, _]) = start_without_conversion(seed)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    simulation.request_server_mode(b, ServerMode::Draining);
+    wait_for_promotion_of_wrong_copy(&mut simulation);
+    simulation.run_for(TIMEOUT)?;
+    assert!(simulation.list_members(0).contains(&b));
+    wait_for_held_regions(&mut simulation, 0, &[0])
+}
+
+fn drain_member_before_its_conversion(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_without_conversion(seed)?;
+    simulation.request_server_mode(b, ServerMode::Draining);
+    simulation.wait_until(TIMEOUT, "B has left the set", |simulation| !simulation.list_members(0).contains(&b))?;
+    simulation.read_block(client, 0).map(drop)
+}
+
+/// A read that no peer confirms must wait for longer than a read of damaged blocks, instead of failing.
+fn read_unconverted_blocks_after_loss_of_requests_to_peers(seed: u64) -> Outcome {
+    let (mut simulation, client, _) = start_without_conversion(seed)?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Repair);
+    let read = simulation.submit_read(client, 0..2 * REGION_BYTES);
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(simulation.get_result(read), None);
+    simulation.disable_rule(rule);
+    simulation.wait_for_success(TIMEOUT / 10, read)?;
+    simulation.check_history()
 }

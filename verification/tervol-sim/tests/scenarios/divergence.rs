@@ -48,7 +48,7 @@ pub fn wait_for_held_regions(simulation: &mut Simulation, volume: usize, expecte
 }
 
 /// Returns the checker's violation if the request has returned wrong data.
-fn expect_io_error(simulation: &mut Simulation, request: OperationId) -> Outcome {
+pub fn expect_io_error(simulation: &mut Simulation, request: OperationId) -> Outcome {
     match simulation.wait_until(TIMEOUT, "the request ends", |simulation| simulation.get_result(request).is_some()) {
         Ok(()) | Err(Violation::UnexpectedError { .. }) => simulation.clear_violation(),
         Err(violation) => return Err(violation),
@@ -68,7 +68,7 @@ pub fn assert_region_held(simulation: &mut Simulation, client: Client) -> Outcom
 }
 
 /// A copy of a wrong primary differs from the reference model, which the checker reports at its promotion.
-fn wait_for_promotion_of_wrong_copy(simulation: &mut Simulation) {
+pub fn wait_for_promotion_of_wrong_copy(simulation: &mut Simulation) {
     let outcome = simulation.run_for(2 * TIMEOUT);
     assert!(matches!(outcome, Err(Violation::ReplicaDiffers { occasion: "at its promotion", .. })), "{outcome:?}");
     simulation.clear_violation();

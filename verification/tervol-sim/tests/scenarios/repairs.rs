@@ -18,6 +18,7 @@ define_tests!(
     repair_snapshot_version_of_block_overwritten_meanwhile,
     repair_lost_stamps_before_pending_write,
     repair_replicas_with_interleaved_damage,
+    repair_different_versions_of_one_block_from_each_other,
     repair_more_ranges_than_the_queue_holds,
     scrub_replica_after_its_catch_up,
     back_off_unanswered_repair,
@@ -113,6 +114,21 @@ fn repair_replicas_with_interleaved_damage(seed: u64) -> Outcome {
     for (block, server) in (0..).zip(servers) {
         corrupt_blocks(&mut simulation, server, &[block, block + 3])?;
     }
+    finish_after_scrub(simulation)
+}
+
+/// C is down. A cannot read the head's version of block 0, and B cannot read the snapshot's.
+fn repair_different_versions_of_one_block_from_each_other(seed: u64) -> Outcome {
+    let config = SimulationConfig { audit_probability: 0.0, ..configure_one_scrub(seed, TIMEOUT / 2) };
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "first")?;
+    corrupt_blocks(&mut simulation, b, &[0])?;
+    simulation.write_block(client, 0)?;
+    corrupt_blocks(&mut simulation, a, &[0])?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.write_bytes(client, 0..512)?;
+    simulation.read_block(client, 0)?;
+    simulation.start_server(c);
     finish_after_scrub(simulation)
 }
 

@@ -45,7 +45,8 @@ impl View {
         }
         while !blocks.is_empty() {
             let view = Self::capture(&self.reader, self.own.get_replica(), blocks.clone(), true);
-            (_, blocks.start) = view.read_versions(blocks.clone(), stamps.clone(), REGION_BLOCK_COUNT).await?;
+            (_, blocks.start) =
+                view.read_versions(blocks.clone(), stamps.clone(), REGION_BLOCK_COUNT, IoClass::Bulk).await?;
         }
         Ok(())
     }

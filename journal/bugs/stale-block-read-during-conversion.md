@@ -1,0 +1,31 @@
+# A stale block was read, and could replace the right copies, during the checksum conversion
+
+**Found by** two model testers, who put the previous version of a block that ends in its own CRC32C into a stopped server's file before an upgrade.
+
+**Symptom.** The volume was `healthy`, and a read returned the previous version. A write of 512 bytes merged with it, and overwrote both right copies. Two drains did the same: each new
+member copied the primary, and the comparison before the retirement passed. `volume verify` then reported identical replicas. The manual had called the wrong read a limit.
+
+**Cause.** An unconverted version has only its CRC32C, and the conversion computes the full checksum from whatever the disk returns. Only the comparison at the end of the conversion, up to two
+days later, looked at the other members' data.
+
+**Fix.** Until that comparison, each read of such a version asks the other members for theirs (`cross_checks.rs`). It needs one confirmation and no contradiction, and a contradiction starts the
+comparison that holds the region. One place covers guest reads, partial writes and snapshot reads. The requests are repair requests, because release 0.3.0 answers those too, and their replies
+carry stamps, so a concurrent write is no contradiction. A retirement now compares all data by full checksums while barriers cover CRC32Cs.
+
+**Rejected.**
+
+| Option | Reason |
+|---|---|
+| Check only blocks whose CRC32C is the residue 0x48674BC7 | An ext4 superblock is a quarter of its block, so that block has a constant CRC32C, but another one |
+| Check only versions that the reader has not converted | The reader may have converted the wrong data already |
+| Compare a region through the log before its first read | A read of 4 KiB would wait for 3 MiB of background reads |
+
+**Mistake.** The simulator's checker took every repair request for damage, and reported five of 100 migrated seeds. It now ignores the requests of a conversion.
+
+**Cost.** During the conversion, a read of old data takes a round trip to both other members and a read on each, and is not hedged. It waits while no other member responds, which also applies to
+snapshots on a sole member. A move of an unconverted volume reads all four members once more.
+
+**Remains.** A rebuild compares its learner only with the primary. If it copies a wrong primary, and the last right member is then lost or silent, the two wrong copies confirm each other.
+
+**Tests.** In the simulator, `refuse_stale_block_before_its_conversion`, `refuse_stale_block_that_only_the_primary_has_converted`, `refuse_stale_block_of_snapshot` and
+`keep_drained_member_that_differs_before_its_conversion`. The migrated seeds inject misdirected writes before the conversion again.
