@@ -4,6 +4,7 @@
 //! version of the catalog does not need is therefore never needed again, unless a later backup has created it. So the
 //! deletion needs no lock, and may be paused for any time.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -44,6 +45,8 @@ pub struct PruneSummary {
     pub damage: Option<anyhow::Error>,
 }
 
+type Predicate<'a> = dyn FnMut(&Backup) -> Result<bool> + 'a;
+
 impl PruneRequest {
     /// Returns the backups that `policy` applies to.
     fn select_backups<'a>(&self, catalog: &'a Catalog) -> Result<Vec<&'a Backup>> {
@@ -66,10 +69,30 @@ impl PruneRequest {
         Ok(backups)
     }
 
-    fn remove_backups(&self, catalog: &mut Catalog) -> Result<PruneSummary> {
-        let counted_backups = self.select_backups(catalog)?.into_iter();
-        let expired_ids =
-            self.policy.list_expired(counted_backups.filter(|backup| !self.backup_names.contains(&backup.name)));
+    /// A backup for which `is_restorable` returns false neither expires nor displaces another one. That is called only for
+    /// the backups that are kept in place of expired ones.
+    fn list_expired_ids(&self, catalog: &Catalog, is_restorable: &mut Predicate) -> Result<BTreeSet<BackupId>> {
+        let mut backups = self.select_backups(catalog)?;
+        backups.retain(|backup| backup.is_complete && !self.backup_names.contains(&backup.name));
+        loop {
+            let expired_ids = self.policy.list_expired(backups.iter().copied());
+            let (expired, kept): (Vec<&Backup>, _) =
+                backups.iter().partition(|backup| expired_ids.contains(&backup.id));
+            let pruned_series = BTreeSet::from_iter(expired.into_iter().map(Backup::build_series));
+            let backup_count = backups.len();
+            for backup in kept.into_iter().filter(|backup| pruned_series.contains(&backup.build_series())) {
+                if !is_restorable(backup)? {
+                    backups.retain(|other| other.id != backup.id);
+                }
+            }
+            if backups.len() == backup_count {
+                return Ok(expired_ids);
+            }
+        }
+    }
+
+    fn remove_backups(&self, catalog: &mut Catalog, is_restorable: &mut Predicate) -> Result<PruneSummary> {
+        let expired_ids = self.list_expired_ids(catalog, is_restorable)?;
         for name in &self.backup_names {
             let backup = catalog.find_backup(name)?;
             ensure!(
@@ -94,12 +117,20 @@ impl PruneRequest {
 
 impl Repository {
     pub fn prune_backups(&self, request: &PruneRequest, bar: &ProgressBar) -> Result<PruneSummary> {
+        let mut results = BTreeMap::new();
+        let mut is_restorable = |backup: &Backup| match results.entry(backup.id) {
+            Entry::Occupied(entry) => Ok(*entry.get()),
+            Entry::Vacant(entry) => Ok(*entry.insert(self.has_all_objects(backup)?)),
+        };
+        // This also fills `results`, which keeps the update of the catalog short.
+        let plan = request.remove_backups(&mut self.load_catalog()?, &mut is_restorable)?;
         if request.is_dry_run {
-            return request.remove_backups(&mut self.load_catalog()?);
+            return Ok(plan);
         }
         self.release_reserve_during(|| {
-            let (summary, catalog) =
-                self.update_catalog(|catalog| Ok((request.remove_backups(catalog)?, catalog.clone())))?;
+            let (summary, catalog) = self.update_catalog(|catalog| {
+                Ok((request.remove_backups(catalog, &mut is_restorable)?, catalog.clone()))
+            })?;
             let (deleted_bytes, damage) = self.delete_garbage(&catalog, bar).with_context(|| {
                 format!(
                     "backups={:?} were removed, but some of their objects remain: prune again",

@@ -124,10 +124,7 @@ impl Upload<'_> {
         let Self { repository, prefix, .. } = self;
         let root: Root = repository.read_metadata(&prefix.format_root_name(self.backup_id))?;
         let checked_indexes = self.checked_indexes.lock().expect("no worker panicked");
-        let check_window = |entry: &WindowEntry, check| {
-            let index = repository.read_metadata(&prefix.format_index_name(entry.window, entry.creator_id))?;
-            repository.check_packs(prefix, entry.window, &index, check)?.into_values().next().map_or(Ok(()), Err)
-        };
+        let check_window = |entry, check| repository.check_window(prefix, entry, check);
         let (checked_entries, other_entries): (Vec<_>, Vec<_>) =
             root.windows.iter().partition(|entry| checked_indexes.contains(&(entry.window, entry.creator_id)));
         // One window at a time, because each download has its own workers.

@@ -3,9 +3,16 @@
 use super::*;
 
 impl Fixture {
-    /// Adds a complete entry without objects, for a volume `db`.
+    /// Adds a complete backup of an empty volume `db`.
     fn add_entry(&self, name: &str, [cluster_id, volume_id]: [u64; 2], snapshot_index: usize) -> Result<Backup> {
-        self.repository.finish_backup(&self.start_entry(name, [cluster_id, volume_id], snapshot_index)?, &[0])
+        self.finish_entry(&self.start_entry(name, [cluster_id, volume_id], snapshot_index)?)
+    }
+
+    fn finish_entry(&self, backup: &Backup) -> Result<Backup> {
+        let source = Source { content: &Content::new(), base: None, before_read: &|| Ok(()) };
+        let options = UploadOptions { is_resumed: false, check: self.check };
+        self.repository.upload_volume(backup.id, &backup.volumes[0], &source, options, &ProgressBar::hidden())?;
+        self.repository.finish_backup(backup, &[0])
     }
 
     /// Later snapshots get earlier times, as after a correction of the leader's clock.
@@ -29,7 +36,7 @@ fn order_overlapping_backups_by_their_snapshots() -> Result<()> {
     let fixture = Fixture::create()?;
     let newer = fixture.start_entry("newer", [1, 1], 2)?;
     fixture.add_entry("older", [1, 1], 1)?;
-    fixture.repository.finish_backup(&newer, &[0])?;
+    fixture.finish_entry(&newer)?;
     assert_eq!(fixture.list_expired_names(PruneRequest::default())?, ["older"]);
     assert_eq!(fixture.start_entry("next", [1, 1], 3)?.volumes[0].base.as_ref().unwrap().backup_id, newer.id);
     Ok(())
@@ -56,5 +63,21 @@ fn count_neither_a_later_volume_of_the_same_name_nor_a_removed_backup() -> Resul
     assert_eq!(fixture.list_expired_names(PruneRequest::default())?, ["first"]);
     let request = PruneRequest { backup_names: vec!["second".into()], ..Default::default() };
     assert_eq!(fixture.list_expired_names(request)?, ["second"]);
+    Ok(())
+}
+
+#[test]
+fn count_no_backup_with_a_missing_object() -> Result<()> {
+    for extension in ["root", "index", "pack"] {
+        let fixture = Fixture::create()?;
+        let backups = (0..3).map(|index| fixture.create_backup(&build_content(index..index + 1)));
+        let backups = backups.collect::<Result<Vec<_>>>()?;
+        let is_lost = |path: &PathBuf| {
+            path.extension().unwrap() == extension && path.to_string_lossy().contains(&backups[2].id.to_string())
+        };
+        fixture.list_data_files().into_iter().filter(is_lost).try_for_each(fs::remove_file)?;
+        assert_eq!(fixture.prune_backups(1, &[])?.removed_names, [backups[0].name.clone()]);
+        fixture.check_restore(&backups[1], &Target::default())?;
+    }
     Ok(())
 }
