@@ -26,8 +26,10 @@ pub(crate) struct Assignments {
     max_removed_id: ReplicaId,
     /// New clones whose origin the local replica has yet to apply.
     waiting_clones: BTreeMap<VolumeId, VolumeConfig>,
-    /// Configs up to this revision are ignored: that of the newest full list or removal. `None` before the first list.
+    /// That of the newest full list or removal. No config up to it creates a replica. `None` before the first list.
     revision: Option<Revision>,
+    /// That of the newest full list. No config up to it changes a running replica.
+    list_revision: Revision,
     /// The highest revision of which the disk or a controller has given evidence.
     max_revision: Revision,
     /// The newest one that this shard has acted on. It is durable before any effect of that action.
@@ -61,6 +63,7 @@ impl Assignments {
             max_removed_id: ReplicaId(0),
             waiting_clones: BTreeMap::new(),
             revision: None,
+            list_revision: Revision(0),
             max_revision,
             position,
             awaited_revision: None,
@@ -220,11 +223,13 @@ impl Assignments {
         configs.into_iter().for_each(|config| self.install_config(set, config));
         // A replica with a later ID is unknown to this controller state, so its data is not ours to delete.
         self.delete_recovered(set, ReplicaId(revision.0));
-        self.revision = Some(revision);
+        (self.revision, self.list_revision) = (Some(revision), revision);
     }
 
     pub fn apply_config(&mut self, set: &mut ReplicaSet, config: VolumeConfig) {
-        if self.is_received() && Some(config.revision) > self.revision {
+        // The removal of another replica may have overtaken `config`.
+        let bound = if set.replicas.contains_key(&config.volume_id) { Some(self.list_revision) } else { self.revision };
+        if self.is_received() && Some(config.revision) > bound {
             self.store_position(set, config.get_timeline_position());
             self.install_config(set, config);
             self.delete_recovered(set, self.max_removed_id);

@@ -17,6 +17,7 @@ define_tests!(
     create_clones_while_copies_of_the_image_fail,
     flatten_clone_across_a_power_loss,
     release_overwritten_image,
+    apply_config_that_another_deletion_has_overtaken,
 );
 
 const IMAGE_BYTES: u64 = 64 * BLOCK_BYTES;
@@ -204,5 +205,41 @@ fn release_overwritten_image(seed: u64) -> Outcome {
     simulation.wait_until(TIMEOUT, "the last image is released", |simulation| {
         get_sharing(simulation, 2) == Sharing::NoImage
     })?;
+    simulation.finish().map(drop)
+}
+
+/// The purge of a source changes the configs of its clones in the same command. No full list may be needed for those.
+fn apply_config_that_another_deletion_has_overtaken(seed: u64) -> Outcome {
+    use tervol_protocol::{ControlCommand, Message};
+    let server_shards = vec![tervol_protocol::ShardOptions { count: 1, min_replica_count: 0 }];
+    let config = SimulationConfig { server_count: 3, server_shards, volume_count: 2, ..SimulationConfig::new(seed) };
+    let (mut simulation, _, _) = start_cluster(config)?;
+    let mut hold_commands = |is_held: fn(&ControlCommand) -> bool| {
+        simulation.add_rule(
+            RuleAction::Hold,
+            move |envelope| matches!(&envelope.message, Message::ControlCommand(command) if is_held(command)),
+        )
+    };
+    let list_rule = hold_commands(|command| matches!(command, ControlCommand::Assignments { .. }));
+    let config_rule = hold_commands(|command| matches!(command, ControlCommand::Volume(_)));
+    let request = simulation.build_snapshot_request(0, Kind::Create, "first");
+    assert!(simulation.submit_admin_request(request));
+    simulation.wait_for_held_message(config_rule)?;
+    simulation.retire_guest(1);
+    let (name, query) = (
+        simulation.get_volume_config(1).name.to_string(),
+        tervol_api::DeleteVolumeQuery { is_purged: true, ..Default::default() },
+    );
+    let volume_id = simulation.get_volume_config(1).volume_id;
+    assert!(simulation.submit_admin_request(AdminRequest::DeleteVolume { name, query }));
+    simulation.wait_until(TIMEOUT, "volume 1 is purged", |simulation| {
+        !simulation.get_cluster_state().get_volumes().contains_key(&volume_id)
+    })?;
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.release_messages(config_rule);
+    simulation.wait_until(10 * SETTLE_DURATION, "the snapshot exists", |simulation| {
+        !simulation.list_snapshots(0).is_empty()
+    })?;
+    simulation.release_messages(list_rule);
     simulation.finish().map(drop)
 }
