@@ -26,8 +26,8 @@ in the controller would cover that. It is simpler for a primary to answer "yes" 
 ## All or none
 
 The snapshots stay out of the registries, and therefore out of every listing and export, until one Raft command adds all of them. Three things abort an attempt: a broken barrier, a member whose operation
-is replaced (by a deletion or a forced recovery), and a leader's timeout of 2 s. Without the last, one unavailable volume would block the snapshots of the other 15.
-There is no backoff: the next attempt waits for the deletions, which are as slow as whatever broke the barrier.
+is replaced (by a deletion or a forced recovery), and a leader's timeout of 5 s. Without the last, one unavailable volume would block the snapshots of the other 15.
+The next attempt waits for the deletions, and has a [longer barrier](bugs/busy-group-never-got-a-snapshot.md).
 
 A group is only a field of its snapshots, with an index. Nothing needs cleaning up when its last snapshot or volume is deleted.
 

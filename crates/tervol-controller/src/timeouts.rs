@@ -153,7 +153,7 @@ impl Timeouts {
             balancing_handover: failure_timeout * 10,
             admin_operation: failure_timeout * 20,
             client_release: failure_timeout / 2,
-            snapshot_group: period * 2,
+            snapshot_group: period * 5,
             admin_retry_interval: period / 4,
             witness_interval: period / 10,
             report_poll_interval: period / 10,

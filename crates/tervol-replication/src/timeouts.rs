@@ -28,7 +28,7 @@ pub struct Timeouts {
     pub membership_change: Duration,
     /// How long a handover may hold back the guest's writes.
     pub handover_pause: Duration,
-    /// How long a group snapshot may hold them back.
+    /// How long the first attempt of a group snapshot may hold them back.
     pub snapshot_barrier: Duration,
     pub full_disk_report_delay: Duration,
     /// How long writes wait for the controller to move the primary off a full disk.

@@ -1,5 +1,7 @@
 //! Turns the config's snapshot operation into log records, and reports it once they are saved.
 
+use std::time::Duration;
+
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     AttachmentGeneration, ControlRequest, Lsn, RecordBody, Revision, SavedSnapshot, Snapshot, SnapshotAction,
@@ -19,6 +21,32 @@ pub(super) struct SequencedOperation {
     barrier_lsn: Option<Lsn>,
     /// Set while writes are held back. The timeout protects only the guest: the controller learns that it has passed.
     barrier_deadline: Option<Timestamp>,
+    barrier_backoff: BarrierBackoff,
+}
+
+/// Doubles the timeout after each barrier that was not released. Under load, every attempt would otherwise meet the same
+/// backlog of the slowest member's writes, and fail.
+#[derive(Clone, Copy, Default)]
+struct BarrierBackoff {
+    doubling_count: u32,
+    last_failure_time: Timestamp,
+}
+
+impl BarrierBackoff {
+    const MAX_DOUBLING_COUNT: u32 = 3;
+    /// In first timeouts. A later barrier belongs to another request.
+    const RESET_FACTOR: u32 = 40;
+
+    fn record_failure(&mut self, now: Timestamp) {
+        *self = Self { doubling_count: Self::MAX_DOUBLING_COUNT.min(self.doubling_count + 1), last_failure_time: now };
+    }
+
+    fn compute_deadline(&mut self, now: Timestamp, first_timeout: Duration) -> Timestamp {
+        if now >= self.last_failure_time + first_timeout * Self::RESET_FACTOR {
+            self.doubling_count = 0;
+        }
+        now + first_timeout * (1 << self.doubling_count)
+    }
 }
 
 /// Deletes the image of a clone whose config no longer keeps one.
@@ -47,6 +75,7 @@ impl Primary {
             && sequenced.barrier_deadline.take_if(|deadline| *deadline <= context.server.now).is_some()
         {
             sequenced.barrier_lsn = None;
+            sequenced.barrier_backoff.record_failure(context.server.now);
         }
         let Some(operation) = local.config.snapshot_operation else { return };
         let Some(sequenced) = self.snapshot_operation.as_mut().filter(|sequenced| sequenced.id == operation.id) else {
@@ -97,17 +126,32 @@ impl Primary {
             local.log.sequence_record(context, local.header.sealed_epoch, body);
         }
         let last_lsn = local.log.get_last_lsn();
+        let now = context.server.now;
+        let mut barrier_backoff =
+            self.snapshot_operation.as_ref().map(|previous| previous.barrier_backoff).unwrap_or_default();
         let (barrier_lsn, barrier_deadline) = match (operation.action, &self.snapshot_operation) {
             (SnapshotAction::CreateWithBarrier(_), _) => {
-                (Some(last_lsn), Some(context.server.now + context.server.timeouts.snapshot_barrier))
+                (Some(last_lsn), Some(barrier_backoff.compute_deadline(now, context.server.timeouts.snapshot_barrier)))
             }
             // A snapshot has the ID of the operation that creates it.
             (SnapshotAction::ReleaseBarrier(id), Some(creation)) if creation.id.0 == id.0 => {
                 (creation.barrier_lsn, None)
             }
-            _ => (None, None),
+            (_, previous) => {
+                // The barrier of another member has failed first.
+                if previous.as_ref().is_some_and(|previous| previous.barrier_deadline.is_some()) {
+                    barrier_backoff.record_failure(now);
+                }
+                (None, None)
+            }
         };
-        self.snapshot_operation =
-            Some(SequencedOperation { id: operation.id, last_lsn, is_reported: false, barrier_lsn, barrier_deadline });
+        self.snapshot_operation = Some(SequencedOperation {
+            id: operation.id,
+            last_lsn,
+            is_reported: false,
+            barrier_lsn,
+            barrier_deadline,
+            barrier_backoff,
+        });
     }
 }

@@ -10,6 +10,7 @@ define_tests!(
     hold_write_until_all_snapshots_exist,
     repeat_group_after_barrier_timeout,
     repeat_group_after_failover,
+    lengthen_barrier_until_it_covers_a_slow_member,
     resume_writes_without_controllers,
     release_other_volumes_if_one_does_not_answer,
     abort_group_when_a_volume_is_deleted,
@@ -81,6 +82,30 @@ pub fn repeat_group_after_barrier_timeout(seed: u64) -> Outcome {
     simulation.finish()?;
     assert_eq!(count_aborts(&simulation), 1);
     Ok(())
+}
+
+/// Every snapshot of volume 1 is reported after 0.9 s, as behind a backlog of writes.
+fn lengthen_barrier_until_it_covers_a_slow_member(seed: u64) -> Outcome {
+    let (mut simulation, _) = start_two_guests(seed)?;
+    let volume_id = simulation.get_volume_config(1).volume_id;
+    let request = simulation.build_group_creation("group", [0, 1]);
+    assert!(simulation.submit_admin_request(request));
+    while count_snapshots(&simulation) == [0, 0] {
+        assert!(count_aborts(&simulation) <= 3, "the barrier stays too short");
+        let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+            let Message::ControlRequest(request) = &envelope.message else { return false };
+            matches!(&**request, tervol_protocol::ControlRequest::SnapshotReport(report) if report.volume_id == volume_id)
+        });
+        simulation.wait_for_held_message(rule)?;
+        simulation.run_for(3 * SETTLE_DURATION)?;
+        let operation = simulation.get_volume_config(1).snapshot_operation;
+        simulation.release_messages(rule);
+        simulation.wait_until(TIMEOUT, "the report is applied", |simulation| {
+            simulation.get_volume_config(1).snapshot_operation != operation
+        })?;
+    }
+    assert_eq!(count_snapshots(&simulation), [1, 1]);
+    simulation.finish().map(drop)
 }
 
 /// The new primary of volume 0 repeats the operation after the dependent writes, and its own barrier stays intact.
