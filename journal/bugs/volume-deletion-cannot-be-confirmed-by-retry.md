@@ -8,6 +8,7 @@
 
 **Fix.** The client finds the ID among the retained volumes. A deletion that states such an ID reports an unknown volume only once the replicas enforce that.
 
-**Limit.** A purged volume leaves no record. Waiting for all servers instead would turn every mistyped name into a timeout while any two servers are down.
+**Purges.** A purged volume left no record, so its retry reported an unknown volume at once. From cluster version 7, the state keeps the servers of the last 1,024 purged
+volumes that had snapshots, and the retry waits for those. Waiting for all servers instead would turn every mistyped name into a timeout while any two servers are down.
 
-**Test.** `confirm_volume_deletion_on_retry_after_servers_return`.
+**Tests.** `confirm_volume_deletion_on_retry_after_servers_return`, `report_a_purged_volume_as_unknown_only_once_its_servers_enforce_that`.

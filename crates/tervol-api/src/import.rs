@@ -12,6 +12,9 @@ pub struct VolumeIdentity {
     pub volume_id: VolumeId,
     pub attachment_generation: Option<AttachmentGeneration>,
     pub size_bytes: u64,
+    /// The cluster's current revision, for the parameter `revision` of snapshot requests. `null` below cluster version 7.
+    #[serde(default)]
+    pub revision: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
@@ -51,6 +54,15 @@ pub struct FinishImportRequest {
     pub attachment_generation: AttachmentGeneration,
     #[n(1)]
     pub snapshot: Option<ImportedSnapshot>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinishedImport {
+    pub volume: String,
+    pub import_token: u64,
+    /// The attachment of all of the import's writes. It must still be the volume's.
+    pub attachment_generation: AttachmentGeneration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, Encode, Decode)]

@@ -64,6 +64,8 @@ pub struct RollbackQuery {
     /// Whether to discard the current content at once, so that the rollback cannot be undone.
     #[serde(default)]
     pub is_purged: bool,
+    /// That of a volume's `/identity` before the first attempt. A retry then affects no later volume or snapshot, and repeats no rollback.
+    pub revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

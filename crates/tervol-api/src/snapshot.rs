@@ -51,6 +51,17 @@ pub struct TokenQuery {
     pub idempotency_token: Option<u64>,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct DeleteSnapshotQuery {
+    /// Treats a volume with another ID as unknown, so that a retry cannot change a later volume of the same name.
+    pub volume_id: Option<u64>,
+    /// A request that repeats the token of one that succeeded has no effect, and succeeds too.
+    pub idempotency_token: Option<u64>,
+    /// That of a volume's `/identity` before the first attempt. A retry then affects no later volume or snapshot, and repeats no rollback.
+    pub revision: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CloneRequest {

@@ -64,3 +64,12 @@ pub struct CloneGroupRequest {
     /// Maps each volume of the group to the name of its clone.
     pub names: BTreeMap<String, String>,
 }
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct GroupRetryQuery {
+    /// A request that repeats the token of one that succeeded has no effect, and succeeds too.
+    pub idempotency_token: Option<u64>,
+    /// That of a volume's `/identity` before the first attempt. A retry then affects no later volume or snapshot, and repeats no rollback.
+    pub revision: Option<u64>,
+}

@@ -14,8 +14,8 @@ pub use controller::{AuthorityReport, ControllerCore, ControllerOptions};
 pub use leader::{AdminReply, AdminRequest, GroupRequest, StatusReader};
 pub use state::{
     Applied, AttachCommand, BalanceScope, CloneCommand, ClusterState, Command, ElectionCause, ElectionKind,
-    GroupMembership, ImportCommand, ImportStep, MemberCommand, MoveCause, PurgeCause, RecoveryCommand, Retention,
-    ServerLoad, ServerRecord, SlowDelay, SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry,
-    VolumeChange, VolumeRecord, VolumeUpdate,
+    GroupMembership, ImportCommand, ImportCompletion, ImportStep, MemberCommand, MoveCause, PurgeCause,
+    RecoveryCommand, Retention, ServerLoad, ServerRecord, SlowDelay, SnapshotCommand, SnapshotCommandKind,
+    SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
 };
 pub(crate) use timeouts::Timeouts;

@@ -3,7 +3,7 @@
 use reqwest::Method;
 
 use super::{ApiClient, ClientError, format_volume_path};
-use crate::{AbortImportQuery, FinishImportRequest, IdentityQuery, StartImportRequest, VolumeIdentity};
+use crate::{AbortImportQuery, FinishImportRequest, FinishedImport, IdentityQuery, StartImportRequest, VolumeIdentity};
 
 impl ApiClient {
     /// With `import_token`, fails unless that import holds the volume.
@@ -34,6 +34,11 @@ impl ApiClient {
     ) -> Result<(), ClientError> {
         let path = format_volume_path(name, &format!("/imports/{import_token}/completion"))?;
         self.send_request(Method::POST, &path, |request| request.json(body)).await
+    }
+
+    /// Completes all volumes or none. Needs cluster version 7.
+    pub async fn finish_imports(&self, imports: &[FinishedImport]) -> Result<(), ClientError> {
+        self.send_request(Method::POST, "imports/completion", |request| request.json(imports)).await
     }
 
     pub async fn abort_import(

@@ -6,8 +6,8 @@ use reqwest::Method;
 
 use super::{ApiClient, ClientError};
 use crate::{
-    CloneGroupRequest, GroupRollbackRequest, MAX_GROUP_PAGE_SIZE, SnapshotGroupQuery, SnapshotGroupRequest,
-    SnapshotGroupStatus,
+    CloneGroupRequest, GroupRetryQuery, GroupRollbackRequest, MAX_GROUP_PAGE_SIZE, SnapshotGroupQuery,
+    SnapshotGroupRequest, SnapshotGroupStatus,
 };
 
 impl ApiClient {
@@ -34,7 +34,18 @@ impl ApiClient {
         volumes: &[String],
     ) -> Result<SnapshotGroupStatus, ClientError> {
         let body = SnapshotGroupRequest { name: name.into(), volumes: volumes.into() };
-        self.send_with_token(Method::POST, "snapshot-groups", |request| request.json(&body)).await
+        let query =
+            self.build_retry_query(volumes.first().filter(|_| volumes.len() <= crate::MAX_GROUP_VOLUME_COUNT)).await?;
+        self.send_request(Method::POST, "snapshot-groups", |request| request.query(&query).json(&body)).await
+    }
+
+    /// Without `volume`, the controllers refuse the request anyway.
+    async fn build_retry_query(&self, volume: Option<&String>) -> Result<GroupRetryQuery, ClientError> {
+        let revision = match volume {
+            Some(volume) => self.get_volume_identity(volume, None).await?.revision,
+            None => None,
+        };
+        Ok(GroupRetryQuery { idempotency_token: Some(rand::random()), revision })
     }
 
     pub async fn delete_snapshot_group(&self, group_id: u64) -> Result<(), ClientError> {
@@ -44,7 +55,15 @@ impl ApiClient {
     /// With `is_purged`, it cannot be undone.
     pub async fn roll_back_snapshot_group(&self, group_id: u64, is_purged: bool) -> Result<(), ClientError> {
         let path = format!("snapshot-groups/{group_id}/rollbacks");
-        self.send_with_token(Method::POST, &path, |request| request.json(&GroupRollbackRequest { is_purged })).await
+        let query = SnapshotGroupQuery { volume: None, after: group_id.saturating_sub(1) };
+        let page: Vec<SnapshotGroupStatus> =
+            self.send_request(Method::GET, "snapshot-groups", |request| request.query(&query)).await?;
+        let member = page.iter().find(|group| group.group_id == group_id).and_then(|group| group.members.first());
+        let query = self.build_retry_query(member.map(|member| &member.volume)).await?;
+        self.send_request(Method::POST, &path, |request| {
+            request.query(&query).json(&GroupRollbackRequest { is_purged })
+        })
+        .await
     }
 
     /// `names` maps each volume of the group to the name of its clone. Returns when all clones have a primary.

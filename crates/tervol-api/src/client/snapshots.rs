@@ -1,11 +1,12 @@
 //! Snapshots, rollback and clones. Each change carries a random token, so that a retry never repeats it.
 
 use reqwest::Method;
-use serde::de::DeserializeOwned;
 
 use super::{ApiClient, ClientError, format_volume_path};
 use crate::validate_snapshot_name;
-use crate::{CloneRequest, SnapshotRequest, SnapshotStatus, TokenQuery, VolumeStatus};
+use crate::{
+    CloneRequest, DeleteSnapshotQuery, RollbackQuery, SnapshotRequest, SnapshotStatus, VolumeIdentity, VolumeStatus,
+};
 
 impl ApiClient {
     /// Returns all snapshots of the volume, oldest first.
@@ -15,20 +16,26 @@ impl ApiClient {
 
     /// Returns when the snapshot is durable on two replicas.
     pub async fn create_snapshot(&self, volume: &str, name: &str) -> Result<SnapshotStatus, ClientError> {
-        self.post_snapshot_request(volume, "/snapshots", name).await
+        let body = build_snapshot_request(&self.get_volume_identity(volume, None).await?, name);
+        self.send_request(Method::POST, &format_volume_path(volume, "/snapshots")?, |request| request.json(&body)).await
     }
 
     pub async fn delete_snapshot(&self, volume: &str, name: &str) -> Result<(), ClientError> {
         validate_snapshot_name(name)?;
         let path = format_volume_path(volume, &format!("/snapshots/{name}"))?;
-        let volume_id = Some(self.get_volume(volume).await?.volume_id.0);
-        let query = TokenQuery { volume_id, idempotency_token: Some(rand::random()) };
+        let VolumeIdentity { volume_id, revision, .. } = self.get_volume_identity(volume, None).await?;
+        let query =
+            DeleteSnapshotQuery { volume_id: Some(volume_id.0), idempotency_token: Some(rand::random()), revision };
         self.send_request(Method::DELETE, &path, |request| request.query(&query)).await
     }
 
     /// With `is_purged`, it cannot be undone.
     pub async fn roll_back_volume(&self, volume: &str, snapshot: &str, is_purged: bool) -> Result<(), ClientError> {
-        self.post_snapshot_request(volume, &format!("/rollbacks?is_purged={is_purged}"), snapshot).await
+        let identity = self.get_volume_identity(volume, None).await?;
+        let (body, query) =
+            (build_snapshot_request(&identity, snapshot), RollbackQuery { is_purged, revision: identity.revision });
+        let path = format_volume_path(volume, "/rollbacks")?;
+        self.send_request(Method::POST, &path, |request| request.query(&query).json(&body)).await
     }
 
     /// Returns when the volume called `name` has a primary.
@@ -37,16 +44,9 @@ impl ApiClient {
             CloneRequest { name: name.into(), snapshot: snapshot.into(), idempotency_token: Some(rand::random()) };
         self.send_request(Method::POST, &format_volume_path(source, "/clones")?, |request| request.json(&body)).await
     }
+}
 
-    async fn post_snapshot_request<T: DeserializeOwned>(
-        &self,
-        volume: &str,
-        suffix: &str,
-        name: &str,
-    ) -> Result<T, ClientError> {
-        let volume_id = Some(self.get_volume(volume).await?.volume_id.0);
-        let body =
-            SnapshotRequest { name: name.into(), content_id: None, volume_id, idempotency_token: Some(rand::random()) };
-        self.send_request(Method::POST, &format_volume_path(volume, suffix)?, |request| request.json(&body)).await
-    }
+fn build_snapshot_request(identity: &VolumeIdentity, name: &str) -> SnapshotRequest {
+    let volume_id = Some(identity.volume_id.0);
+    SnapshotRequest { name: name.into(), content_id: None, volume_id, idempotency_token: Some(rand::random()) }
 }

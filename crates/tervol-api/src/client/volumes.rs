@@ -68,23 +68,25 @@ impl ApiClient {
 
     /// Refused if the volume has snapshots, unless `with_snapshots` is set. With `is_purged`, it cannot be undone.
     ///
-    /// Repeating a reversible deletion `with_snapshots` succeeds once the replicas enforce it.
+    /// Repeating a reversible deletion `with_snapshots` succeeds once the replicas enforce it. Repeating a purge reports an
+    /// unknown volume only then.
     pub async fn delete_volume(&self, name: &str, with_snapshots: bool, is_purged: bool) -> Result<(), ClientError> {
-        let volume_id = match self.get_volume(name).await {
-            Err(error @ ClientError::Api(ApiError::UnknownVolume { .. })) if with_snapshots && !is_purged => {
+        let lookup = match self.get_volume(name).await {
+            Err(error @ ClientError::Api(ApiError::UnknownVolume { .. })) if with_snapshots => {
                 let mut items = self.list_retained_items(Some(name)).await?.into_iter();
-                items.rfind(|item| item.snapshot.is_none()).ok_or(error)?.volume_id
+                items.rfind(|item| item.snapshot.is_none() && !is_purged).map(|item| item.volume_id).ok_or(error)
             }
-            result => result?.volume_id,
+            result => Ok(result?.volume_id),
         };
-        let volume_id = Some(volume_id.0);
+        // With the ID 0, the request deletes nothing, and only waits for the enforcement.
+        let volume_id = Some(lookup.as_ref().map_or(0, |volume_id| volume_id.0));
         let query = DeleteVolumeQuery { with_snapshots, is_purged, volume_id, ..DeleteVolumeQuery::default() };
         match self
             .send_with_token(Method::DELETE, &format_volume_path(name, "")?, |request| request.query(&query))
             .await
         {
             // An attempt whose response was lost has deleted it.
-            Err(ClientError::Api(ApiError::UnknownVolume { .. })) => Ok(()),
+            Err(ClientError::Api(ApiError::UnknownVolume { .. })) => lookup.map(drop),
             result => result,
         }
     }

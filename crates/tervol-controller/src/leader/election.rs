@@ -9,6 +9,7 @@ use tervol_protocol::{AttachmentGeneration, Epoch, Position, ReplicaId, SealRepo
 
 use super::failover::FailoverPolicy;
 use super::servers::{Reservation, Resource};
+use super::snapshots::{is_group_clone, replace_clone};
 use super::view::VolumeView;
 use crate::state::compute_seal_quorum;
 use crate::{Command, ElectionCause};
@@ -58,7 +59,15 @@ impl Election {
             && view.record.validate_deletion(false).is_ok()
             && view.has_passed(*self.pending_clone_since.get_or_insert(view.now) + view.timeouts.pending_clone)
         {
-            return Some((Command::AbandonClone { volume_id: view.config.volume_id }, Vec::new()));
+            // Only its request would place an abandoned clone again, and without that, its group would stay partial.
+            if !is_group_clone(view.state, view.record) {
+                return Some((Command::AbandonClone { volume_id: view.config.volume_id }, Vec::new()));
+            }
+            let pending_since = self.pending_clone_since.replace(view.now).expect("it was inserted above");
+            if let Some(proposal) = replace_clone(view, pending_since) {
+                return Some(proposal);
+            }
+            view.has_passed(view.now + view.timeouts.pending_clone);
         }
         self.reports.retain(|_, report| view.state.is_report_valid(view.record, report));
         if let Some(report) = self.reports.values().find(|report| is_behind_proof(view, report)) {

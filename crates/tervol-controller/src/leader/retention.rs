@@ -232,8 +232,7 @@ impl StatusReader<'_> {
             volume: get_volume_name(item).to_owned(),
             volume_id: item.record.config.volume_id,
             snapshot: item.snapshot.map(|snapshot| snapshot.name.clone()),
-            is_last_rollback: item
-                .snapshot
+            is_last_rollback: (item.snapshot.filter(|_| !item.record.has_pending_rollback()))
                 .is_some_and(|snapshot| Some(snapshot.id) == item.record.registry.undo_snapshot_id),
             retained_bytes: self.count_retained_bytes(item),
             unix_milliseconds: item.retention.unix_milliseconds,

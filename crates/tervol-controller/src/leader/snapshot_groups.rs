@@ -6,14 +6,17 @@ use tervol_protocol::{ClusterVersion, Timestamp};
 
 use super::admin::Step;
 use super::context::LeaderContext;
+use super::placement::is_overcommitted;
 use super::snapshots::{CloneGoal, SnapshotGoal, describe_snapshot, place_clone};
 use super::view::ClusterView;
 use super::{AdminReply, StatusReader};
-use crate::state::{MemberCommand, SnapshotCommand, SnapshotCommandKind, validate_name};
+use crate::state::{
+    CloneCommand, ImportCompletion, ImportProgress, MemberCommand, SnapshotCommand, SnapshotCommandKind, validate_name,
+};
 use crate::{ClusterState, Command, SnapshotRecord, VolumeRecord};
 use tervol_api::{
-    ApiError, EXACT_INTEGER_LIMIT, GroupMemberStatus, MAX_GROUP_PAGE_SIZE, MAX_GROUP_VOLUME_COUNT, SnapshotGroupQuery,
-    SnapshotGroupStatus,
+    ApiError, EXACT_INTEGER_LIMIT, FinishedImport, GroupMemberStatus, MAX_GROUP_PAGE_SIZE, MAX_GROUP_VOLUME_COUNT,
+    SnapshotGroupQuery, SnapshotGroupStatus,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +39,8 @@ pub enum GroupRequest {
         group_id: u64,
         names: BTreeMap<String, String>,
     },
+    /// Completes the volumes of a restored backup.
+    FinishImports(Vec<FinishedImport>),
 }
 
 pub(super) enum GroupGoal {
@@ -43,6 +48,8 @@ pub(super) enum GroupGoal {
     Snapshots(Vec<(String, SnapshotGoal)>),
     /// By the name of the clone.
     Clones { goals: Vec<(String, CloneGoal)>, token: u64 },
+    /// By volume name.
+    Imports(Vec<(String, ImportCompletion)>),
 }
 
 fn validate_volume_names<'a>(names: impl ExactSizeIterator<Item = &'a String>) -> Result<(), ApiError> {
@@ -101,6 +108,24 @@ impl GroupGoal {
                 });
                 Ok((Self::Snapshots(goals.collect::<Result<_, _>>()?), name))
             }
+            GroupRequest::FinishImports(imports) => {
+                state.require_version(ClusterVersion::CORRECTED_TRANSITIONS, "completions of several imports")?;
+                validate_volume_names(imports.iter().map(|import| &import.volume))?;
+                let completions =
+                    imports.into_iter().map(|FinishedImport { volume, import_token, attachment_generation }| {
+                        let record =
+                            state.find_volume(&volume).ok_or(ApiError::UnknownVolume { name: volume.clone() })?;
+                        Ok((
+                            volume,
+                            ImportCompletion {
+                                volume_id: record.config.volume_id,
+                                import_token,
+                                attachment_generation,
+                            },
+                        ))
+                    });
+                Ok((Self::Imports(completions.collect::<Result<_, _>>()?), String::new()))
+            }
             GroupRequest::Delete { group_id } => {
                 build_change(state.list_group_members(group_id), SnapshotCommandKind::Delete)
             }
@@ -128,6 +153,7 @@ impl GroupGoal {
                 let volumes: Vec<_> = goals.iter().map(|(volume, _)| volume).collect();
                 format!("the operation on snapshot group {name:?}, which needs all of {volumes:?} to be available")
             }
+            Self::Imports(_) => "the completion of the imports".into(),
             Self::Clones { .. } => format!("the first primaries of the clones of snapshot group {name:?}"),
         }
     }
@@ -137,11 +163,44 @@ impl GroupGoal {
         match self {
             Self::Snapshots(goals) => choose_snapshot_step(cluster, goals),
             Self::Clones { goals, token } => choose_clone_step(cluster, goals, *token),
+            Self::Imports(completions) => choose_completion_step(cluster.state, completions),
         }
     }
 }
 
+fn choose_completion_step(state: &ClusterState, completions: &[(String, ImportCompletion)]) -> Result<Step, ApiError> {
+    let check_import = |(name, completion): &(String, ImportCompletion)| {
+        let record =
+            state.find_live_volume(completion.volume_id).ok_or(ApiError::UnknownVolume { name: name.clone() })?;
+        state.check_import_command(record, &completion.build_command())
+    };
+    let progress = completions.iter().map(check_import).collect::<Result<Vec<_>, _>>()?;
+    Ok(if progress.contains(&ImportProgress::Waiting) {
+        Step::Wait
+    } else if progress.contains(&ImportProgress::Ready) {
+        Step::Propose(
+            Command::FinishImports(completions.iter().map(|(_, completion)| *completion).collect()),
+            Vec::new(),
+        )
+    } else {
+        Step::Finish(AdminReply::Done)
+    })
+}
+
 fn choose_snapshot_step(cluster: ClusterView, goals: &[(String, SnapshotGoal)]) -> Result<Step, ApiError> {
+    // All members record a creation in one command, so a volume without the token has replaced one, or has forgotten it.
+    let is_completed = |(_, goal): &(_, SnapshotGoal)| {
+        cluster
+            .state
+            .find_live_volume(goal.volume_id)
+            .is_some_and(|record| record.registry.has_completed(goal.command.token))
+    };
+    if let Some((_, goal)) = goals.iter().find(|member| is_completed(member))
+        && goal.command.kind == SnapshotCommandKind::Create
+        && !goals.iter().all(is_completed)
+    {
+        return Err(ApiError::ResultDeleted { name: goal.command.snapshot_name.clone() });
+    }
     let (mut members, mut is_waiting, mut group) = (Vec::new(), false, None);
     for (volume, goal) in goals {
         match goal.choose_step(cluster.now, cluster.state, volume)? {
@@ -185,8 +244,30 @@ fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token:
     } else if commands.is_empty() {
         Step::Finish(AdminReply::Done)
     } else {
+        validate_provisioning(cluster, &commands)?;
         Step::Propose(Command::CloneGroup(commands), reservations)
     })
+}
+
+/// The placement of each clone has counted only its own size.
+fn validate_provisioning(cluster: ClusterView, commands: &[CloneCommand]) -> Result<(), ApiError> {
+    let mut added_bytes = BTreeMap::new();
+    for CloneCommand { name, origin, servers, .. } in commands {
+        let snapshots = &cluster.state.get_volumes()[&origin.volume_id].registry.snapshots;
+        let snapshot =
+            snapshots.iter().find(|snapshot| snapshot.id == origin.snapshot_id).expect("the clone is placed");
+        for &server_id in servers {
+            let total_bytes = added_bytes.entry(server_id).or_insert(0);
+            *total_bytes += snapshot.size_bytes;
+            if is_overcommitted(cluster.state, cluster.servers, server_id, *total_bytes) {
+                let server = cluster.state.get_server_name(server_id);
+                let reason =
+                    format!("with the group's other clones, server {server:?} would exceed max_provisioned_percent");
+                return Err(ApiError::PlacementImpossible { name: name.clone(), reason });
+            }
+        }
+    }
+    Ok(())
 }
 
 fn describe_group(cluster: ClusterView, group_id: u64) -> Option<SnapshotGroupStatus> {

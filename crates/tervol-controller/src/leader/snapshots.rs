@@ -11,7 +11,7 @@ use super::images::Image;
 use super::ledger::Demand;
 use super::outbox::Outbox;
 use super::placement::{PlacementRequest, Rejection, Rejections, check_server, mix_bits};
-use super::servers::Resource;
+use super::servers::{Reservation, Resource};
 use super::spreading::{count_pending_replicas, is_spreading_awaited};
 use super::view::{ClusterView, VolumeView};
 use crate::state::{CloneCommand, SnapshotCommand, SnapshotCommandKind, SnapshotRecord};
@@ -25,6 +25,8 @@ pub(super) struct SnapshotGoal {
     detach_deadline: Timestamp,
     /// The snapshot that had the name at the time of the request. A later one is neither deleted nor restored.
     snapshot_id: Option<SnapshotId>,
+    /// Whether that snapshot had the content before the last rollback. The request must not undo any other one.
+    is_undo: bool,
 }
 
 impl SnapshotGoal {
@@ -34,11 +36,14 @@ impl SnapshotGoal {
         }
         let snapshot_id = record.registry.find_snapshot(&command.snapshot_name).map(|snapshot| snapshot.id);
         let detach_deadline = cluster.now + cluster.timeouts.client_release;
-        Self { volume_id: record.config.volume_id, command, detach_deadline, snapshot_id }
+        let is_undo = command.kind != SnapshotCommandKind::Delete
+            && snapshot_id.is_some()
+            && snapshot_id == record.registry.undo_snapshot_id;
+        Self { volume_id: record.config.volume_id, command, detach_deadline, snapshot_id, is_undo }
     }
 
     pub fn choose_step(&self, now: Timestamp, state: &ClusterState, name: &str) -> Result<Step, ApiError> {
-        let Self { volume_id, ref command, detach_deadline, snapshot_id } = *self;
+        let Self { volume_id, ref command, detach_deadline, snapshot_id, is_undo } = *self;
         let record = state.find_live_volume(volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
         if record.registry.has_completed(command.token) {
             return Ok(Step::Finish(match command.kind {
@@ -57,6 +62,13 @@ impl SnapshotGoal {
                     && snapshot_id.is_some_and(|id| id != snapshot.id)
                 {
                     return Err(ApiError::UnknownSnapshot { volume: name.into(), name: snapshot.name.clone() });
+                }
+                if is_undo && record.registry.undo_snapshot_id != snapshot_id {
+                    let reason = format!(
+                        "another rollback of volume {name:?} has ended, so snapshot {:?} no longer precedes the last one",
+                        command.snapshot_name
+                    );
+                    return Err(ApiError::MalformedRequest { reason });
                 }
                 let previous_operation_id = record.registry.last_operation_id;
                 let command = command.clone();
@@ -241,6 +253,39 @@ pub(super) fn place_clone(cluster: ClusterView, goal: &CloneGoal, name: &str, to
         sharing: Sharing::Image,
     };
     Ok(Step::Propose(Command::CloneVolume(command), reservations))
+}
+
+/// Returns whether `record` was created together with other clones of a snapshot group.
+pub(super) fn is_group_clone(state: &ClusterState, record: &VolumeRecord) -> bool {
+    let is_sibling = |other: &VolumeRecord| {
+        other.creation_token == record.creation_token && other.config.volume_id != record.config.volume_id
+    };
+    find_origin_snapshot(state, record).is_some_and(|(_, snapshot)| snapshot.group.is_some())
+        && state.get_volumes().values().any(is_sibling)
+}
+
+fn find_origin_snapshot<'a>(
+    state: &'a ClusterState,
+    record: &VolumeRecord,
+) -> Option<(&'a VolumeRecord, &'a SnapshotRecord)> {
+    let origin = record.config.origin?;
+    let source = state.find_live_volume(origin.volume_id)?;
+    Some((source, source.registry.snapshots.iter().find(|snapshot| snapshot.id == origin.snapshot_id)?))
+}
+
+/// Returns the command that places the pending clone of `view` again, if that is possible now.
+pub(super) fn replace_clone(view: &VolumeView, request_time: Timestamp) -> Option<(Command, Vec<Reservation>)> {
+    let (source, snapshot) =
+        find_origin_snapshot(view.state, view.record).filter(|_| view.state.has_corrected_transitions())?;
+    let cluster = ClusterView { now: view.now, timeouts: &view.timeouts, state: view.state, servers: view.servers };
+    let goal =
+        CloneGoal { request_time, ..CloneGoal::new(cluster, source.config.name.to_string(), snapshot.name.clone()) };
+    match place_clone(cluster, &goal, &view.config.name, view.record.creation_token) {
+        Ok(Step::Propose(Command::CloneVolume(clone), reservations)) => {
+            Some((Command::ReplaceClone { volume_id: view.config.volume_id, clone }, reservations))
+        }
+        _ => None,
+    }
 }
 
 /// Also makes the volume's servers accept the gateway's reads. To a gateway without a grant, no volume exists.

@@ -182,6 +182,12 @@ impl Transaction<'_> {
         self.publish_volume(record)
     }
 
+    /// The source's snapshot exists, because the pending clone has kept it.
+    pub(super) fn replace_clone(&mut self, volume_id: VolumeId, command: &CloneCommand) -> Option<()> {
+        self.abandon_clone(volume_id)?;
+        self.clone_volume(&CloneCommand { revision: self.state.revision, ..command.clone() })
+    }
+
     /// Nothing was ever attached to a pending clone, so its request can start again on other servers.
     pub(super) fn abandon_clone(&mut self, volume_id: VolumeId) -> Option<()> {
         self.state.volumes.get(&volume_id)?.find_pending_origin()?;

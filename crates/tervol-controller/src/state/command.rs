@@ -223,6 +223,17 @@ pub enum Command {
     /// Creates all clones or none.
     #[n(72)]
     CloneGroup(#[n(0)] Vec<super::CloneCommand>),
+    /// Like `AbandonClone`, but creates `clone` in its place. Needs cluster version 7.
+    #[n(120)]
+    ReplaceClone {
+        #[n(0)]
+        volume_id: VolumeId,
+        #[n(1)]
+        clone: super::CloneCommand,
+    },
+    /// Completes all imports or none. Needs cluster version 7.
+    #[n(121)]
+    FinishImports(#[n(0)] Vec<super::ImportCompletion>),
     /// Deletes a clone unless it has had a primary.
     #[n(25)]
     AbandonClone {

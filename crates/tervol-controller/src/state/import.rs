@@ -5,7 +5,7 @@
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{AttachmentGeneration, MAX_SNAPSHOT_COUNT};
+use tervol_protocol::{AttachmentGeneration, MAX_SNAPSHOT_COUNT, VolumeId};
 
 use super::{
     ClusterState, SnapshotCommand, SnapshotCommandKind, Transaction, VolumeRecord, validate_snapshot_name,
@@ -29,6 +29,24 @@ pub enum ImportStep {
     Finish(#[n(0)] FinishImportRequest),
     #[n(2)]
     Abort(#[n(0)] AbortImportQuery),
+}
+
+/// One volume's part of [`super::Command::FinishImports`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct ImportCompletion {
+    #[n(0)]
+    pub volume_id: VolumeId,
+    #[n(1)]
+    pub import_token: u64,
+    #[n(2)]
+    pub attachment_generation: AttachmentGeneration,
+}
+
+impl ImportCompletion {
+    pub(crate) fn build_command(&self) -> ImportCommand {
+        let request = FinishImportRequest { attachment_generation: self.attachment_generation, snapshot: None };
+        ImportCommand { import_token: self.import_token, step: ImportStep::Finish(request) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -210,6 +228,19 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    pub(super) fn finish_imports(&mut self, completions: &[ImportCompletion]) -> Option<()> {
+        let can_finish = |completion: &ImportCompletion| {
+            let record = self.state.find_live_volume(completion.volume_id);
+            let progress = record.map(|record| self.state.check_import_command(record, &completion.build_command()));
+            matches!(progress, Some(Ok(ImportProgress::Ready | ImportProgress::Done)))
+        };
+        completions.iter().all(can_finish).then_some(())?;
+        for completion in completions {
+            self.execute_import_command(self.copy_volume(completion.volume_id)?, &completion.build_command());
+        }
+        Some(())
+    }
+
     pub(super) fn execute_import_command(&mut self, mut record: VolumeRecord, command: &ImportCommand) -> Option<()> {
         (self.state.check_import_command(&record, command) == Ok(ImportProgress::Ready)).then_some(())?;
         let snapshot_command = command.build_snapshot_command(self.state, &record).ok()?;

@@ -11,6 +11,7 @@ mod event_log;
 mod fence;
 mod idempotency;
 mod import;
+mod late_retry;
 mod membership;
 mod migration;
 mod reconstruction;
@@ -51,7 +52,7 @@ pub use self::clone::CloneCommand;
 pub use self::command::{BalanceScope, Command, ElectionCause, ElectionKind, MoveCause};
 pub(crate) use self::election::compute_seal_quorum;
 pub(crate) use self::import::ImportProgress;
-pub use self::import::{ImportCommand, ImportStep};
+pub use self::import::{ImportCommand, ImportCompletion, ImportStep};
 pub(crate) use self::membership::is_proposal_resolved;
 pub(crate) use self::migration::convert_legacy_state;
 pub use self::reconstruction::RecoveryCommand;
@@ -157,6 +158,8 @@ impl ClusterState {
         if transaction.state.revision == revision && transaction.state.event_log.get_next_sequence() != sequence {
             transaction.allocate_id();
         }
+        // A deletion carries the last revision, and a server that has it creates no replica from an earlier config.
+        transaction.applied.changes.sort_by_key(|change| !transaction.state.volumes.contains_key(&change.volume_id));
         transaction.applied
     }
 

@@ -26,6 +26,20 @@ pub(super) struct RetentionState {
     pub deleted_creations: VecDeque<(String, u64)>,
     #[n(4)]
     pub name_fences: super::fence::NameFences,
+    /// The last ones that had snapshots, newest first. Empty below cluster version 7.
+    #[cbor(n(5), default, skip_if = "VecDeque::is_empty")]
+    pub purged_volumes: VecDeque<PurgedVolume>,
+}
+
+/// Lets the retry of a deletion wait for the servers that may still serve the volume's snapshots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub(crate) struct PurgedVolume {
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub volume_id: VolumeId,
+    #[n(2)]
+    pub server_ids: Vec<tervol_protocol::ServerId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

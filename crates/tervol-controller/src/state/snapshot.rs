@@ -44,6 +44,8 @@ pub struct SnapshotRegistry {
     /// Whether no attachment was granted since an import has made the volume incomplete.
     #[n(6)]
     pub(super) is_unwritten_by_import: bool,
+    #[cbor(n(7), default, skip_if = "tervol_protocol::encoding::is_default")]
+    pub(super) rollbacks: super::late_retry::RollbackHistory,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -117,7 +119,7 @@ impl SnapshotRegistry {
     }
 
     pub fn has_completed(&self, token: u64) -> bool {
-        self.completed_tokens.contains(&token)
+        self.completed_tokens.contains(&token) || self.rollbacks.has_token(token)
     }
 
     pub(super) fn record_completion(&mut self, token: u64) {
@@ -441,6 +443,9 @@ impl Transaction<'_> {
         }
         if let Some((kind, command)) = event_kind.zip(command) {
             registry.record_completion(command.token);
+            if kind == EventKind::RolledBack && self.state.has_corrected_transitions() {
+                registry.rollbacks.record_rollback(command.token, Revision(self.allocate_id()));
+            }
             self.log_event(kind, Some(&record.config.name), None, format!("snapshot={}", command.snapshot_name));
         }
         self.publish_volume(record);

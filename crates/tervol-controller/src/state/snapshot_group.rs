@@ -3,6 +3,9 @@
 //! Each primary first logs its snapshot and holds back later writes. When all have reported that, each releases its
 //! barrier and reports whether it was still intact. If all were, no volume has logged a write between its own snapshot and
 //! the last one, and the snapshots enter their registries in one command. Otherwise all of them are deleted.
+//!
+//! A reversible rollback of a group is pending in the same way until all of its hidden snapshots exist, because the replicas
+//! can refuse one. Only then is any volume rolled back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +38,12 @@ struct PendingMember {
     /// Whether the operation in the volume's config is reported.
     #[n(3)]
     is_reported: bool,
+}
+
+impl PendingMember {
+    fn is_rollback(&self) -> bool {
+        self.command.kind != SnapshotCommandKind::Create
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -78,8 +87,10 @@ impl SnapshotGroups {
 }
 
 impl ClusterState {
+    /// Omits rollbacks, which hold back no writes, and so have no timeout.
     pub(crate) fn iter_pending_group_ids(&self) -> impl Iterator<Item = u64> {
-        self.snapshot_groups.pending.keys().copied()
+        let groups = self.snapshot_groups.pending.iter();
+        groups.filter(|(_, members)| !members.values().any(PendingMember::is_rollback)).map(|(group_id, _)| *group_id)
     }
 
     /// Returns whether the volume's operation is reported, and stays in its config only for the rest of its group.
@@ -113,15 +124,25 @@ impl Transaction<'_> {
             self.state.can_start_snapshot_operation(member.volume_id, member.previous_operation_id, &member.command)
         };
         members.iter().all(can_start).then_some(())?;
+        let is_prepared_rollback = self.state.has_corrected_transitions()
+            && members.iter().any(|member| member.command.kind == SnapshotCommandKind::ReversibleRollback);
         let mut creations = BTreeMap::new();
         for MemberCommand { volume_id, previous_operation_id, command } in members.iter().cloned() {
-            if command.kind != SnapshotCommandKind::Create {
+            if command.kind != SnapshotCommandKind::Create && !is_prepared_rollback {
                 self.start_snapshot_operation(volume_id, previous_operation_id, &command);
                 continue;
             }
             let id = self.allocate_global_id();
             let snapshot_id = SnapshotId(id);
-            self.publish_operation(volume_id, id, SnapshotAction::CreateWithBarrier(snapshot_id));
+            let action = match command.kind {
+                SnapshotCommandKind::Create => SnapshotAction::CreateWithBarrier(snapshot_id),
+                SnapshotCommandKind::ReversibleRollback => SnapshotAction::Create(snapshot_id),
+                _ => SnapshotAction::Synchronize,
+            };
+            if is_prepared_rollback {
+                self.state.volumes.get_mut(&volume_id)?.registry.pending = Some(command.clone());
+            }
+            self.publish_operation(volume_id, id, action);
             let member = PendingMember { snapshot_id, command, creation_report: None, is_reported: false };
             creations.insert(volume_id, member);
         }
@@ -141,18 +162,22 @@ impl Transaction<'_> {
     pub(super) fn record_group_report(&mut self, group_id: u64, report: &SnapshotReport) -> Option<()> {
         let members = self.state.snapshot_groups.pending.get_mut(&group_id)?;
         let member = members.get_mut(&report.volume_id).filter(|member| !member.is_reported)?;
-        if report.snapshots.iter().all(|saved| saved.id != member.snapshot_id) {
+        let has_snapshot = report.snapshots.iter().any(|saved| saved.id == member.snapshot_id);
+        if !has_snapshot && member.command.kind != SnapshotCommandKind::Rollback {
             self.state.volumes.get_mut(&report.volume_id)?.registry.refused_token = Some(member.command.token);
             return self.abort_group(group_id, report.volume_id, "the replicas refused the snapshot");
         }
-        if !report.is_barrier_intact && !mutation::is_enabled(Mutation::AcceptBrokenBarrier) {
+        if !member.is_rollback() && !report.is_barrier_intact && !mutation::is_enabled(Mutation::AcceptBrokenBarrier) {
             return self.abort_group(group_id, report.volume_id, "the barrier timed out, or the primary changed");
         }
         member.is_reported = true;
-        let is_release = member.creation_report.is_some();
+        let (is_rollback, is_release) = (member.is_rollback(), member.creation_report.is_some());
         member.creation_report.get_or_insert_with(|| report.clone());
         if members.values().any(|member| !member.is_reported) {
             return Some(());
+        }
+        if is_rollback {
+            return self.commit_rollback(group_id);
         }
         if is_release {
             return self.commit_group(group_id);
@@ -177,6 +202,21 @@ impl Transaction<'_> {
         Some(())
     }
 
+    fn commit_rollback(&mut self, group_id: u64) -> Option<()> {
+        for (volume_id, member) in self.state.snapshot_groups.pending.remove(&group_id)? {
+            let record = self.copy_volume(volume_id).expect("the deletion of a member aborts its group");
+            let report = member.creation_report.expect("all members have reported");
+            if member.command.kind == SnapshotCommandKind::ReversibleRollback {
+                self.register_snapshots(record, SnapshotAction::Create(member.snapshot_id), &report, None);
+            } else {
+                let target = record.get_snapshot(&member.command.snapshot_name).expect("no other operation has run");
+                let id = self.allocate_id();
+                self.publish_operation(volume_id, id, SnapshotAction::Rollback(target.id));
+            }
+        }
+        Some(())
+    }
+
     pub(super) fn abort_late_group(&mut self, group_id: u64) -> Option<()> {
         let mut members = self.state.snapshot_groups.pending.get(&group_id)?.iter();
         let (&volume_id, _) = members.find(|(_, member)| !member.is_reported)?;
@@ -187,9 +227,13 @@ impl Transaction<'_> {
     pub(super) fn abort_interrupted_groups(&mut self) {
         for index in 0..self.applied.changes.len() {
             let volume_id = self.applied.changes[index].volume_id;
-            if let Some(group_id) = self.state.snapshot_groups.find_pending_id(volume_id)
-                && self.state.find_live_volume(volume_id).and_then(VolumeRecord::find_barrier_snapshot).is_none()
-            {
+            let Some(group_id) = self.state.snapshot_groups.find_pending_id(volume_id) else { continue };
+            let is_rollback = self.state.snapshot_groups.pending[&group_id][&volume_id].is_rollback();
+            let is_running = |record: &VolumeRecord| match is_rollback {
+                true => record.has_pending_rollback(),
+                false => record.find_barrier_snapshot().is_some(),
+            };
+            if !self.state.find_live_volume(volume_id).is_some_and(is_running) {
                 self.abort_group(group_id, volume_id, "a volume was deleted or recovered by force");
             }
         }
@@ -201,6 +245,9 @@ impl Transaction<'_> {
         let detail = format!("snapshot={}: {cause}", members[&failed_id].command.snapshot_name);
         self.log_event(EventKind::SnapshotGroupAborted, volume.as_deref(), None, detail);
         for (volume_id, member) in members {
+            if let Some(record) = self.state.volumes.get_mut(&volume_id).filter(|_| member.is_rollback()) {
+                record.registry.pending = None;
+            }
             let id = self.allocate_id();
             self.publish_operation(volume_id, id, SnapshotAction::Delete(member.snapshot_id));
         }

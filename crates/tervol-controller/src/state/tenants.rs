@@ -16,8 +16,9 @@ fn adds_snapshot(command: &SnapshotCommand) -> bool {
 
 impl VolumeRecord {
     /// Includes a pending resize and a pending snapshot.
-    fn compute_usage(&self) -> TenantUsage {
-        let has_pending_snapshot = self.registry.pending.as_ref().is_some_and(adds_snapshot);
+    fn compute_usage(&self, state: &ClusterState) -> TenantUsage {
+        let has_pending_snapshot = self.registry.pending.as_ref().is_some_and(adds_snapshot)
+            || state.has_corrected_transitions() && self.find_barrier_snapshot().is_some();
         TenantUsage {
             provisioned_bytes: self.config.get_target_size_bytes(),
             volume_count: 1,
@@ -53,12 +54,12 @@ impl ClusterState {
         let mut tenants = BTreeMap::new();
         for (name, &quota) in self.tenants.iter().filter(|(other, _)| name.is_none_or(|name| name == *other)) {
             let mut usage = TenantUsage::default();
-            self.iter_tenant_volumes(name).for_each(|record| usage += record.compute_usage());
+            self.iter_tenant_volumes(name).for_each(|record| usage += record.compute_usage(self));
             tenants.insert(Some(name.as_str()), TenantStatus { name: name.clone(), quota, usage });
         }
         for item in self.iter_retained_items(0).filter(|item| item.snapshot.is_none()) {
             if let Some(tenant) = tenants.get_mut(&find_tenant_name(item.record.config.name.get_base_name())) {
-                tenant.usage += item.record.compute_usage();
+                tenant.usage += item.record.compute_usage(self);
             }
         }
         tenants.into_values().collect()
@@ -83,19 +84,25 @@ impl ClusterState {
             ))
         };
         let apply_update = |record: &'a VolumeRecord, update: &VolumeUpdate| {
+            let add_growth = |size_bytes: u64, snapshot_count| TenantUsage {
+                provisioned_bytes: size_bytes.saturating_sub(record.config.get_target_size_bytes()),
+                volume_count: 0,
+                snapshot_count,
+            };
             let usage = match update {
-                VolumeUpdate::Resize { size_bytes } => Some(*size_bytes),
+                VolumeUpdate::Resize { size_bytes } => add_growth(*size_bytes, 0),
                 VolumeUpdate::Import(import) => match &import.step {
-                    ImportStep::Start(request) => Some(request.size_bytes),
-                    ImportStep::Finish(request) if request.snapshot.is_some() => None,
+                    // An import needs room for its own snapshot, and for the hidden one of its rollback.
+                    ImportStep::Start(request) if self.has_corrected_transitions() => {
+                        let has_rollback = request.should_roll_back && request.base_snapshot_id.is_some();
+                        add_growth(request.size_bytes, 1 + u64::from(has_rollback && self.is_retention_enabled(record)))
+                    }
+                    ImportStep::Start(request) => add_growth(request.size_bytes, 0),
+                    ImportStep::Finish(request) if request.snapshot.is_some() => ONE_SNAPSHOT,
                     _ => return None,
                 },
                 _ => return None,
-            }
-            .map_or(ONE_SNAPSHOT, |size_bytes| TenantUsage {
-                provisioned_bytes: size_bytes.saturating_sub(record.config.get_target_size_bytes()),
-                ..TenantUsage::default()
-            });
+            };
             Some((record.config.name.get_base_name(), usage))
         };
         match command {
@@ -106,7 +113,11 @@ impl ClusterState {
                 let record = self.find_retained_item(*retention_id).map(|item| item.record);
                 let is_counted =
                     |record: &VolumeRecord| find_tenant_name(name).is_some_and(|tenant| record.is_owned_by(tenant));
-                vec![record.filter(|record| !is_counted(record)).map(|record| (name.as_str(), record.compute_usage()))]
+                vec![
+                    record
+                        .filter(|record| !is_counted(record))
+                        .map(|record| (name.as_str(), record.compute_usage(self))),
+                ]
             }
             Command::StartSnapshotOperation { volume_id, command, .. } => vec![add_snapshot(volume_id, command)],
             Command::StartGroupOperation(members) => {
@@ -119,6 +130,21 @@ impl ClusterState {
         }
     }
 
+    /// Returns by how many snapshots `command` may exceed the quota of `tenant`. The undo of a rollback retains the content
+    /// that it replaces, and each volume gets room for one.
+    fn count_undo_allowance(&self, tenant: &str, command: &Command) -> u64 {
+        let Command::StartSnapshotOperation { volume_id, command, .. } = command else { return 0 };
+        let is_undo = self.volumes.get(volume_id).is_some_and(|VolumeRecord { registry, .. }| {
+            registry
+                .find_snapshot(&command.snapshot_name)
+                .is_some_and(|target| registry.undo_snapshot_id == Some(target.id))
+        });
+        if !is_undo || !self.has_corrected_transitions() {
+            return 0;
+        }
+        self.iter_tenant_volumes(tenant).filter(|record| record.registry.undo_snapshot_id.is_some()).count() as u64
+    }
+
     /// Refuses a command that raises a tenant's use of a resource above its quota, whoever has requested it.
     pub(crate) fn validate_quotas(&self, command: &Command) -> Result<(), ApiError> {
         let mut additions = BTreeMap::<_, TenantUsage>::new();
@@ -129,10 +155,11 @@ impl ClusterState {
         }
         for (tenant, added) in additions {
             let TenantStatus { quota, usage, .. } = self.describe_tenants(Some(tenant)).remove(0);
+            let snapshot_count = usage.snapshot_count.saturating_sub(self.count_undo_allowance(tenant, command));
             for (resource, used, added, limit) in [
                 ("provisioned_bytes", usage.provisioned_bytes, added.provisioned_bytes, quota.max_provisioned_bytes),
                 ("volume_count", usage.volume_count, added.volume_count, quota.max_volume_count),
-                ("snapshot_count", usage.snapshot_count, added.snapshot_count, quota.max_snapshot_count),
+                ("snapshot_count", snapshot_count, added.snapshot_count, quota.max_snapshot_count),
             ] {
                 let requested = used.saturating_add(added);
                 if let Some(limit) = limit.filter(|limit| added > 0 && requested > *limit) {

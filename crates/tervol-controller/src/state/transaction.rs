@@ -81,6 +81,8 @@ impl Transaction<'_> {
             Command::AbortSnapshotGroup { group_id } => self.abort_late_group(*group_id),
             Command::CloneGroup(commands) => self.clone_group(commands),
             Command::RecordCloneReport { volume_id, report } => self.record_clone_report(*volume_id, *report),
+            Command::ReplaceClone { volume_id, clone } => self.replace_clone(*volume_id, clone),
+            Command::FinishImports(completions) => self.finish_imports(completions),
             Command::AbandonClone { volume_id } => self.abandon_clone(*volume_id),
             Command::DeleteVolume { volume_id, with_snapshots } => self.delete_volume(*volume_id, *with_snapshots),
             Command::RetainVolume { volume_id, config_revision, with_snapshots } => {

@@ -7,6 +7,7 @@ use tervol_protocol::{
     VolumeConfig, VolumeId,
 };
 
+use super::retention::PurgedVolume;
 use super::{ClusterState, ReplicaRecord, Transaction, VolumeChange, VolumeRecord};
 use tervol_api::{ApiError, EventKind};
 
@@ -129,7 +130,13 @@ impl Transaction<'_> {
 
     /// Makes the servers delete the volume's replicas. The revision must already exceed that of its config.
     pub(super) fn unpublish_volume(&mut self, volume_id: VolumeId) -> Option<()> {
-        let config = self.remove_volume(volume_id)?.config;
+        let VolumeRecord { config, registry, .. } = self.remove_volume(volume_id)?;
+        if self.state.has_corrected_transitions() && !registry.snapshots.is_empty() {
+            let server_ids = config.iter_locations().map(|location| location.server_id).collect();
+            let purged_volumes = &mut self.state.retention.purged_volumes;
+            purged_volumes.push_front(PurgedVolume { name: config.name.get_base_name().into(), volume_id, server_ids });
+            purged_volumes.truncate(DELETED_CREATION_CAPACITY);
+        }
         let origin = config.origin;
         self.applied.changes.push(VolumeChange { volume_id, previous_config: Some(config) });
         for source_id in origin.map(|origin| origin.volume_id).into_iter().chain([volume_id]) {
@@ -157,6 +164,11 @@ impl ClusterState {
             && known_servers.len() == servers.len()
             && revision >= self.last_deletion_revision
             && !self.volume_ids_by_name.contains_key(name)
+    }
+
+    /// Newest first.
+    pub(crate) fn iter_purged_volumes(&self) -> impl Iterator<Item = &PurgedVolume> {
+        self.retention.purged_volumes.iter()
     }
 
     pub(crate) fn is_creation_deleted(&self, name: &str, token: u64) -> bool {

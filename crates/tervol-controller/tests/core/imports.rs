@@ -122,3 +122,16 @@ fn start_no_import_whose_rollback_takes_the_last_snapshot_slot() {
     assert!(matches!(result, Err(ApiError::TooManySnapshots { .. })), "result={result:?}");
     assert!(!fixture.get_status().is_incomplete);
 }
+
+#[test]
+fn purge_no_retained_rollback_with_an_incomplete_volume() {
+    let (mut fixture, start, _) = prepare_import();
+    execute_step(&mut fixture, 1, &ImportStep::Start(start.clone())).unwrap();
+    change_snapshots(&mut fixture, tervol_controller::SnapshotCommandKind::Delete, "base").unwrap();
+    let takeover = StartImportRequest { attachment_generation: None, base_snapshot_id: None, ..start };
+    let abort = AbortImportQuery { base_snapshot_id: None };
+    for (import_token, step) in [(2, ImportStep::Start(takeover)), (1, ImportStep::Abort(abort))] {
+        submit_step(&mut fixture, import_token, &step);
+        assert!(matches!(fixture.core.poll_admin_reply().unwrap().1, Err(ApiError::VolumeHasSnapshots { .. })));
+    }
+}

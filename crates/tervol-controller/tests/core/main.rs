@@ -23,5 +23,6 @@ mod retention;
 mod scale;
 mod shards;
 mod shared_hosts;
+mod snapshot_groups;
 mod space;
 mod witnesses;

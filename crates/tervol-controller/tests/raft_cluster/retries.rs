@@ -277,3 +277,21 @@ async fn confirm_revocation_of_own_credentials() -> anyhow::Result<()> {
     assert!(client.with_leader_timeout(std::time::Duration::ZERO).get_status().await.is_err());
     Ok(())
 }
+
+#[tokio::test]
+async fn report_the_removal_of_a_retained_grant_to_a_retry() {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    cluster.start_servers(&client).await;
+    client.create_volume("db", 1 << 20).await.unwrap();
+    client.add_grant("h1", "db").await.unwrap();
+    client.delete_volume("db", false, false).await.unwrap();
+    client.remove_grant("h1", "db", false).await.unwrap();
+    let request = proxy.take_request();
+    wait_until(async || {
+        let responses = proxy.addresses.iter().map(|address| proxy.build_request(address, &request).send());
+        let mut responses = futures::future::join_all(responses).await.into_iter().flatten();
+        responses.any(|response| response.headers().contains_key(tervol_api::RETAINED_GRANT_HEADER))
+    })
+    .await;
+}

@@ -4,7 +4,7 @@ use anyhow::{Error, Result};
 use tervol_protocol::matches_volume_pattern;
 
 use super::Client;
-use crate::output::{Format, format_table, print_line};
+use crate::output::{Format, format_table, print_line, print_note};
 
 #[derive(clap::Subcommand)]
 pub enum GrantCommand {
@@ -60,16 +60,20 @@ async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_f
     let mut failures = Vec::new();
     let (listed_patterns, unlisted_patterns): (Vec<_>, Vec<_>) =
         patterns.iter().partition(|pattern| granted.contains(pattern));
+    let mut has_unknown_pattern = false;
     for pattern in unlisted_patterns {
         let message = format!("gateway {gateway:?} has no grant {pattern:?}; its grants are {granted:?}");
         // An earlier command may have stored the removal and then failed. This request completes it.
         match client.api.remove_unlisted_grant(gateway, pattern, false).await {
             Ok(true) => print_line(format_args!("Removed {pattern} from {gateway}"))?,
-            Ok(false) => failures.push(Error::msg(message)),
+            Ok(false) => {
+                has_unknown_pattern = true;
+                failures.push(Error::msg(message));
+            }
             Err(error) => failures.push(Error::from(error).context(message)),
         }
     }
-    if !failures.is_empty() {
+    if has_unknown_pattern {
         return report_failures(failures);
     }
     granted.retain(|pattern| !patterns.contains(pattern));
@@ -86,7 +90,7 @@ async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_f
                 || matches_volume_pattern(pattern, other.trim_end_matches('*'))
         };
         if let Some(other) = granted.iter().find(is_overlapping) {
-            eprintln!("warning: {gateway} keeps access through its grant {other:?}");
+            print_note(format_args!("warning: {gateway} keeps access through its grant {other:?}"));
         }
     }
     report_failures(failures)
@@ -96,7 +100,7 @@ async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_f
 fn report_failures(mut failures: Vec<Error>) -> Result<()> {
     let Some(last_error) = failures.pop() else { return Ok(()) };
     for error in failures {
-        eprintln!("error: {error:#}");
+        print_note(format_args!("error: {error:#}"));
     }
     Err(last_error)
 }

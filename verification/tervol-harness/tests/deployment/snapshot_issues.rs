@@ -237,3 +237,20 @@ fn confirm_volume_deletion_on_retry_after_servers_return() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn report_a_purged_volume_as_unknown_only_once_its_servers_enforce_that() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let servers = cluster.list_node_names("server")?;
+    servers.iter().try_for_each(|name| cluster.kill_node(name))?;
+    let delete_volume = || run_line(&cluster, "volume delete db --with-snapshots --purge");
+    (0..2).for_each(|_| assert_error(delete_volume(), "to enforce the deletion"));
+    servers.iter().try_for_each(|name| cluster.start_node(name))?;
+    wait_until(TIMEOUT, || {
+        cluster.check_refusal(&["volume", "delete", "db", "--with-snapshots", "--purge"], "does not exist")
+    })?;
+    cluster.close();
+    Ok(())
+}

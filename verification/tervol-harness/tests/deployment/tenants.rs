@@ -74,6 +74,7 @@ fn reveal_no_other_volume_on_any_route() -> Result<()> {
             json!({"name": name, "snapshot": "own"}),
             json!({"name": "new", "volumes": ["shop.db", name]}),
             json!({"names": {"shop.db": name}}),
+            json!([{"volume": name, "import_token": 1, "attachment_generation": 1}]),
         ]
     };
 
@@ -122,7 +123,7 @@ fn reveal_no_other_volume_on_any_route() -> Result<()> {
                 for (existing_body, absent_body) in
                     build_bodies("shop-secret.db").into_iter().zip(build_bodies("shop-absent.db"))
                 {
-                    let is_array = existing_body.is_array();
+                    let is_array = existing_body[0].is_string();
                     // Other routes would only quote the string that they cannot parse.
                     if !is_array || route == "/v1/volumes" {
                         let answer = probe_body(existing_body)?;
@@ -132,7 +133,7 @@ fn reveal_no_other_volume_on_any_route() -> Result<()> {
             }
         }
     }
-    assert_eq!(permitted_count, 34, "a route that tenants gain needs bodies in this test");
+    assert_eq!(permitted_count, 35, "a route that tenants gain needs bodies in this test");
     assert_eq!(run_line(&cluster, "events --actor shop --json")?, "[]");
     cluster.close();
     Ok(())

@@ -28,6 +28,8 @@ pub(super) struct SnapshotChecker {
     reported_operations: BTreeSet<(Epoch, Revision)>,
     /// The first report of each snapshot of a group.
     creation_reports: BTreeMap<Revision, SnapshotReport>,
+    /// The last report of each operation. The hidden snapshots of a group's rollback take effect with the report of only one.
+    last_reports: BTreeMap<Revision, SnapshotReport>,
     token_count: u64,
 }
 
@@ -101,6 +103,7 @@ impl Simulation {
         if report.is_barrier_intact {
             self.checker.snapshots.creation_reports.entry(report.operation_id).or_insert_with(|| report.clone());
         }
+        self.checker.snapshots.last_reports.insert(report.operation_id, report.clone());
         let is_first = self.checker.snapshots.reported_operations.insert((report.epoch, report.operation_id));
         let Some(position) = position.filter(|_| is_first) else { return Ok(()) };
         self.observe_accepted_record(report.volume_id, position);
@@ -150,6 +153,12 @@ impl Simulation {
             ) => {
                 self.checker.snapshots.reported_operations.insert((config.epoch, id));
             }
+            // The rollback of a group is aborted.
+            (
+                _,
+                Some(SnapshotOperation { id, action: SnapshotAction::Create(_) }),
+                Some(SnapshotOperation { action: SnapshotAction::Delete(_), .. }),
+            ) => drop(self.checker.snapshots.reported_operations.insert((config.epoch, id))),
             (Command::FinishSnapshotOperation(report), Some(operation), None) => {
                 self.count_circumstances("snapshot_operations", config);
                 return self.check_operation_end(volume, operation, report);
@@ -157,7 +166,9 @@ impl Simulation {
             // A reversible rollback has created its hidden snapshot.
             (Command::FinishSnapshotOperation(report), Some(creation), Some(rollback)) if creation != rollback => {
                 self.count_state("reversible_rollbacks");
-                self.check_operation_end(volume, creation, report)?;
+                let own_report = Some(report).filter(|report| report.volume_id == volume_id);
+                let report = own_report.unwrap_or_else(|| &self.checker.snapshots.last_reports[&creation.id]).clone();
+                self.check_operation_end(volume, creation, &report)?;
                 self.record_operation_start(volume, rollback);
             }
             (Command::Purge { .. }, None, Some(deletion)) => self.record_operation_start(volume, deletion),

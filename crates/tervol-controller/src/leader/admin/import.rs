@@ -7,7 +7,7 @@ use super::{AdminReply, Step};
 use crate::leader::view::ClusterView;
 use crate::state::ImportProgress;
 use crate::{Command, ImportCommand, ImportStep, VolumeUpdate};
-use tervol_api::{AbortImportQuery, ApiError};
+use tervol_api::{AbortImportQuery, ApiError, StartImportRequest};
 
 pub(super) fn choose_import_step(
     cluster: ClusterView,
@@ -25,6 +25,14 @@ pub(super) fn choose_import_step(
     };
     match state.check_import_command(record, command)? {
         ImportProgress::Ready => {
+            // Without a base, a failure deletes the volume for good, and with it the hidden snapshots of its rollbacks.
+            let snapshot_count = record.registry.snapshots.len();
+            if let ImportStep::Start(StartImportRequest { base_snapshot_id: None, .. })
+            | ImportStep::Abort(AbortImportQuery { base_snapshot_id: None }) = command.step
+                && snapshot_count > 0
+            {
+                return Err(ApiError::VolumeHasSnapshots { name: name.into(), snapshot_count });
+            }
             let reservations = match &command.step {
                 ImportStep::Start(request) => validate_growth(cluster, record, request.size_bytes)?,
                 _ => Vec::new(),

@@ -31,29 +31,39 @@ pub(super) struct DeletedVolume {
     name: String,
     volume_id: Option<VolumeId>,
     server_ids: Vec<ServerId>,
+    /// Whether the state knows of the volume.
+    pub has_record: bool,
 }
 
 impl DeletedVolume {
     /// `state` precedes this attempt of the deletion. Returns `None` if the volume has no snapshot.
     pub fn describe_volume(state: &ClusterState, name: &str, volume_id: Option<VolumeId>) -> Option<Self> {
         let record = state.find_volume(name).filter(|record| volume_id.is_none_or(|id| id == record.config.volume_id));
+        // No volume has the ID 0, which stands for the last deleted one of this name.
+        let is_requested = |id: VolumeId| volume_id.is_none_or(|requested| requested == id || requested.0 == 0);
+        let purged = state.iter_purged_volumes().find(|purged| purged.name == name && is_requested(purged.volume_id));
         let find_retained_record = || {
             let records = state.iter_retained_items(0).map(|item| item.record);
             records
-                .filter(|record| volume_id.is_none_or(|id| id == record.config.volume_id))
+                .filter(|record| is_requested(record.config.volume_id))
+                .filter(|record| {
+                    purged.is_none_or(|purged| purged.volume_id.get_revision() < record.config.volume_id.get_revision())
+                })
                 .filter(|record| record.config.name.find_former_name() == Some(name))
                 .last()
         };
         let Some(record) = record.or_else(find_retained_record) else {
-            // An earlier attempt has purged the volume, so its servers are unknown.
+            // An earlier attempt has purged the volume. Without a record of that, its servers are unknown.
             return Some(Self {
                 name: name.into(),
-                volume_id,
-                server_ids: state.get_servers().keys().copied().collect(),
+                volume_id: purged.map(|purged| purged.volume_id).or(volume_id),
+                server_ids: purged
+                    .map_or_else(|| state.get_servers().keys().copied().collect(), |purged| purged.server_ids.clone()),
+                has_record: purged.is_some(),
             });
         };
         let server_ids = record.config.iter_locations().map(|location| location.server_id).collect();
-        let volume = Self { name: name.into(), volume_id: Some(record.config.volume_id), server_ids };
+        let volume = Self { name: name.into(), volume_id: Some(record.config.volume_id), server_ids, has_record: true };
         (!record.registry.snapshots.is_empty()).then_some(volume)
     }
 }

@@ -84,6 +84,10 @@ async fn remove_grant(
     let is_retained =
         |state: &ClusterState| !is_repeated && !state.list_retained_grants(gateway_id, &pattern).is_empty();
     let has_retained_grant = read_state(&context, is_retained).await?;
+    // A second token lets a repetition give the same answer.
+    let retained_token = bind_token(token, "retained grant");
+    commit_once(&context, retained_token.filter(|_| has_retained_grant), None).await?;
+    let was_retained = read_state(&context, |state| state.is_request_completed(retained_token)).await?;
     let command = Command::RemoveGrant { gateway_id, pattern: pattern.clone() };
     commit_once(&context, token, (has_grant || has_retained_grant).then_some(command)).await?;
     // Without the grant, an attempt whose response was lost may have removed it, and with it the record of the reader.
@@ -105,7 +109,7 @@ async fn remove_grant(
         }
     };
     read_state(&context, list_affected_volumes).await?.wait_for_enforcement(&context, "removal").await?;
-    if has_retained_grant {
+    if has_retained_grant || was_retained {
         Ok(([(RETAINED_GRANT_HEADER, "removed")], Json(())).into_response())
     } else if has_grant || is_repeated {
         Ok(Json(()).into_response())

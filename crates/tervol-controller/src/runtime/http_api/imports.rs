@@ -6,14 +6,17 @@ use axum::response::IntoResponse;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Routes, SharedContext, execute_request, read_state};
-use crate::{AdminRequest, ClusterState, ImportCommand, ImportStep, VolumeUpdate};
-use tervol_api::{AbortImportQuery, ApiError, FinishImportRequest, IdentityQuery, StartImportRequest, VolumeIdentity};
+use crate::{AdminRequest, ClusterState, GroupRequest, ImportCommand, ImportStep, VolumeUpdate};
+use tervol_api::{
+    AbortImportQuery, ApiError, FinishImportRequest, FinishedImport, IdentityQuery, StartImportRequest, VolumeIdentity,
+};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_volume_identity))
         .routes(routes!(start_import, abort_import))
         .routes(routes!(finish_import))
+        .routes(routes!(finish_imports))
 }
 
 async fn execute_step(State(context): SharedContext, name: String, import_token: u64, step: ImportStep) -> ApiResult {
@@ -40,6 +43,7 @@ async fn get_volume_identity(
             volume_id: record.config.volume_id,
             attachment_generation: record.config.attachment.map(|attachment| attachment.generation),
             size_bytes: record.config.size_bytes,
+            revision: state.has_corrected_transitions().then(|| state.get_revision().0),
         }),
     };
     Ok(Json(read_state(&context, read_identity).await??).into_response())
@@ -65,6 +69,13 @@ async fn finish_import(
     Json(request): Json<FinishImportRequest>,
 ) -> ApiResult {
     execute_step(context, name, import_token, ImportStep::Finish(request)).await
+}
+
+/// Marks 1 to 16 volumes as complete, or none unless each import still holds its volume.
+#[utoipa::path(post, path = "/v1/imports/completion", responses((status = OK, body = ())))]
+async fn finish_imports(State(context): SharedContext, Json(imports): Json<Vec<FinishedImport>>) -> ApiResult {
+    let request = GroupRequest::FinishImports(imports);
+    execute_request(&context, AdminRequest::ChangeSnapshotGroup { request, token: None }).await
 }
 
 /// Ends an import's attachment and discards its writes. Refused unless the import still holds the volume.

@@ -5,9 +5,9 @@ use axum::extract::{Path, Query, State};
 use utoipa_axum::routes;
 
 use super::idempotency::bind_token;
-use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
-use crate::{AdminRequest, SnapshotCommandKind};
-use tervol_api::{CloneRequest, RollbackQuery, SnapshotRequest, SnapshotStatus, TokenQuery, VolumeStatus};
+use super::{ApiResult, Routes, SharedContext, execute_checked_request, execute_request, read_status};
+use crate::{AdminRequest, ClusterState, SnapshotCommandKind};
+use tervol_api::{CloneRequest, DeleteSnapshotQuery, RollbackQuery, SnapshotRequest, SnapshotStatus, VolumeStatus};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -23,12 +23,18 @@ async fn change_snapshots(
     name: String,
     kind: SnapshotCommandKind,
     mut request: SnapshotRequest,
+    revision: Option<u64>,
 ) -> ApiResult {
     request.idempotency_token = bind_token(request.idempotency_token, (kind, &request));
     if kind == SnapshotCommandKind::Create {
         request.content_id.get_or_insert_with(|| rand::random_range(0..tervol_api::EXACT_INTEGER_LIMIT));
     }
-    execute_request(&context, AdminRequest::ChangeSnapshots { name, kind, request }).await
+    let validate_retry = |state: &ClusterState| match state.find_volume(&name) {
+        Some(record) => record.validate_retry(kind, &request.name, request.idempotency_token, revision),
+        None => Ok(()),
+    };
+    let change = AdminRequest::ChangeSnapshots { name: name.clone(), kind, request: request.clone() };
+    execute_checked_request(&context, change, validate_retry).await
 }
 
 /// Returns all snapshots of a volume, oldest first.
@@ -44,17 +50,18 @@ async fn create_snapshot(
     Path(name): Path<String>,
     Json(request): Json<SnapshotRequest>,
 ) -> ApiResult {
-    change_snapshots(context, name, SnapshotCommandKind::Create, request).await
+    change_snapshots(context, name, SnapshotCommandKind::Create, request, None).await
 }
 
 /// Deletes a snapshot. Its space is freed in the background.
 #[utoipa::path(
-    delete, path = "/v1/volumes/{name}/snapshots/{snapshot}", params(TokenQuery), responses((status = OK, body = ()))
+    delete, path = "/v1/volumes/{name}/snapshots/{snapshot}", params(DeleteSnapshotQuery),
+    responses((status = OK, body = ()))
 )]
 async fn delete_snapshot(
     context: SharedContext,
     Path((name, snapshot)): Path<(String, String)>,
-    Query(query): Query<TokenQuery>,
+    Query(query): Query<DeleteSnapshotQuery>,
 ) -> ApiResult {
     let request = SnapshotRequest {
         name: snapshot,
@@ -62,7 +69,7 @@ async fn delete_snapshot(
         volume_id: query.volume_id,
         idempotency_token: query.idempotency_token,
     };
-    change_snapshots(context, name, SnapshotCommandKind::Delete, request).await
+    change_snapshots(context, name, SnapshotCommandKind::Delete, request, query.revision).await
 }
 
 /// Replaces a volume's content with a snapshot's, by default reversibly. Refused while it is attached or protected.
@@ -73,7 +80,8 @@ async fn roll_back_volume(
     Query(query): Query<RollbackQuery>,
     Json(request): Json<SnapshotRequest>,
 ) -> ApiResult {
-    change_snapshots(context, name, SnapshotCommandKind::select_rollback(query.is_purged), request).await
+    change_snapshots(context, name, SnapshotCommandKind::select_rollback(query.is_purged), request, query.revision)
+        .await
 }
 
 /// Creates a writable volume from a snapshot of this one, and returns once it has a primary.

@@ -32,6 +32,9 @@ fn list_body_volumes(method: &str, route: &str, body: &[u8]) -> Result<Vec<Strin
         ("POST", "volumes") => vec![parse_body::<CreateVolumeRequest>(body)?.name],
         ("POST", "/clones") => vec![parse_body::<CloneRequest>(body)?.name],
         ("POST", "retained-items/{retention_id}/restoration") => vec![parse_body::<RestoreRequest>(body)?.name],
+        ("POST", "imports/completion") => {
+            parse_body::<Vec<tervol_api::FinishedImport>>(body)?.into_iter().map(|import| import.volume).collect()
+        }
         ("POST", "snapshot-groups") => parse_body::<SnapshotGroupRequest>(body)?.volumes,
         ("POST", "snapshot-groups/{group_id}/clones") => {
             parse_body::<CloneGroupRequest>(body)?.names.into_values().collect()

@@ -58,12 +58,12 @@ async fn delete_volume(
     let describe_volume = |state: &crate::ClusterState| {
         if query.with_snapshots {
             volumes.deleted = DeletedVolume::describe_volume(state, &name, volume_id);
-            has_record = volume_id.is_some_and(|id| state.get_volumes().contains_key(&id));
+            has_record = volume_id.is_some() && volumes.deleted.as_ref().is_some_and(|volume| volume.has_record);
         }
         Ok(())
     };
     let result = execute_checked_request(&context, request, describe_volume).await;
-    // A retained volume is unknown by its name, which a client that states the ID takes for the success of an earlier attempt.
+    // A deleted volume is unknown by its name, which a client that states the ID takes for the success of an earlier attempt.
     if result.is_ok() || has_record && matches!(result, Err(tervol_api::ApiError::UnknownVolume { .. })) {
         volumes.wait_for_enforcement(&context, "deletion").await?;
     }

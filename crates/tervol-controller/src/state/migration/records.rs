@@ -54,7 +54,8 @@ convert_structs! {
 
     Retention { id, start_seconds, unix_milliseconds };
 
-    RetentionState { settings, clock_seconds, volume_ids, deleted_creations, name_fences };
+    RetentionState { settings, clock_seconds, volume_ids, deleted_creations, name_fences }
+    added { purged_volumes: Default::default() };
 
     ServerLoad {
         volumes, config_fingerprint, provisioned_bytes, primary_count, learner_count, source_count, target_count,
@@ -77,7 +78,7 @@ convert_structs! {
     SnapshotRegistry {
         snapshots, last_operation_id, pending, completed_tokens, refused_token, undo_snapshot_id,
         is_unwritten_by_import,
-    };
+    } added { rollbacks: Default::default() };
 
     Timelines { ids_by_first_revision, pending_gap_id } removed { has_format_5_rules };
 

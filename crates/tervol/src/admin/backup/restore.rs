@@ -1,4 +1,4 @@
-//! `tervol backup restore`: one import for each volume. None is completed before all are written.
+//! `tervol backup restore`: one import for each volume. They are completed together.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use tervol_api::client::ClientError;
-use tervol_api::{AbortImportQuery, ApiError, FinishImportRequest};
+use tervol_api::{AbortImportQuery, ApiError, FinishImportRequest, FinishedImport};
 use tervol_backup::{Backup, DamagedObject, NbdTarget, RemovedBackup, Repository, UnreadableObject, VolumeBackup};
 use tervol_protocol::AttachmentGeneration;
 
@@ -187,10 +187,13 @@ impl RestoreCommand {
             .await?;
             verified_locks.push((target, lock.verify().await?));
         }
-        for (target, lock) in verified_locks {
-            let request = FinishImportRequest { attachment_generation: lock.generation, snapshot: None };
-            client.api.finish_import(&target.name, target.import_token, &request).await?;
-        }
+        let imports = Vec::from_iter(verified_locks.iter().map(|(target, lock)| FinishedImport {
+            volume: target.name.clone(),
+            import_token: target.import_token,
+            attachment_generation: lock.generation,
+        }));
+        finish_imports(imports, client).await?;
+        drop(verified_locks);
         for target in targets {
             wait_until_detached(client, &target.name).await;
         }
@@ -207,6 +210,20 @@ async fn create_targets(targets: &[Target], client: &Client) -> Result<()> {
             }
             result => drop(result?),
         }
+    }
+    Ok(())
+}
+
+/// Completes all volumes at once, or below cluster version 7 one after another.
+async fn finish_imports(imports: Vec<FinishedImport>, client: &Client) -> Result<()> {
+    if client.api.get_volume_identity(&imports[0].volume, None).await?.revision.is_some() {
+        return Ok(client.api.finish_imports(&imports).await?);
+    }
+    for FinishedImport { volume, import_token, attachment_generation } in imports {
+        client
+            .api
+            .finish_import(&volume, import_token, &FinishImportRequest { attachment_generation, snapshot: None })
+            .await?;
     }
     Ok(())
 }

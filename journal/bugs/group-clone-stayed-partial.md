@@ -1,0 +1,14 @@
+# A group clone stayed partial
+
+**Found by** a model tester.
+
+**Symptom.** The servers of one source paused for five seconds. Its clone was deleted, the other one stayed, and a repeated command failed on that one's name.
+
+**Cause.** The leader abandons a clone without a primary, and relied on its request to place it again.
+
+**Fix.** The leader never abandons a clone that has a sibling from the same request. From cluster version 7, it replaces that clone with a newly placed one in
+one command; before, it waits for the servers.
+
+**Rejected.** Abandoning all members: a guest may already use one.
+
+**Tests.** `place_a_stalled_clone_of_a_group_again_without_its_request`.
