@@ -109,6 +109,9 @@ pub struct RepairSummary {
     /// Volumes whose missing replica no server can take.
     pub blocked_volume_count: usize,
     pub replacement_delay_seconds: u64,
+    /// The longer limit that applies while an offline server is in maintenance, or many servers have failed together.
+    #[serde(default)]
+    pub extended_delay_seconds: Option<u64>,
     /// The bytes that the running and queued rebuilds have yet to copy. A queued volume is assumed to be as full as the running ones.
     pub remaining_bytes: u64,
     /// The sum over all base lanes.
@@ -121,7 +124,7 @@ pub struct RepairSummary {
 pub struct OfflineServer {
     pub name: String,
     pub mode: super::ServerMode,
-    /// Restarts when the controller leader changes.
+    /// A lower bound, because a new leader knows only what its predecessor has recorded.
     pub offline_seconds: u64,
     pub replica_count: usize,
 }

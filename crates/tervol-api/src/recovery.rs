@@ -63,6 +63,13 @@ pub struct RecoveryPlan {
     pub dropped_replicas: Vec<DroppedReplica>,
     /// Recovery fences the volume's gateways.
     pub is_attached: bool,
+    /// That replica may lack the last writes of an import, so the volume becomes incomplete.
+    #[serde(default)]
+    pub has_partial_import: bool,
+    /// The replicas differ in these. They will have the content of that replica.
+    #[serde(default)]
+    #[schema(value_type = Vec<ByteRange>)]
+    pub held_byte_ranges: Vec<Range<u64>>,
 }
 
 /// The schema of a `Range<u64>`.

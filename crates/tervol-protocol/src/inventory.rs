@@ -75,9 +75,9 @@ pub struct Inventory {
     pub generation: u64,
     #[n(2)]
     pub replicas: Vec<InventoryEntry>,
-    /// Those that the server enforces. The leader commits them separately, so this is empty in a Raft command.
+    /// The holder and `min_serial` of each that the server enforces. The leader commits them separately, so this is empty in a Raft command.
     #[cbor(n(3), default, skip_if = "Vec::is_empty")]
-    pub revocations: Vec<crate::Revocation>,
+    pub revocations: Vec<(String, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

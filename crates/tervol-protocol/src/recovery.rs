@@ -39,6 +39,9 @@ pub struct InspectionReport {
     /// The snapshots whose creation the replica has logged, but does not know to be committed.
     #[cbor(n(10), default, skip_if = "Vec::is_empty")]
     pub uncommitted_snapshot_ids: Vec<crate::SnapshotId>,
+    /// The replica may lack the last writes of an import that has ended.
+    #[cbor(n(11), default, skip_if = "crate::encoding::is_default")]
+    pub has_partial_import: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]

@@ -102,6 +102,9 @@ impl NodeVersion {
     }
 }
 
+/// Several times the number of controllers that a cluster can have.
+const MAX_MERGED_ADDRESS_COUNT: usize = 32;
+
 /// What a process must know at its next start, before it reaches a controller.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterInfo {
@@ -110,6 +113,9 @@ pub struct ClusterInfo {
     /// Of the controllers that `tervol controller add` has added, which a configuration may lack.
     #[n(1)]
     pub controller_addresses: Vec<String>,
+    /// Set in an update that omits controllers which were added before a controller recovery, and have founded it.
+    #[cbor(n(2), default, skip_if = "crate::encoding::is_default")]
+    pub is_partial: bool,
 }
 
 impl ClusterInfo {
@@ -121,9 +127,34 @@ impl ClusterInfo {
     pub fn merge_update(&mut self, update: Self) -> bool {
         let previous = self.clone();
         self.version = update.version.or(self.version);
-        if !update.controller_addresses.is_empty() {
+        if update.is_partial {
+            let addresses = &mut self.controller_addresses;
+            addresses.extend(
+                update.controller_addresses.into_iter().filter(|new| !previous.controller_addresses.contains(new)),
+            );
+            addresses.drain(..addresses.len().saturating_sub(MAX_MERGED_ADDRESS_COUNT));
+        } else if !update.controller_addresses.is_empty() {
             self.controller_addresses = update.controller_addresses;
         }
         *self != previous
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_addresses_that_partial_update_omits() {
+        let build_info = |addresses: &[&str], is_partial| ClusterInfo {
+            version: None,
+            controller_addresses: addresses.iter().map(ToString::to_string).collect(),
+            is_partial,
+        };
+        let mut info = build_info(&["a", "b"], false);
+        assert!(info.merge_update(build_info(&["b", "c"], true)));
+        assert_eq!(info, build_info(&["a", "b", "c"], false));
+        assert!(info.merge_update(build_info(&["c"], false)));
+        assert_eq!(info, build_info(&["c"], false));
     }
 }

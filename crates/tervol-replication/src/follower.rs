@@ -214,7 +214,10 @@ impl Follower {
         // The log is a prefix of the primary's, so every record in it up to `commit_lsn` is committed.
         local.log.commit_through(append.commit_lsn);
         let is_epoch_committed = local.log.get_position(local.log.get_commit_lsn()).epoch == upstream.session.epoch;
-        local.is_confirmed |= is_epoch_committed && local.log.get_last_lsn() >= append.commit_lsn;
+        if is_epoch_committed && local.log.get_last_lsn() >= append.commit_lsn {
+            local.is_confirmed = true;
+            local.confirm_import_end(context);
+        }
         self.released_lsn = self.released_lsn.max(append.released_lsn);
     }
 

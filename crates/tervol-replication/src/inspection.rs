@@ -96,6 +96,7 @@ impl Inspection {
             is_complete: local.coverage.is_complete,
             is_suspect: local.header.is_suspect,
             complete_lsn: compute_complete_lsn(local),
+            has_partial_import: local.has_partial_import(),
             uncommitted_snapshot_ids: list_uncommitted_snapshots(local),
             completed_bytes: inspection.region_count * REGION_BYTES,
             total_bytes: context.io.count_allocated_regions().max(inspection.region_count) * REGION_BYTES,

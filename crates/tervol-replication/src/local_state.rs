@@ -2,6 +2,7 @@
 
 mod forced_recovery;
 mod held_regions;
+mod stored_config;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};

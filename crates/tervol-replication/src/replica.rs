@@ -132,23 +132,7 @@ impl Replica {
 
     fn apply_config(&mut self, context: &mut Context) {
         self.local.accept_recovery();
-        let LocalState { header, config, log, .. } = &mut self.local;
-        let has_reported_ranges =
-            header.unreported_regions.remove_ranges(|range| config.held_regions.covers_range(range));
-        if has_reported_ranges
-            || header.config_position != config.get_timeline_position()
-            || header.membership.is_none()
-        {
-            header.membership = Some(Box::new((&*config).into()));
-            header.config_position = config.get_timeline_position();
-            header.has_unfinished_import = config.has_unfinished_import;
-            // A deletion or a restoration renames the volume, and tools without a controller read the name from the header.
-            header.volume_name.clone_from(&config.name);
-            // The seal of a new epoch writes the header too.
-            if config.epoch <= header.sealed_epoch {
-                log.write_header_without_fence(context, header);
-            }
-        }
+        self.local.store_config(context);
         self.seal_epoch(context, self.local.config.epoch);
         let local = &mut self.local;
         if local.config.find_member(local.replica_id).is_some_and(|member| !member.has_vote) {
@@ -172,6 +156,8 @@ impl Replica {
 
     /// Refuses all epochs before `generation`. Returns the replica's entry once its whole log and that seal are durable.
     pub fn seal_generation(&mut self, context: &mut Context, generation: u64) -> Option<InventoryEntry> {
+        // The new controllers number their inspections from the start.
+        self.inspection = None;
         self.seal_epoch(context, self.local.header.sealed_epoch.with_generation(generation));
         let LocalState { replica_id, header, coverage, config, log, .. } = &self.local;
         let positions = log.get_position(log.get_applied_lsn())..=log.get_position(log.get_last_lsn());

@@ -49,7 +49,7 @@ impl ApiClient {
         self.add_addresses(&controller_addresses);
         // Only the leader's list is current.
         if let Some(file) = self.cluster_info_file.as_ref().filter(|_| response.status().is_success())
-            && let Err(error) = file.save_update(ClusterInfo { version: None, controller_addresses })
+            && let Err(error) = file.save_update(ClusterInfo { controller_addresses, ..ClusterInfo::default() })
         {
             tracing::warn!(%error, "cannot store the addresses of the added controllers");
         }

@@ -53,6 +53,12 @@ impl ClusterStatus {
             Health::Unavailable if self.state_problem.is_some() => "UNKNOWN",
             Health::Unavailable => "Safe, but unavailable",
             Health::Degraded if self.space.out_of_space_volume_count > 0 => "Safe, but OUT OF SPACE",
+            Health::Degraded if findings.is_empty() => {
+                let subject = format_volume_count(self.degraded_volume_count, "has", "have");
+                return format!(
+                    "Safe, with reduced redundancy: {subject} a restarted replica that is not confirmed yet"
+                );
+            }
             Health::Degraded => "Safe, with reduced redundancy",
             Health::Healthy => return "Safe: every volume has 3 in-sync replicas".into(),
         };
@@ -118,10 +124,13 @@ impl ClusterStatus {
         }
         let delayed_count = repair.waiting_volume_count - repair.unavailable_waiting_volume_count;
         if delayed_count > 0 {
+            let describe_extension =
+                |seconds| format!(", but up to {} in maintenance or a mass outage", format_seconds(seconds));
             sentences.push(format!(
-                "{} for a server to return (replacement_delay is {})",
+                "{} for a server to return (replacement_delay is {}{})",
                 format_volume_count(delayed_count, "waits", "wait"),
-                format_seconds(repair.replacement_delay_seconds)
+                format_seconds(repair.replacement_delay_seconds),
+                repair.extended_delay_seconds.map(describe_extension).unwrap_or_default()
             ));
         }
         if repair.blocked_volume_count > 0 {

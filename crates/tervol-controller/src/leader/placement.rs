@@ -136,7 +136,11 @@ pub(super) fn choose_server(
         let cost = match compute_cost(state, servers, request, server_id) {
             Ok(cost) => cost,
             Err(rejection) => {
-                rejections.record_rejection(server_id, rejection);
+                // The count of offline servers must agree with the status, whatever else excludes them.
+                let is_online = servers.get_observation(server_id).is_online();
+                let is_listed = super::status::is_listed(&state.get_servers()[&server_id]);
+                rejections
+                    .record_rejection(server_id, if is_online || !is_listed { rejection } else { Rejection::Offline });
                 continue;
             }
         };

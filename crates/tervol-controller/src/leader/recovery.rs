@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tervol_protocol::{
-    BLOCK_BYTES, ControlCommand, InspectionReport, NodeId, ReplicaId, ReplicaLocation, ServerId, Timestamp, VolumeId,
+    BLOCK_BYTES, ClusterVersion, ControlCommand, InspectionReport, NodeId, ReplicaId, ReplicaLocation, ServerId,
+    Timestamp, VolumeId,
 };
 
 use super::context::{LeaderContext, UniqueIds};
@@ -351,6 +352,19 @@ impl PlannedRecovery {
             let remedy = "I/O resumes once it is copied to a second server";
             return Err(format!("the replica on {server} is intact and holds every saved write; {remedy}"));
         }
+        let held_ranges = config.held_regions.iter_divergent_ranges();
+        let held_ranges = Vec::from_iter(held_ranges.map(|range| view.state.describe_held_range(view.record, range)));
+        if let Some(range) = held_ranges.first().filter(|_| self.required_server.is_none()) {
+            return Err(format!(
+                "its replicas differ in {range}, and a recovery keeps the content of one: choose it with `--from {server}`"
+            ));
+        }
+        if report.has_partial_import {
+            let feature = "recoveries from a replica that lacks the end of an import";
+            view.state
+                .require_version(ClusterVersion::CORRECTED_TRANSITIONS, feature)
+                .map_err(|error| error.to_string())?;
+        }
         // No default plan drops an online former member that may have saved data which the survivor lacks.
         let find_index = |location| view.iter_former_members().position(|other| other == location);
         let is_ahead = |other: &ReplicaLocation| {
@@ -404,6 +418,8 @@ impl PlannedRecovery {
                 .collect(),
             pending_rollback: view.record.find_rollback_target().cloned(),
             is_attached: view.record.is_attached(),
+            has_partial_import: report.has_partial_import,
+            held_byte_ranges: held_ranges.into_iter().map(|range| range.byte_range).collect(),
         };
         let order = RecoveryOrder {
             epoch: config.epoch,
@@ -412,6 +428,7 @@ impl PlannedRecovery {
             survivor_id: survivor.replica_id,
             position: report.position,
             damage,
+            has_partial_import: report.has_partial_import,
         };
         let offline = config.iter_locations().filter(|location| !view.get_server(location).is_online());
         self.was_serving = view.is_serving();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tervol_protocol::{
     ClusterId, ControlCommand, ControlRequest, Heartbeat, Holdings, Message, NetworkOutput, NodeId, Registration,
-    Revocation, ServerId, Timestamp,
+    ServerId, Timestamp,
 };
 
 use super::lock::Lock;
@@ -331,9 +331,9 @@ impl ServerGate {
 }
 
 /// They precede the server's inventory, so revoked credentials never reach a reconstructed volume.
-fn propose_missing_revocations(state: &ClusterState, outbox: &mut Outbox, revocations: Vec<Revocation>) {
+fn propose_missing_revocations(state: &ClusterState, outbox: &mut Outbox, revocations: Vec<(String, u64)>) {
     let min_serials = BTreeMap::from_iter(state.iter_revocations().map(|known| (&known.holder, known.min_serial)));
-    for Revocation { holder, min_serial, .. } in revocations {
+    for (holder, min_serial) in revocations {
         if min_serials.get(&holder) < Some(&min_serial) {
             outbox.propose(Command::RevokeCredentials { holder, min_serial });
         }

@@ -48,6 +48,7 @@ impl<'a> StatusReader<'a> {
         let count_stage = |stage| conditions.count_volumes(|condition| condition.stage == stage);
         let mut summary = RepairSummary {
             replacement_delay_seconds: self.leader.timeouts.replacement_delay.as_secs(),
+            extended_delay_seconds: self.find_extended_delay().map(|delay| delay.as_secs()),
             no_replica_volume_count: count_replicas(0),
             one_replica_volume_count: count_replicas(1),
             two_replica_volume_count: count_replicas(2),
@@ -104,6 +105,17 @@ impl<'a> StatusReader<'a> {
         summary
     }
 
+    /// Returns the longest wait for a server, if that exceeds the replacement delay.
+    fn find_extended_delay(&self) -> Option<std::time::Duration> {
+        let (servers, timeouts) = (&self.leader.servers, &self.leader.timeouts);
+        let is_extended = self.state.get_servers().iter().any(|(server_id, record)| {
+            let is_awaited =
+                |(since, _)| record.mode == ServerMode::Maintenance || servers.mass_outage_at >= Some(since);
+            !record.load.volumes.is_empty() && servers.find_outage(*server_id).is_some_and(is_awaited)
+        });
+        Some(timeouts.extended_replacement_delay).filter(|delay| is_extended && *delay > timeouts.replacement_delay)
+    }
+
     /// A volume has at most one session.
     fn find_progress(&self, record: &VolumeRecord) -> Option<&'a SessionProgress> {
         let id = record.config.learners.iter().find_map(|learner| learner.session_id)?;
@@ -150,12 +162,13 @@ impl<'a> StatusReader<'a> {
     }
 
     pub(super) fn list_offline_servers(&self) -> Vec<OfflineServer> {
-        let mut servers: Vec<_> = (self.state.get_servers().values().zip(self.leader.servers.iter_observations()))
-            .filter(|(record, server)| is_listed(record) && !server.is_online())
-            .map(|(record, server)| OfflineServer {
+        let mut servers: Vec<_> = (self.state.get_servers().iter().zip(self.leader.servers.iter_observations()))
+            .filter(|((_, record), server)| is_listed(record) && !server.is_online())
+            .map(|((server_id, record), _)| OfflineServer {
                 name: record.registration.name.clone(),
                 mode: record.mode,
-                offline_seconds: server.lost_since.map_or(0, |lost_since| (self.now - lost_since).as_secs()),
+                offline_seconds: (self.leader.servers.find_outage(*server_id))
+                    .map_or(0, |(since, inherited)| (self.now - since + inherited).as_secs()),
                 replica_count: record.load.volumes.len(),
             })
             .collect();

@@ -136,6 +136,10 @@ impl Transaction<'_> {
             }
         }
         descriptions.first()?;
+        if self.state.has_corrected_transitions() {
+            // The image of a clone would keep a divergent version alive after the guest has overwritten it.
+            record.config.sharing = record.config.sharing.max(tervol_protocol::Sharing::NoImage);
+        }
         descriptions.truncate(MAX_LOGGED_RANGE_COUNT);
         let detail = format!("reads fail in {}; see TervolProofFailed in docs/runbook.md", descriptions.join("; "));
         self.log_event(EventKind::HeldRegionsChanged, Some(&record.config.name), record.find_primary_server(), detail);

@@ -81,6 +81,9 @@ pub enum RecoveryCommand {
     /// The operator expects no further volume, so that new ones may take any free name.
     #[n(8)]
     Finish,
+    /// Only from a state that is proved current. An older one would readmit the credentials of a removed tenant.
+    #[n(9)]
+    ImportTenants(#[n(0)] BTreeMap<String, tervol_api::TenantQuota>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -153,7 +156,7 @@ struct ReportedReplica {
 
 impl RecoveryCommand {
     pub(crate) fn is_part_of_start(&self) -> bool {
-        matches!(self, Self::ImportSettings(_) | Self::ImportVolumes(_) | Self::Start { .. })
+        matches!(self, Self::ImportSettings(_) | Self::ImportVolumes(_) | Self::ImportTenants(_) | Self::Start { .. })
     }
 }
 
@@ -309,6 +312,7 @@ impl Transaction<'_> {
         match command {
             RecoveryCommand::ImportSettings(settings) => self.import_settings(settings),
             RecoveryCommand::ImportVolumes(records) => self.import_volumes(records),
+            RecoveryCommand::ImportTenants(tenants) => self.import_tenants(tenants),
             RecoveryCommand::Start { cluster_id, generation, server_count, proved_revision } => {
                 self.start_reconstruction(*cluster_id, *generation, *server_count, *proved_revision)
             }

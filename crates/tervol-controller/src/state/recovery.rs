@@ -26,6 +26,9 @@ pub struct RecoveryOrder {
     pub position: Position,
     #[n(5)]
     pub damage: Damage,
+    /// See [`tervol_protocol::InspectionReport::has_partial_import`].
+    #[cbor(n(6), default, skip_if = "tervol_protocol::encoding::is_default")]
+    pub has_partial_import: bool,
 }
 
 impl RecoveryOrder {
@@ -63,6 +66,11 @@ impl Transaction<'_> {
         // A guest's memory, and its gateway's saved position, may be ahead of the survivor.
         record.revoke_gateways(None);
         self.resynchronize_snapshots(&mut record);
+        if order.has_partial_import {
+            // No import has this token, so the volume stays incomplete until it is rolled back or imported again.
+            record.import_token = Some(self.allocate_id());
+            record.registry.is_unwritten_by_import = false;
+        }
         let joined_revision = Some(Revision(self.allocate_id()));
         record.replicas.insert(order.survivor_id, ReplicaRecord { joined_revision, ..ReplicaRecord::default() });
         record.retain_dropped_replicas(order.survivor_id);

@@ -44,9 +44,13 @@ impl Page {
             tr {
                 td.unbroken { (time.to_string().replace('T', " ").trim_end_matches('Z')) }
                 td { (event.kind) }
-                td.unbroken { @if let Some(name) = &event.volume { a href=(self.link_volume(name)) { (name) } } }
-                td.unbroken { @if let Some(name) = &event.server { a href=(self.link_server(name)) { (name) } } }
-                td.unbroken { @if let Some(name) = &event.actor { a.actor href=(actor_link) { (name) } } }
+                td.unbroken data-label="Volume" {
+                    @if let Some(name) = &event.volume {
+                        @if self.deleted_names.contains(name) { (name) } @else { a href=(self.link_volume(name)) { (name) } }
+                    }
+                }
+                td.unbroken data-label="Server" { @if let Some(name) = &event.server { a href=(self.link_server(name)) { (name) } } }
+                td.unbroken data-label="Actor" { @if let Some(name) = &event.actor { a.actor href=(actor_link) { (name) } } }
                 td.detail { (event.detail) }
             }
         }

@@ -7,6 +7,7 @@ mod history;
 mod plot;
 mod sections;
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -55,6 +56,8 @@ pub struct Page {
     next_after: Option<String>,
     events: Vec<Event>,
     has_older_events: bool,
+    /// The names in `events` that no volume has any more.
+    deleted_names: BTreeSet<String>,
     /// Only in the view `top`.
     top: Option<TopStatus>,
     /// Only in the view `gateways`.
@@ -97,6 +100,8 @@ impl Page {
         let has_older_events = !reader
             .list_events(&EventQuery { after: 0, is_forward: false, before, limit: 1, ..event_query })?
             .is_empty();
+        let names = events.iter().filter_map(|event| event.volume.clone());
+        let deleted_names = names.filter(|name| reader.get_volume(name).is_err()).collect();
         let top_query =
             TopQuery { sort: query.sort.unwrap_or_default(), server: query.server.clone(), ..TopQuery::default() };
         let top = (query.view == Some(PageView::Top)).then(|| reader.get_top(&top_query)).transpose()?;
@@ -111,6 +116,7 @@ impl Page {
             next_after,
             events,
             has_older_events,
+            deleted_names,
             top,
             gateways,
             latencies,
@@ -139,7 +145,8 @@ impl Page {
                 },
             }
         };
-        render_document(&self.status.health.to_string(), self.query.is_paused, body)
+        let suffix = if self.status.offline_gateways.is_empty() { "" } else { ", gateway offline" };
+        render_document(&format!("{}{suffix}", self.status.health), self.query.is_paused, body)
     }
 }
 

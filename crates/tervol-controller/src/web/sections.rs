@@ -118,6 +118,7 @@ impl Page {
                 p.legend {
                     span { i.online {} "online" } span { i.impaired {} "slow, filling or full" }
                     span { i.offline {} "offline" } span { i.inactive {} "not active" }
+                    @if self.status.space.retained_item_count > 0 { span { "Replica counts include deleted volumes until they are purged." } }
                 }
             }
         }
@@ -155,8 +156,11 @@ impl Page {
     fn render_volume(&self, volume: &VolumeStatus) -> Markup {
         html! {
             tr {
-                td { a href=(self.link_volume(&volume.name)) { (volume.name) } @if let Some(holder) = &volume.attachment { br; small.gateway { "on " (holder.describe_gateway()) } } }
-                td.unbroken { (ByteSize(volume.size_bytes)) }
+                td { a href=(self.link_volume(&volume.name)) { (volume.name) } @if let Some(holder) = &volume.attachment {
+                    br; small.gateway { "on " (holder.describe_gateway()) }
+                    @if holder.gateway.as_ref().is_some_and(|name| self.status.offline_gateways.contains_key(name)) { " " span.badge.offline { "gateway offline" } }
+                } }
+                td.unbroken data-label="Size" { (ByteSize(volume.size_bytes)) }
                 td { span class={ "badge " (volume.health) } { (volume.health) } }
                 td {
                     @for replica in &volume.replicas {
@@ -164,7 +168,7 @@ impl Page {
                         a class={ "badge " (replica.state) (role) } href=(self.link_server(&replica.server)) title=(replica.state) { (replica.server) }
                     }
                 }
-                td {
+                td data-label="Rebuild" {
                     @for rebuild in &volume.rebuilds {
                         span.unbroken {
                             progress max=(rebuild.state.total_bytes.max(1)) value=(rebuild.state.completed_bytes) {}
@@ -172,7 +176,7 @@ impl Page {
                         }
                     }
                     @if volume.is_out_of_space { "Writes fail: no space on " (volume.full_servers.join(", ")) ". " }
-                    @if let Some(error) = &volume.placement_error { (error) }
+                    @if let Some(error) = &volume.placement_error { "Blocked: " (error) }
                 }
             }
         }

@@ -8,7 +8,7 @@ use tervol_protocol::{
 use crate::fixture::*;
 
 /// The last of `members` differs from the others, and reports that.
-fn report_divergence(fixture: &mut Fixture, members: [ServerId; 3], region: u64) {
+pub fn report_divergence(fixture: &mut Fixture, members: [ServerId; 3], region: u64) {
     let [first, second, third] = members.map(|server_id| fixture.get_replica(server_id));
     let cause = HoldCause::Divergence { replica_groups: vec![vec![first, second], vec![third]] };
     let held_regions = HeldRegions::from_iter([HeldRange { regions: region..region + 1, cause }]);

@@ -10,7 +10,19 @@ use crate::retention::{change_snapshots, submit_change};
 
 /// Returns the `plan_id` and the stated loss.
 fn plan_recovery(fixture: &mut Fixture, survivor: ServerId) -> (u64, WriteLoss) {
-    let reply = fixture.execute(AdminRequest::PlanRecovery { name: "db".into(), server: None });
+    match inspect_survivor(fixture, survivor, None) {
+        (plan_id, Some(RecoveryOutcome::Planned(plan))) => (plan_id, plan.write_loss),
+        (_, outcome) => panic!("outcome={outcome:?}"),
+    }
+}
+
+/// `server` is the argument of `--from`.
+fn inspect_survivor(
+    fixture: &mut Fixture,
+    survivor: ServerId,
+    server: Option<String>,
+) -> (u64, Option<RecoveryOutcome>) {
+    let reply = fixture.execute(AdminRequest::PlanRecovery { name: "db".into(), server });
     let Ok(AdminReply::Recovery(status)) = reply else { panic!("reply={reply:?}") };
     let report = InspectionReport {
         volume_id: fixture.get_config().volume_id,
@@ -21,15 +33,13 @@ fn plan_recovery(fixture: &mut Fixture, survivor: ServerId) -> (u64, WriteLoss) 
         is_suspect: false,
         complete_lsn: Lsn(0),
         uncommitted_snapshot_ids: Vec::new(),
+        has_partial_import: false,
         completed_bytes: 0,
         total_bytes: 0,
         damage: Some(Damage::default()),
     };
     fixture.send(survivor, ControlRequest::InspectionReport(report));
-    match fixture.core.read_status(fixture.now).unwrap().get_recovery_plan(status.plan_id).unwrap().outcome {
-        Some(RecoveryOutcome::Planned(plan)) => (status.plan_id, plan.write_loss),
-        outcome => panic!("outcome={outcome:?}"),
-    }
+    (status.plan_id, fixture.core.read_status(fixture.now).unwrap().get_recovery_plan(status.plan_id).unwrap().outcome)
 }
 
 /// Kills the primary and one backup. Returns their servers, and then the survivor.
@@ -209,4 +219,17 @@ fn finish_no_drain_before_retained_replica_is_discarded() {
     fixture.execute(AdminRequest::UpdateVolume { name: "db".into(), update }).unwrap();
     assert_eq!(get_details(&fixture, server_id).stop_blocker, None);
     assert_eq!(fixture.get_status().retained_replicas.len(), 1);
+}
+
+#[test]
+fn require_choice_of_survivor_and_list_its_held_ranges() {
+    let (mut fixture, members) = Fixture::with_volume(3);
+    crate::divergence::report_divergence(&mut fixture, members, 1);
+    let [.., survivor] = kill_two_servers(&mut fixture);
+    let (_, outcome) = inspect_survivor(&mut fixture, survivor, None);
+    assert!(matches!(&outcome, Some(RecoveryOutcome::Refused { reason }) if reason.contains("--from")), "{outcome:?}");
+    let server = fixture.servers[&survivor].registration.name.clone();
+    let (_, outcome) = inspect_survivor(&mut fixture, survivor, Some(server));
+    let Some(RecoveryOutcome::Planned(plan)) = outcome else { panic!("outcome={outcome:?}") };
+    assert_eq!(plan.held_byte_ranges[0], REGION_BYTES..2 * REGION_BYTES);
 }

@@ -152,3 +152,87 @@ fn render_every_server_of_a_fleet_with_the_failed_rack_first() {
     assert!(html.split("<h3").nth(1).unwrap().contains(">rack-50<"));
     assert!(html.len() < 600_000, "page_bytes={}", html.len());
 }
+
+fn render_overview(fixture: &Fixture) -> String {
+    Page::collect(&read_status(fixture), PageQuery::default()).unwrap().render_html(&History::default())
+}
+
+#[test]
+fn state_the_wait_for_a_server_in_maintenance() {
+    let (mut fixture, [primary, backup, stopped]) = Fixture::with_volume(4);
+    crate::operations::set_mode(&mut fixture, stopped, tervol_api::ServerMode::Maintenance).unwrap();
+    fixture.kill_server(stopped);
+    fixture.propose_members(&[primary, backup]);
+    fixture.run_for(REPLACEMENT_DELAY * 2);
+    let [_, repair] = describe_cluster(&fixture);
+    assert!(repair.contains("replacement_delay is 1m, but up to 30m"), "{repair}");
+}
+
+#[test]
+fn keep_duration_of_outage_across_leaders() {
+    let (mut fixture, [.., failed]) = Fixture::with_volume(3);
+    fixture.kill_server(failed);
+    fixture.run_for(TIMEOUT * 110);
+    fixture.replace_leader();
+    fixture.run_for(TIMEOUT);
+    let offline_seconds = read_status(&fixture).get_cluster_status().offline_servers[0].offline_seconds;
+    assert!((100..=111).contains(&offline_seconds), "offline_seconds={offline_seconds}");
+}
+
+#[test]
+fn count_every_offline_server_of_a_blocked_rebuild() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(5);
+    let failed_ids = Vec::from_iter(fixture.servers.keys().copied().filter(|id| ![primary, backup].contains(id)));
+    failed_ids.into_iter().for_each(|server_id| fixture.kill_server(server_id));
+    fixture.propose_members(&[primary, backup]);
+    fixture.run_for(REPLACEMENT_DELAY * 2);
+    let html = render_overview(&fixture);
+    assert!(html.contains("Blocked: ") && html.contains("3 are offline"), "{html}");
+}
+
+#[test]
+fn name_the_cause_of_reduced_redundancy_with_three_replicas() {
+    let (fixture, _) = Fixture::with_volume(3);
+    let status = read_status(&fixture).get_cluster_status();
+    let status = tervol_api::ClusterStatus { health: tervol_api::Health::Degraded, degraded_volume_count: 1, ..status };
+    let expected = "Safe, with reduced redundancy: 1 volume has a restarted replica that is not confirmed yet";
+    assert_eq!(status.describe_safety(), expected);
+}
+
+#[test]
+fn explain_replicas_and_link_no_event_of_deleted_volume() {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    let html = render_overview(&fixture);
+    assert!(
+        html.contains("volume=db") && html.contains("data-label=\"Size\"") && !html.contains("deleted volumes until")
+    );
+    fixture
+        .execute(tervol_controller::AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() })
+        .unwrap();
+    let html = render_overview(&fixture);
+    assert!(!html.contains("volume=db") && html.contains("deleted volumes until"), "{html}");
+}
+
+/// The fixture's gateway never reports.
+#[test]
+fn show_offline_gateway_in_title_and_row() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    fixture.run_for(TIMEOUT * 10);
+    let html = render_overview(&fixture);
+    assert!(
+        html.contains("<title>Tervol: healthy, gateway offline") && html.contains(">gateway offline</span>"),
+        "{html}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the new leader shows no warning")]
+fn keep_warning_of_offline_gateway_across_leaders() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    fixture.run_for(TIMEOUT * 10);
+    assert_eq!(read_status(&fixture).get_cluster_status().list_warnings().len(), 1);
+    fixture.replace_leader();
+    fixture.run_for(TIMEOUT * 4);
+    assert!(!read_status(&fixture).get_cluster_status().list_warnings().is_empty(), "the new leader shows no warning");
+}

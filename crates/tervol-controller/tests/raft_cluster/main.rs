@@ -235,3 +235,15 @@ async fn retry_after_an_attempt_that_outlasts_the_leader_timeout() {
     listener.set_nonblocking(true).unwrap();
     assert_eq!(listener.incoming().map_while(Result::ok).count(), 2);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the error names no stopped controller")]
+async fn name_stopped_controllers_without_quorum() {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    wait_for_all_members(&client).await;
+    NAMES.into_iter().for_each(|name| cluster.stop_controller(name));
+    let error = client.with_leader_timeout(Duration::from_millis(100)).get_rebuild_limits().await.unwrap_err();
+    assert!(matches!(error, ClientError::NoLeader { .. }), "error={error}");
+    assert!(error.to_string().contains(NAMES[0]), "the error names no stopped controller: {error}");
+}

@@ -159,6 +159,7 @@ impl Primary {
     }
 
     pub fn apply_config(&mut self, local: &mut LocalState, context: &mut Context) {
+        local.confirm_import_end(context);
         self.size.apply_config(local, context);
         snapshots::release_image(local, context);
         let config = &local.config;

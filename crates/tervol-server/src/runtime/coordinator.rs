@@ -187,7 +187,8 @@ pub async fn run_server(
                     if let Message::ControlRequest(request) = &mut message
                         && let ControlRequest::Inventory(inventory) = &mut **request
                     {
-                        inventory.revocations = network.list_enforced_revocations();
+                        let revocations = network.list_enforced_revocations().into_iter();
+                        inventory.revocations = revocations.map(|entry| (entry.holder, entry.min_serial)).collect();
                     }
                     coordinator.handle_shard_message(shard, message);
                 }

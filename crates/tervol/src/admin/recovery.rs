@@ -98,6 +98,13 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
             "Rollback:\tOne to {name} is pending. If {server} has received it, ALL WRITES since {name} ARE DISCARDED"
         )
     }));
+    if plan.has_partial_import {
+        lines.push(format!("Import:\t{server} may lack its end. The volume will be INCOMPLETE until it is rolled back or imported again"));
+    }
+    let held_ranges = plan.held_byte_ranges.iter();
+    lines.extend(held_ranges.map(|range| {
+        format!("Held:\tThe replicas differ in byte_range={range:?}. The content of {server} REPLACES the others")
+    }));
     let ranges = &plan.damaged_byte_ranges;
     lines.push(match ranges.iter().map(|range| range.end - range.start).sum() {
         0 => "Damage:\tNone in the volume; every block was read and verified".into(),

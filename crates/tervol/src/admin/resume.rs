@@ -192,6 +192,7 @@ async fn recover_volume(client: &Client, name: &str) -> Result<String> {
         "its replica on {} has damage or a pending rollback",
         plan.server
     );
+    ensure!(!plan.has_partial_import, "its replica on {} may lack the end of an import", plan.server);
     let volume = client.api.recover_volume(name, status.plan_id).await?;
     Ok(format!("Recovered {name} from {}{}", plan.server, super::attachment::format_fence_suffix(&volume)))
 }

@@ -29,7 +29,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     lines.extend(status.offline_servers.iter().take(MAX_ROW_COUNT).map(|server| {
         let duration = format_seconds(server.offline_seconds);
         format!(
-            "\t{} is offline for {duration} (mode={}, replica_count={})",
+            "\t{} is offline for at least {duration} (mode={}, replica_count={})",
             server.name, server.mode, server.replica_count
         )
     }));

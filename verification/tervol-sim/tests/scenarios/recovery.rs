@@ -1,7 +1,7 @@
 //! Forced recovery, and the replicas and gateways of the lost history.
 
-use tervol_api::WriteLoss;
-use tervol_controller::{AdminRequest, SnapshotCommandKind as Kind};
+use tervol_api::{FinishImportRequest, StartImportRequest, WriteLoss};
+use tervol_controller::{AdminRequest, ImportCommand, ImportStep, SnapshotCommandKind as Kind, VolumeUpdate};
 use tervol_protocol::{BLOCK_BYTES, ControlRequest, Message, RepairMessage};
 use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, WriteId};
 
@@ -17,7 +17,8 @@ define_tests!(
     sole_survivor_discards_damage,
     recover_from_sole_survivor_with_damaged_index,
     sole_survivor_discards_damage_in_branch_point,
-    delete_snapshot_that_successor_has_taken_again
+    delete_snapshot_that_successor_has_taken_again,
+    keep_volume_incomplete_whose_survivor_lacks_end_of_import
 );
 
 /// C has missed writes when A and B are cut off. They go on saving writes, with stamps that C reuses, and return.
@@ -307,4 +308,43 @@ fn delete_snapshot_that_successor_has_taken_again(seed: u64) -> Outcome {
     simulation.end_faults();
     simulation.wait_until(TIMEOUT, "the snapshot is deleted", |simulation| simulation.list_snapshots(0).len() == 1)?;
     simulation.finish().map(drop)
+}
+
+/// C fails during an import, and returns when that has ended and both other replicas are lost.
+fn keep_volume_incomplete_whose_survivor_lacks_end_of_import(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) =
+        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
+    let attachment_generation = simulation.get_volume_config(0).attachment.expect("the client is attached").generation;
+    simulation.change_snapshots(0, Kind::Create, "base")?;
+    simulation.run_for(SETTLE_DURATION)?;
+    let (volume_id, size_bytes) =
+        (simulation.get_volume_config(0).volume_id, simulation.get_volume_config(0).size_bytes);
+    let base_snapshot_id = Some(simulation.list_snapshots(0)[0].id.0);
+    let execute_step = |simulation: &mut Simulation, step| {
+        let update = VolumeUpdate::Import(ImportCommand { import_token: 1, step });
+        assert!(simulation.submit_admin_request(AdminRequest::UpdateVolume { name: "volume-0".into(), update }));
+        simulation.run_for(TIMEOUT / 10)
+    };
+    let start = StartImportRequest {
+        volume_id,
+        attachment_generation: Some(attachment_generation),
+        size_bytes,
+        base_snapshot_id,
+        should_roll_back: false,
+        snapshot_name: "target".into(),
+    };
+    execute_step(&mut simulation, ImportStep::Start(start))?;
+    assert!(simulation.get_replica(c).header.has_unfinished_import);
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.write_block(client, 1)?;
+    execute_step(&mut simulation, ImportStep::Finish(FinishImportRequest { attachment_generation, snapshot: None }))?;
+    assert!([a, b].iter().all(|server| !simulation.get_replica(*server).header.has_unfinished_import));
+    [a, b].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.start_server(c);
+    simulation.run_for(TIMEOUT / 10)?;
+
+    assert!(simulation.get_replica(c).header.has_unfinished_import);
+    assert!(simulation.recover_volume("volume-0")?.expect("two replicas are lost").has_partial_import);
+    assert!(simulation.get_volume_config(0).has_unfinished_import);
+    Ok(())
 }

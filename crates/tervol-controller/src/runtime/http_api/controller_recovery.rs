@@ -69,9 +69,7 @@ async fn start_controller_recovery(
         let surviving_state = reader.select_surviving_state(&states);
         (reader.plan_controller_recovery(surviving_state, query.server_count)?, surviving_state)
     };
-    let mut commands = surviving_state.map(|state| state.list_import_commands()).unwrap_or_default();
-    commands.push(start_command);
-    commit_in_order(&context, commands).await
+    commit_in_order(&context, start_command.prepend_imports(surviving_state)).await
 }
 
 /// Unlocks controllers without the proof that their state is current. If they were restored, that undoes all later changes.

@@ -35,9 +35,11 @@ async fn remove_controller(State(context): SharedContext, Path(name): Path<Strin
 
 pub(super) async fn add_controllers_header(State(context): SharedContext, request: Request, next: Next) -> Response {
     let mut response = next.run(request).await;
-    let nodes = context.members.list_nodes().into_values().filter(|node| node.node_address.is_some());
-    let addresses = Vec::from_iter(nodes.map(|node| node.api_address)).join(",");
-    if let (false, Ok(value)) = (addresses.is_empty(), addresses.parse()) {
+    let nodes = context.members.list_nodes();
+    // The list replaces the client's. It has the founders too, because those of a recovery may have been added once.
+    let has_added_node = nodes.values().any(|node| node.node_address.is_some());
+    let addresses = Vec::from_iter(nodes.into_values().map(|node| node.api_address)).join(",");
+    if let (true, Ok(value)) = (has_added_node, addresses.parse()) {
         response.headers_mut().insert(CONTROLLERS_HEADER, value);
     }
     response

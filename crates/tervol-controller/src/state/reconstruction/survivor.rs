@@ -9,7 +9,7 @@ use tervol_protocol::{Revision, TimelineId};
 use super::RecoveryCommand;
 use crate::state::access::AccessState;
 use crate::state::{ClusterState, Transaction, VolumeRecord};
-use tervol_api::{RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
+use tervol_api::{RebuildLimits, RetentionSettings, ServerMode, SpaceLimits, TenantQuota};
 
 /// Keeps a log entry near 1 MB.
 const VOLUMES_PER_COMMAND: usize = 512;
@@ -36,6 +36,15 @@ pub struct SurvivingSettings {
     timeline_ends: Vec<(TimelineId, Revision)>,
     #[n(9)]
     revision: Revision,
+}
+
+impl RecoveryCommand {
+    /// Returns all commands of the recovery that `self` starts, in order.
+    pub fn prepend_imports(self, survivor: Option<&ClusterState>) -> Vec<Self> {
+        let is_proved = matches!(self, Self::Start { proved_revision: Some(_), .. });
+        let tenants = survivor.filter(|_| is_proved).map(|state| Self::ImportTenants(state.tenants.clone()));
+        survivor.into_iter().flat_map(ClusterState::list_import_commands).chain(tenants).chain([self]).collect()
+    }
 }
 
 impl ClusterState {
@@ -79,6 +88,12 @@ impl Transaction<'_> {
         self.state.reconstruction.surviving_grants.clone_from(&settings.grants);
         self.state.reconstruction.attach_only_names.extend(settings.attach_only_names.iter().cloned());
         self.state.reconstruction.fenced_names.extend(settings.fenced_names.iter().cloned());
+        Some(())
+    }
+
+    pub(super) fn import_tenants(&mut self, tenants: &BTreeMap<String, TenantQuota>) -> Option<()> {
+        self.state.validate_recovery_start().ok()?;
+        tenants.iter().for_each(|(name, quota)| _ = self.set_tenant(name, Some(*quota)));
         Some(())
     }
 

@@ -51,7 +51,7 @@ fn start_recovery(lost: &Fixture, survivor: Option<&ClusterState>, entries: &[(S
             .send(*server_id, ControlRequest::Heartbeat(Heartbeat { holdings, ..fixture.build_heartbeat(*server_id) }));
     }
     let start = fixture.core.read_status(fixture.now).unwrap().plan_controller_recovery(survivor, entries.len());
-    for command in survivor.into_iter().flat_map(ClusterState::list_import_commands).chain([start.unwrap()]) {
+    for command in start.unwrap().prepend_imports(survivor) {
         fixture.commit(Command::Recover(command));
     }
     fixture
@@ -60,7 +60,7 @@ fn start_recovery(lost: &Fixture, survivor: Option<&ClusterState>, entries: &[(S
 fn send_inventory(
     fixture: &mut Fixture,
     (server_id, entry): &(ServerId, InventoryEntry),
-    revocations: Vec<Revocation>,
+    revocations: Vec<(String, u64)>,
 ) {
     let inventory =
         Inventory { boot_id: BootId(1), generation: GENERATION, replicas: vec![entry.clone()], revocations };
@@ -143,7 +143,7 @@ fn restore_revocation_that_only_servers_have() {
     let entries = list_entries(&lost);
     let mut fixture = start_recovery(&lost, Some(lost.core.get_state()), &entries);
     for (entry, min_serial) in entries.iter().zip([5, 9, 7]) {
-        send_inventory(&mut fixture, entry, vec![Revocation { holder: "former.admin".into(), min_serial, version: 1 }]);
+        send_inventory(&mut fixture, entry, vec![("former.admin".into(), min_serial)]);
     }
     let revocations = fixture.core.get_state().iter_revocations();
     assert_eq!(
@@ -225,4 +225,17 @@ fn send_no_empty_listing_to_reader_whose_grant_is_lost() {
     assert!(request_listings(&mut fixture).is_empty());
     fixture.commit(Command::AddGrant { gateway_id: GatewayId(3), gateway: "gateway-3".into(), pattern: "db".into() });
     assert_eq!(request_listings(&mut fixture), [true]);
+}
+
+#[test]
+fn restore_tenants_only_from_current_directory() {
+    let mut lost = create_cluster();
+    let set_tenant = |name: &str| Command::SetTenant { name: name.into(), quota: Some(Default::default()) };
+    lost.commit(set_tenant("first"));
+    let stale_state = lost.core.get_state().clone();
+    lost.commit(set_tenant("second"));
+    for (survivor, expected) in [(lost.core.get_state(), 2), (&stale_state, 0)] {
+        let fixture = recover_volume(&lost, Some(survivor), &list_entries(&lost));
+        assert_eq!(fixture.count_events(tervol_api::EventKind::TenantChanged), expected);
+    }
 }

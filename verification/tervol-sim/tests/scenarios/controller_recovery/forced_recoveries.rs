@@ -1,11 +1,13 @@
-//! The survivor of a forced recovery has its config, but has not been elected.
+//! Forced recoveries that the loss of the controllers interrupts or precedes.
 
 use tervol_controller::SnapshotCommandKind;
+use tervol_protocol::{ControlCommand, Message};
 use tervol_sim::{MessageKind, RuleAction, RuleId, SnapshotQuery};
 
 use super::*;
 
 define_tests!(
+    plan_recovery_after_inspection_by_lost_controllers,
     serve_no_damaged_snapshot_before_election,
     delete_damaged_snapshot_after_controller_recovery,
     admit_no_incomplete_survivor_beside_complete_replicas,
@@ -66,5 +68,29 @@ fn admit_no_incomplete_survivor_beside_complete_replicas(seed: u64) -> Outcome {
         simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id, replica_id: None });
     }
     assert!(!simulation.list_members(0).contains(&d) && simulation.list_learners(0).contains(&d));
+    Ok(())
+}
+
+/// The IDs of inspections come from the Raft log, which starts again.
+fn plan_recovery_after_inspection_by_lost_controllers(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    let mut envelope = simulation.wait_for_message(TIMEOUT, move |envelope| {
+        envelope.destination == Server(c) && matches!(envelope.message, Message::ControlCommand(_))
+    })?;
+    let command =
+        ControlCommand::Inspect { volume_id: simulation.get_volume_config(0).volume_id, inspection_id: u64::MAX };
+    envelope.message = Message::ControlCommand(command.into());
+    simulation.deliver_message(envelope);
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.destroy_controllers(&[]);
+    let server_count = simulation.get_config().server_count;
+    recover_from_servers(&mut simulation, server_count)?;
+    simulation.wait_until_healthy(TIMEOUT)?;
+    if simulation.find_primary(0) == Some(c) {
+        simulation.move_primary(a)?;
+    }
+    [a, b].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.recover_volume("volume-0")?.expect("two replicas are lost");
     Ok(())
 }

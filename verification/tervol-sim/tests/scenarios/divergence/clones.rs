@@ -7,6 +7,7 @@ use super::resolution::resolve_divergence;
 use super::*;
 
 define_tests!(
+    release_overwritten_region_of_clone,
     hold_region_of_snapshot_and_refuse_its_clone,
     hold_shared_region_of_nested_clones,
     repeat_interrupted_comparison_of_clone,
@@ -102,4 +103,18 @@ fn resolve_origin_and_clone_separately(seed: u64) -> Outcome {
         wait_for_held_regions(&mut simulation, volume, &[])?;
     }
     simulation.finish().map(drop)
+}
+
+fn release_overwritten_region_of_clone(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, ..]) = start_without_audits(seed, 3)?;
+    let clone = create_clone(&mut simulation, 0)?;
+    simulation.run_for(TIMEOUT / 6)?;
+    start_divergence(&mut simulation, a)?;
+    simulation.run_for(TIMEOUT / 6)?;
+    assert_eq!(list_held_regions(&simulation, clone), [0]);
+    let client = simulation.attach_volume(0, clone, false)?;
+    let expected = simulation.write_block(client, 0)?;
+    wait_for_held_regions(&mut simulation, clone, &[])?;
+    assert_eq!(simulation.read_block(client, 0)?, [expected]);
+    Ok(())
 }
