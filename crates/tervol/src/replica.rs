@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tervol_protocol::{REGION_BYTES, ReplicaId, SnapshotId};
 use tervol_storage::{ExportError, ExportRequest, ReadError};
 
-use crate::output::{create_progress_bar, format_bytes, print_line, set_progress};
+use crate::output::{create_progress_bar, format_bytes, print_line, print_note, set_progress};
 
 #[derive(clap::Subcommand)]
 pub enum ReplicaCommand {
@@ -75,16 +75,16 @@ impl ReplicaCommand {
         image.persist_noclobber(&output).with_context(describe_failure)?;
         File::open(output_directory)?.sync_all()?;
         if summary.is_suspect {
-            eprintln!("warning: this replica was rolled back or damaged, so it may lack acknowledged writes");
+            print_note("warning: this replica was rolled back or damaged, so it may lack acknowledged writes");
         }
         if !summary.is_complete {
-            eprintln!("warning: this replica is incomplete, so any block may be outdated or zero");
+            print_note("warning: this replica is incomplete, so any block may be outdated or zero");
         }
         if summary.has_unfinished_import {
-            eprintln!("warning: this replica has an unfinished import, so any block may be from before it");
+            print_note("warning: this replica has an unfinished import, so any block may be from before it");
         }
         for byte_range in &summary.damaged_byte_ranges {
-            eprintln!("warning: byte_range={byte_range:?} is damaged, and is zero in the image");
+            print_note(format_args!("warning: byte_range={byte_range:?} is damaged, and is zero in the image"));
         }
         print_line(format_args!(
             "Exported {} of data, {} in total, at epoch {}, LSN {}",

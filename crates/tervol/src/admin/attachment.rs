@@ -5,7 +5,7 @@ use tervol_api::{AttachRequest, TokenStatus, VolumeStatus};
 
 use super::Client;
 use super::uri::UriFormat;
-use crate::output::print_line;
+use crate::output::{print_line, print_note};
 
 #[derive(clap::Subcommand)]
 pub enum AttachmentCommand {
@@ -70,7 +70,7 @@ impl AttachmentCommand {
                     keeps_token: false,
                 };
                 let export_name = get_export_name(api.attach_volume(&name, &request).await?.token)?;
-                eprintln!("Attached {name} to {gateway}");
+                print_note(format_args!("Attached {name} to {gateway}"));
                 format.print_uri_or_name(client, &export_name, &gateway)
             }
             Self::Detach { name, force } => {
@@ -84,7 +84,7 @@ impl AttachmentCommand {
             Self::Handoff { name, to: Some(gateway), format, .. } => {
                 format.check_gateway(client, &gateway)?;
                 let export_name = get_export_name(api.start_handoff(&name, &gateway).await?.handoff_token)?;
-                eprintln!("{gateway} may open {name}, and takes it over with its first write");
+                print_note(format_args!("{gateway} may open {name}, and takes it over with its first write"));
                 format.print_uri_or_name(client, &export_name, &gateway)
             }
             Self::Handoff { name, complete: true, .. } => {

@@ -9,7 +9,7 @@ use tervol_controller::runtime::read_surviving_state;
 use tervol_protocol::VolumeId;
 
 use super::Client;
-use crate::output::{Format, create_spinner, format_table, print_line};
+use crate::output::{Format, create_spinner, format_table, print_line, print_note};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Servers redial new controllers within a few seconds, and report within a few more.
@@ -82,8 +82,8 @@ impl ControllerRecoveryCommand {
                     api.accept_unconfirmed_volume(volume.volume_id, from).await?;
                     print_line(format_args!("Accepted {}", volume.name))?;
                 }
-                eprintln!(
-                    "Next: run `tervol volume attach --token-only` for each volume, and restart its guest with that URI"
+                print_note(
+                    "Next: run `tervol volume attach --token-only` for each volume, and restart its guest with that URI",
                 );
             }
             Self::Discard { volume_ids, obsolete } => {
@@ -114,13 +114,13 @@ async fn start_recovery(client: &Client, server_count: usize, directory: Option<
     for volume in
         client.api.search_volumes(query).await?.iter().filter(|volume| volume.name.starts_with(RECOVERED_PREFIX))
     {
-        eprintln!(
+        print_note(format_args!(
             "volume_id={} is called {}: another volume may have had its name later, see `tervol events`",
             volume.volume_id, volume.name
-        );
+        ));
     }
-    eprintln!(
-        "Next: add the grants, check `tervol credentials list-revoked`, then run `tervol recovery admit` and `tervol recovery finish`"
+    print_note(
+        "Next: add the grants, check `tervol credentials list-revoked`, then run `tervol recovery admit` and `tervol recovery finish`",
     );
     Ok(())
 }

@@ -9,7 +9,7 @@ use tervol_api::client::ClientError;
 use tervol_api::{ApiError, Health, ServerDetails, ServerMode, ServerStatus};
 
 use super::Client;
-use crate::output::{create_spinner, print_line};
+use crate::output::{create_spinner, print_line, print_note};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -83,7 +83,7 @@ impl RestartCommand {
         });
         ensure!(!servers.is_empty(), "no server has that name, host or rack: see `tervol server list`");
         for server in servers.extract_if(.., |server| !server.is_online || !server.mode.allows_replicas()) {
-            eprintln!("Skipping {}, which is offline, draining or removed", server.name);
+            print_note(format_args!("Skipping {}, which is offline, draining or removed", server.name));
         }
         Ok(servers)
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{ExportMode, ExportName};
 
 use super::Client;
-use crate::output::Format;
+use crate::output::{Format, print_note};
 
 /// A gateway's TCP port, as a client on this machine uses it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -58,7 +58,9 @@ impl UriArguments {
         }
         let export_name = client.add_export_ids(ExportName::new(name, ExportMode::ReadOnly), None).await?;
         self.format.print_uri(client, &export_name, gateway)?;
-        eprintln!("This URI is read-only. To write over TLS, use the URI of `tervol volume attach {name} --tls`");
+        print_note(format_args!(
+            "This URI is read-only. To write over TLS, use the URI of `tervol volume attach {name} --tls`"
+        ));
         Ok(())
     }
 

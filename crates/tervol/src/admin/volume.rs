@@ -10,7 +10,7 @@ use tervol_protocol::REPLICA_COUNT;
 
 use super::Client;
 use super::status::{format_volume, format_volume_table};
-use crate::output::{Format, create_progress_bar, create_spinner, format_bytes, print_line, set_progress};
+use crate::output::{Format, create_progress_bar, create_spinner, format_bytes, print_line, print_note, set_progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The controllers move replicas by themselves, and a move's handover, promotion and retirement each end a verification.
@@ -241,7 +241,10 @@ pub async fn verify_volume(client: &Client, name: &str, format: Format) -> Resul
     let failure = match &outcome {
         VerifyResult::Identical { servers, lsn, digest } => {
             if servers.len() < REPLICA_COUNT {
-                eprintln!("warning: only {} of {REPLICA_COUNT} replicas are in sync and were compared", servers.len());
+                print_note(format_args!(
+                    "warning: only {} of {REPLICA_COUNT} replicas are in sync and were compared",
+                    servers.len()
+                ));
             }
             let servers = servers.join(", ");
             return format.print_value(&outcome, |_| format!("{servers} are identical at LSN {lsn}, digest {digest}"));

@@ -16,7 +16,7 @@ use tervol_controller::web::{get_response_headers, render_error, render_not_foun
 use tokio::net::TcpListener;
 
 use super::Client;
-use crate::output::print_line;
+use crate::output::{print_line, print_note};
 
 #[derive(clap::Args)]
 pub struct WebCommand {
@@ -49,7 +49,7 @@ impl WebCommand {
             (status, get_response_headers(), html).into_response()
         };
         let router = axum::Router::new().route("/{token}", axum::routing::get(forward_page)).fallback(refuse_request);
-        eprintln!("Open this URL in a browser. It is valid until this command ends.");
+        print_note("Open this URL in a browser. It is valid until this command ends.");
         print_line(format_args!("http://{}/{token}", listener.local_addr()?))?;
         Ok(axum::serve(listener, router).await?)
     }

@@ -17,6 +17,7 @@ use super::readiness::{wait_for_cluster, wait_for_node};
 use super::state::{ClusterState, Settings};
 use crate::admin::Client;
 use crate::files::{CLUSTER_STATE_FILE, replace_file};
+use crate::output::print_note;
 use crate::process::{Lifetime, Process};
 
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -68,7 +69,7 @@ impl LocalCluster {
         );
         let is_stale = !settings.has_same_node_options(previous) || state.directory != directory;
         if is_stale && state.nodes.iter().any(|node| node.find_running_process().is_some()) {
-            eprintln!("warning: running nodes keep their old options until they restart");
+            print_note("warning: running nodes keep their old options until they restart");
         }
         state.settings = settings;
         state.update_nodes(&directory);
@@ -125,7 +126,7 @@ impl LocalCluster {
         let index = names.iter().position(|&candidate| candidate == name);
         let index = index.with_context(|| format!("no node has name={name:?}; the nodes are {}", names.join(", ")))?;
         if !self.spawn_node(index, Lifetime::Detached).await? {
-            eprintln!("{name} is already running");
+            print_note(format_args!("{name} is already running"));
             return Ok(());
         }
         self.lock.unlock()?;

@@ -14,6 +14,7 @@ use super::addresses::{API_PORT, METRICS_PORT};
 use super::files::get_socket_path;
 use super::state::{ClusterState, NodeState};
 use crate::admin::Client;
+use crate::output::print_note;
 
 /// Covers formatting or replaying the WAL of every server on one slow disk.
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
@@ -43,16 +44,16 @@ pub async fn wait_for_cluster(state: &ClusterState, client: &Client) -> Result<(
         Ok(())
     };
     if let Err(error) = wait_until(&[], ELECTION_TIMEOUT, check_volumes).await {
-        eprintln!("warning: {error:#}");
+        print_note(format_args!("warning: {error:#}"));
     }
     let members = client.api.get_status().await?.controllers;
     for node in state.iter_nodes(Role::Controller).filter(|node| members.iter().all(|member| member.name != node.name))
     {
-        eprintln!(
+        print_note(format_args!(
             "{0} is not a member. To add it: tervol controller add {0} {1}",
             node.name,
             node.format_address(API_PORT)
-        );
+        ));
     }
     Ok(())
 }
