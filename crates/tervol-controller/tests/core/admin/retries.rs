@@ -71,3 +71,17 @@ fn suppress_retry_within_8192_tokens() {
     }
     assert_eq!(fixture.core.get_state().get_retention_settings().period_seconds, 8192);
 }
+
+#[test]
+#[should_panic(expected = "the late retry has ended the protection")]
+fn execute_no_update_again_after_many_others() {
+    use tervol_controller::VolumeUpdate;
+    let (mut fixture, _) = Fixture::with_volume(3);
+    let mut set_protection = |is_protected, idempotency_token| {
+        let update = VolumeUpdate::SetProtection(is_protected);
+        fixture.execute(AdminRequest::UpdateVolumeOnce { name: "db".into(), update, idempotency_token })
+    };
+    (1..=66).for_each(|token| drop(set_protection(token % 2 == 0, token).unwrap()));
+    _ = set_protection(false, 1);
+    assert!(fixture.get_status().is_protected, "the late retry has ended the protection");
+}
