@@ -6,8 +6,13 @@ use std::io::ErrorKind;
 use object_store::client::{HttpError, HttpErrorKind};
 
 /// `object_store` exposes the status and the body of a response only in its message.
-const FULL_BUCKET_MESSAGES: [&str; 4] =
-    ["507 Insufficient Storage", "QuotaExceeded", "XMinioStorageFull", "storage cap exceeded"];
+const FULL_BUCKET_MESSAGES: [&str; 5] = [
+    "507 Insufficient Storage",
+    "QuotaExceeded",
+    "XMinioStorageFull",
+    "no space left on device",
+    "storage cap exceeded",
+];
 
 /// The store answers other requests, but not a read of this object. That may be temporary, so it justifies no deletion.
 #[derive(Debug, thiserror::Error)]

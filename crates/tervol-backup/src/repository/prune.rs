@@ -8,17 +8,21 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use object_store::ObjectMeta;
 
 use crate::repository::Repository;
-use crate::repository::catalog::{Backup, Catalog};
-use crate::repository::error::is_object_failure;
+use crate::repository::catalog::{Backup, Catalog, VolumeBackup};
+use crate::repository::error::{WriteRefusal, is_object_failure};
 use crate::repository::index::{BackupId, Index, Root, VolumePrefix, WINDOW_BYTES};
 use crate::repository::retention::RetentionPolicy;
 use crate::workers::run_store_workers;
+
+const MAX_FULL_RETRY_COUNT: u32 = 5;
+const FULL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct PruneRequest {
@@ -128,17 +132,49 @@ impl Repository {
             return Ok(plan);
         }
         self.release_reserve_during(|| {
-            let (summary, catalog) = self.update_catalog(|catalog| {
-                Ok((request.remove_backups(catalog, &mut is_restorable)?, catalog.clone()))
-            })?;
+            let (mut retry_count, mut early_bytes) = (0, 0);
+            let (summary, catalog) = loop {
+                match self.update_catalog(|catalog| {
+                    Ok((request.remove_backups(catalog, &mut is_restorable)?, catalog.clone()))
+                }) {
+                    Err(error)
+                        if matches!(error.downcast_ref(), Some(WriteRefusal::Full(_)))
+                            && retry_count < MAX_FULL_RETRY_COUNT =>
+                    {
+                        early_bytes += self.delete_before_removal(request, &mut is_restorable)?;
+                        // MinIO frees space in the background, and caches the free space.
+                        std::thread::sleep(retry_count * FULL_RETRY_INTERVAL);
+                        retry_count += 1;
+                    }
+                    result => break result?,
+                }
+            };
             let (deleted_bytes, damage) = self.delete_garbage(&catalog, bar).with_context(|| {
                 format!(
                     "backups={:?} were removed, but some of their objects remain: prune again",
                     summary.removed_names
                 )
             })?;
-            Ok(PruneSummary { deleted_bytes, damage, ..summary })
+            Ok(PruneSummary { deleted_bytes: early_bytes + deleted_bytes, damage, ..summary })
         })
+    }
+
+    /// For a store that is too full for a new catalog: deletes the objects of the backups that `request` removes while the
+    /// catalog still lists them. Omits the latest complete one of each volume, which a new backup may take as its base.
+    fn delete_before_removal(&self, request: &PruneRequest, is_restorable: &mut Predicate) -> Result<u64> {
+        let listed = self.load_catalog()?;
+        let mut catalog = listed.clone();
+        let removed_names = request.remove_backups(&mut catalog, is_restorable)?.removed_names;
+        let has_successor = |volume: &VolumeBackup| {
+            let volumes = listed.backups.iter().filter(|backup| backup.is_complete).flat_map(|backup| &backup.volumes);
+            let mut later_volumes = volumes.filter(|other| other.snapshot.snapshot_id > volume.snapshot.snapshot_id);
+            later_volumes.any(|other| other.get_prefix() == volume.get_prefix())
+        };
+        let removed_backups = listed.backups.iter().filter(|backup| removed_names.contains(&backup.name));
+        catalog.backups.extend(
+            removed_backups.filter(|backup| backup.is_complete && !backup.volumes.iter().all(has_successor)).cloned(),
+        );
+        Ok(self.delete_garbage(&catalog, &ProgressBar::hidden())?.0)
     }
 
     /// `catalog` may be outdated. Returns the fields `deleted_bytes` and `damage` of a [`PruneSummary`].

@@ -127,3 +127,22 @@ fn start_again_after_another_command_has_superseded_the_backup() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+/// Without its reserve file, a directory is like a bucket.
+#[test]
+fn prune_a_store_that_takes_no_new_catalog() -> Result<()> {
+    let repository = TestRepository::new(false)?;
+    let cluster = repository.start_cluster(3)?;
+    cluster.create_volume("db", 4 * MIB)?.fill()?;
+    let script = "export TERVOL_BACKUP_REPOSITORY=disk; mount --mkdir --types tmpfs --options size=12m none disk
+        tervol backup init
+        tervol backup create db --name first
+        tervol backup create db --name second --full
+        rm disk/catalog/reserve
+        cat /dev/zero >disk/filler || true
+        tervol backup prune --keep-last 1 | grep 'Removed first'
+        tervol backup verify second";
+    run_script(&cluster, &format!("export -f tervol; unshare --mount bash -eu <<'SCRIPT'\n{script}\nSCRIPT"))?;
+    cluster.close();
+    Ok(())
+}
