@@ -430,3 +430,55 @@ async fn enforce_acknowledged_revocation_after_connecting_with_equal_version() {
         assert!(node.credentials.check_certificate(&certificate).is_err());
     }
 }
+
+#[tokio::test]
+async fn acknowledge_revocation_only_after_flush() {
+    let (authority, directory) = (CertificateAuthority::generate().unwrap(), tempfile::tempdir().unwrap());
+    let mut leader = TestNode::start(&authority, "leader", Role::Controller, &[]).await;
+    let mut gateway = TestNode::start(&authority, "gateway", Role::Gateway, &[&leader]).await;
+    let (source, store) = (gateway.id, RevocationStore::open(gateway.credentials.clone(), directory.path().into()));
+    leader.network.set_leader_term(Some(1));
+    gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(0));
+    for version in 1..=2 {
+        let revocation = Revocation { holder: format!("leaked-{version}.nbd-client"), min_serial: u64::MAX, version };
+        leader.credentials.merge_revocations([revocation], version);
+        run_until([&mut gateway, &mut leader], |[gateway, _]| gateway.credentials.get_revocation_version() == version)
+            .await;
+    }
+    // The connection is ordered, so this message follows every answer to the first revocation.
+    gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(1));
+    run_until([&mut gateway, &mut leader], |[_, leader]| leader.has_received(source, build_control_request(1))).await;
+    assert_eq!(leader.credentials.get_acknowledged_version(source), 0);
+
+    store.save_revocations().unwrap();
+    run_until([&mut gateway, &mut leader], |[_, leader]| leader.credentials.get_acknowledged_version(source) == 2)
+        .await;
+}
+
+#[tokio::test]
+async fn send_to_revoked_gateway_before_closing_but_receive_nothing() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let mut leader = TestNode::start(&authority, "leader", Role::Controller, &[]).await;
+    let mut gateway = TestNode::start(&authority, "gateway", Role::Gateway, &[&leader]).await;
+    let mut server = TestNode::start(&authority, "server", Role::Server, &[&leader]).await;
+    let source = gateway.id;
+    leader.network.set_leader_term(Some(1));
+    for node in [&mut server, &mut gateway] {
+        node.network.send(NodeId::Controller, Lane::Foreground, build_control_request(1));
+        run_until([node, &mut leader], |[node, leader]| leader.has_received(node.id, build_control_request(1))).await;
+    }
+
+    let revocation = Revocation { holder: "gateway.gateway".into(), min_serial: u64::MAX, version: 1 };
+    leader.credentials.merge_revocations([revocation], 1);
+    // The push to the server shows that the leader has checked its links.
+    run_until([&mut server, &mut leader], |[server, _]| server.credentials.get_revocation_version() == 1).await;
+    let command = ControlCommand::AttachmentList { boot_id: BootId(1), attachments: Vec::new() };
+    let message = Message::ControlCommand(Box::new(command));
+    leader.network.send(source, Lane::Foreground, message.clone());
+    leader.network.flush();
+    gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(2));
+    let disconnect = NetworkEvent::Disconnect { peer: NodeId::Controller };
+    run_until([&mut gateway, &mut leader], |[gateway, _]| gateway.events.contains(&disconnect)).await;
+    assert!(gateway.has_received(NodeId::Controller, message));
+    assert!(!leader.has_received(source, build_control_request(2)));
+}

@@ -48,7 +48,9 @@ pub struct RevocationStore {
 
 impl RevocationStore {
     /// Makes `credentials` refuse what is stored in `directory`. It must precede the first connection.
+    /// From then on, a node acknowledges a revocation only after [`Self::save_revocations`].
     pub fn open(credentials: Credentials, directory: PathBuf) -> Self {
+        credentials.trust.record_saved_changes(0);
         let store = Self { credentials, directory, restored_version: 0 };
         let StoredList { version, min_serials } = store.read_lists(|path, error| {
             tracing::error!(?path, %error, "cannot read the stored revocations; waiting for the controllers' list");
@@ -69,6 +71,7 @@ impl RevocationStore {
 
     /// Durably adds the revocations that the credentials have received.
     pub fn save_revocations(&self) -> Result<(), CredentialsError> {
+        let change_count = self.credentials.trust.get_change_count();
         let (revocations, version) = self.credentials.list_revocations();
         let mut list = self.read_lists(|_, _| {});
         list.merge_entries(revocations.into_iter().map(|revocation| (revocation.holder, revocation.min_serial)));
@@ -80,6 +83,7 @@ impl RevocationStore {
                 self.write_list(&path, &list).map_err(|error| CredentialsError::File { path, error })?;
             }
         }
+        self.credentials.trust.record_saved_changes(change_count);
         Ok(())
     }
 

@@ -14,7 +14,7 @@ type MinSerials = FxHashMap<String, u64>;
 
 pub(crate) struct Trust {
     state: RwLock<State>,
-    /// Signals every change after which an accepted peer may no longer be acceptable.
+    /// Signals every change after which an accepted peer may no longer be acceptable, and every flush of revocations.
     pub changes: watch::Sender<()>,
 }
 
@@ -23,6 +23,10 @@ struct State {
     revocations: FxHashMap<String, Revocation>,
     /// The version of the controllers' list through which `revocations` is complete.
     revocation_version: u64,
+    /// The number of times that an entry of `revocations` has changed.
+    change_count: u64,
+    /// The `change_count` through which `revocations` is durable. `None` without a `RevocationStore`.
+    saved_change_count: Option<u64>,
     /// On a controller: the `revocation_version` that each node has last reported. The authority signed each name.
     acknowledged_versions: FxHashMap<NodeId, u64>,
     /// From this process's own storage. They are enforced, but not passed on, because they may be uncommitted.
@@ -48,6 +52,8 @@ impl Trust {
             material: Arc::new(material),
             revocations: FxHashMap::default(),
             revocation_version: 0,
+            change_count: 0,
+            saved_change_count: None,
             acknowledged_versions: FxHashMap::default(),
             restored_min_serials: MinSerials::default(),
             replacements: MinSerials::default(),
@@ -156,6 +162,28 @@ impl Trust {
         self.update_state(|state| state.restored_min_serials = min_serials.collect());
     }
 
+    pub fn get_change_count(&self) -> u64 {
+        self.read_state().change_count
+    }
+
+    /// Records that the revocations are durable as of the result `change_count` of [`Self::get_change_count`].
+    pub fn record_saved_changes(&self, change_count: u64) {
+        let mut has_advanced = false;
+        self.update_state(|state| {
+            has_advanced = state.saved_change_count.is_some_and(|saved_count| saved_count < change_count);
+            state.saved_change_count = state.saved_change_count.max(Some(change_count));
+        });
+        if has_advanced {
+            self.changes.send_replace(());
+        }
+    }
+
+    /// Returns whether a crash would lose a revocation that this process's store is to keep.
+    pub fn has_unsaved_changes(&self) -> bool {
+        let state = self.read_state();
+        state.saved_change_count.is_some_and(|saved_count| saved_count < state.change_count)
+    }
+
     pub fn record_acknowledged_version(&self, node_id: NodeId, version: u64) {
         self.update_state(|state| _ = state.acknowledged_versions.insert(node_id, version));
     }
@@ -174,6 +202,7 @@ impl Trust {
                         state.replacements.remove(&revocation.holder);
                     }
                     state.revocations.insert(revocation.holder.clone(), revocation);
+                    state.change_count += 1;
                 }
             }
             state.revocation_version = version;
