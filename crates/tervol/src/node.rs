@@ -200,11 +200,11 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     }
     let info_file = ClusterInfoFile::new(state_directory.clone(), credentials.get_identity(), &controller_addresses);
     let cluster_info = info_file.read_info();
+    let revocation_store = RevocationStore::open(credentials.clone(), state_directory);
     let Some(restarter) = tervol_gateway::runtime::Restarter::initialize(&runtime_config, credentials.clone())? else {
         // This process only checks a reload, which must not replace a working program with one that is refused.
         return Ok(cluster_info.validate_version()?);
     };
-    let revocation_store = RevocationStore::open(credentials.clone(), state_directory);
     start_purge_thread(memory_limit.0)?;
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),

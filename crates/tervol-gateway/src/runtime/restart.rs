@@ -63,6 +63,8 @@ pub enum RestartError {
     TlsConnections { connection_count: usize },
     #[error("cannot listen on address={address}: {error}")]
     Listen { address: SocketAddr, error: io::Error },
+    #[error("cannot use the credentials file: {0}")]
+    Credentials(#[from] tervol_transport::TrustError),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -107,6 +109,10 @@ impl Restarter {
         if std::env::var_os(CHECK_VARIABLE).is_some() {
             let state = read_state(io::stdin(), &identity)?;
             check_addresses(&listen_addresses, state.listen_addresses)?;
+            // The running process has ignored a file with revoked credentials, and its working key is only in its memory.
+            let (revocations, version) = state.revocations;
+            credentials.merge_revocations(revocations, version);
+            credentials.check_certificate(&credentials.get_certificate())?;
             let connection_count = state.tls_connection_count;
             if connection_count > 0 && !config.is_tls_closed_by_reload {
                 return Err(RestartError::TlsConnections { connection_count });

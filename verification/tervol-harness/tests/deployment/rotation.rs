@@ -159,3 +159,23 @@ fn keep_credentials_when_file_becomes_unusable() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn refuse_reload_with_revoked_credentials_file() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut writer = cluster.create_volume("db", MIB)?.connect()?;
+    let path = locate_credentials(&cluster, "gateway-1");
+    let previous = Credentials::load(&path)?;
+    run_line(&cluster, "credentials rotate gateway-1.pem --authority authority.pem")?;
+    let directory = path.parent().context("the path has no directory")?;
+    wait_until(TIMEOUT, || {
+        let store = tervol_transport::RevocationStore::open(Credentials::load(&path)?, directory.into());
+        store.get_credentials().check_certificate(&previous.get_certificate()).err().context("no revocation is stored")
+    })?;
+    previous.replace_file(&path)?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "cannot use the credentials file")?;
+    writer.write_at(0, &[1; 4096])?;
+    cluster.close();
+    Ok(())
+}
