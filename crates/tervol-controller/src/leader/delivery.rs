@@ -14,8 +14,7 @@ impl StatusReader<'_> {
         time: Timestamp,
     ) -> bool {
         let is_stale = |server_id: &ServerId| {
-            self.state.get_servers().contains_key(server_id)
-                && self.leader.servers.get_observation(*server_id).synchronized_at <= time
+            self.state.get_servers().contains_key(server_id) && self.lacks_configs(*server_id, time)
         };
         let record = volume_id.and_then(|volume_id| self.state.get_volumes().get(&volume_id));
         match record.and_then(|record| record.find_primary_server()) {
@@ -43,7 +42,11 @@ impl StatusReader<'_> {
     ) -> Vec<ServerId> {
         let locations = self.state.find_volume(name).into_iter().flat_map(|record| record.config.iter_locations());
         let server_ids = locations.map(|location| location.server_id);
-        let lacks_config = |server_id| self.leader.servers.get_observation(server_id).synchronized_at <= time;
-        server_ids.filter(|id| lacks_config(*id) || lacks_revocation(NodeId::Server(*id))).collect()
+        server_ids.filter(|id| self.lacks_configs(*id, time) || lacks_revocation(NodeId::Server(*id))).collect()
+    }
+
+    /// Returns whether the server has not had all its configs at any moment after `time`.
+    pub(super) fn lacks_configs(&self, server_id: ServerId, time: Timestamp) -> bool {
+        self.leader.servers.get_observation(server_id).synchronized_at <= time
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tervol_protocol::{BootId, ControlCommand, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, Timestamp};
 
 use super::StatusReader;
-use crate::ClusterState;
+use crate::{ClusterState, VolumeRecord};
 use tervol_api::GatewayStatus;
 
 /// A running gateway reports at least once in this time.
@@ -51,8 +51,12 @@ impl GatewayTable {
             return None;
         }
         let records = state.get_volumes().values();
-        let attachments =
-            records.filter_map(|record| record.find_releasable_attachment(gateway_id, instance)).collect();
+        // The process may still be waiting for the result of its own attach, which it would take for a leftover.
+        let find_leftover = |record: &VolumeRecord| {
+            let attachment = record.find_releasable_attachment(gateway_id, instance)?;
+            (!record.is_requested_by(boot_id, attachment.generation)).then_some(attachment)
+        };
+        let attachments = records.filter_map(find_leftover).collect();
         Some(ControlCommand::AttachmentList { boot_id, attachments })
     }
 }

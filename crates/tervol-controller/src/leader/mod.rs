@@ -11,6 +11,7 @@ mod conditions;
 mod context;
 mod delivery;
 mod election;
+mod ended_access;
 mod failover;
 mod gateways;
 mod handover;
@@ -74,6 +75,7 @@ use tervol_api::ApiError;
 
 pub(crate) use self::activity::HISTORY_DURATION;
 pub use self::admin::{AdminReply, AdminRequest};
+pub(crate) use self::ended_access::{AccessKind, EndedAccess};
 pub use self::snapshot_groups::GroupRequest;
 pub use self::status::StatusReader;
 
@@ -95,6 +97,7 @@ pub(crate) struct Leader {
     outbox: Outbox,
     activity: activity::ActivityTable,
     gateways: gateways::GatewayTable,
+    ended_access: ended_access::EndedAccessTable,
     /// For single configs and for whole assignments, so that neither starves the other.
     config_budget: ResendBudget,
     assignment_budget: ResendBudget,
@@ -123,6 +126,7 @@ impl Leader {
             outbox: Outbox::default(),
             activity: Default::default(),
             gateways: Default::default(),
+            ended_access: Default::default(),
             config_budget: ResendBudget::default(),
             assignment_budget: ResendBudget::default(),
             guest_latency: Default::default(),
@@ -234,7 +238,9 @@ impl Leader {
         for change in &applied.changes {
             self.outbox.publish_change(state, change);
             self.volumes.record_change(change);
+            self.ended_access.record_change(now, state, command, change);
         }
+        self.prune_ended_access(now, state);
     }
 
     pub fn reconcile_cluster(&mut self, now: Timestamp, state: &ClusterState) -> Timestamp {

@@ -186,10 +186,14 @@ impl<'a> StatusReader<'a> {
     pub fn list_dependent_volumes(&self, server_id: ServerId) -> Vec<String> {
         let volume_ids = self.state.get_servers().get(&server_id).into_iter().flat_map(|server| &server.load.volumes);
         let is_dependent = |view: &VolumeView| {
-            let mut members = view.config.members.iter();
+            let members = view.config.members.iter().filter(|member| view.is_in_sync(member));
+            // A revoked server counts as online until its connection is closed.
+            let server_ids = Vec::from_iter(
+                members.map(|member| member.location.server_id).filter(|id| !self.state.is_server_revoked(*id)),
+            );
             view.record.iter_client_gateways().next().is_some()
-                && view.count_in_sync() <= 2
-                && members.any(|member| member.location.server_id == server_id && view.is_in_sync(member))
+                && server_ids.len() <= 2
+                && server_ids.contains(&server_id)
         };
         let views = volume_ids.map(|volume_id| self.build_view(&self.state.get_volumes()[volume_id]));
         views.filter(is_dependent).map(|view| view.config.name.to_string()).collect()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{GatewayId, Revocation, matches_volume_pattern};
+use tervol_protocol::{GatewayId, Revocation, ServerId, matches_volume_pattern};
 
 use super::{ClusterState, Transaction, VolumeRecord, VolumeUpdate};
 use tervol_api::{ApiError, EventKind};
@@ -53,6 +53,10 @@ impl GatewayGrants {
 }
 
 impl VolumeRecord {
+    pub(crate) fn has_had_snapshot(&self) -> bool {
+        !self.registry.snapshots.is_empty() || self.registry.last_operation_id != Default::default()
+    }
+
     /// Ends the gateway's attachment and reservation, and a handoff to it.
     fn release_gateway(&mut self, gateway_id: GatewayId) {
         if self.config.attachment.take_if(|attachment| attachment.gateway_id == gateway_id).is_some() {
@@ -91,6 +95,12 @@ impl ClusterState {
     /// Returns the gateways that have a grant.
     pub(crate) fn iter_gateway_names(&self) -> impl Iterator<Item = (GatewayId, &str)> {
         self.access.grants.iter().map(|(gateway_id, grants)| (*gateway_id, grants.gateway.as_str()))
+    }
+
+    /// Returns the gateways that have a grant or have ever connected to a leader.
+    pub(crate) fn list_known_gateways(&self) -> BTreeSet<GatewayId> {
+        let names = self.access.used_serials.keys().filter_map(|holder| holder.strip_suffix(".gateway"));
+        names.map(GatewayId::from_name).chain(self.access.grants.keys().copied()).collect()
     }
 
     /// Returns each gateway's name and patterns.
@@ -140,6 +150,10 @@ impl ClusterState {
             .revocations
             .get(holder)
             .is_some_and(|revocation| revocation.min_serial > self.get_used_serial(holder))
+    }
+
+    pub(crate) fn is_server_revoked(&self, server_id: ServerId) -> bool {
+        self.is_holder_revoked(&format!("{}.server", self.get_server_name(server_id)))
     }
 
     pub fn iter_revocations(&self) -> impl Iterator<Item = &Revocation> {
@@ -197,7 +211,9 @@ impl Transaction<'_> {
         let (gateway_id, holder) = (GatewayId::from_name(gateway), format!("{gateway}.gateway"));
         let revocation = self.revoke_credentials(&holder, min_serial);
         let is_revoked = self.state.is_holder_revoked(&holder);
-        revocation.or(self.release_volumes(gateway, |_, record| {
+        // Replacement credentials must then reach a leader before they read a snapshot.
+        let removal = self.remove_reader(gateway_id, |state, _| is_revoked && state.has_corrected_transitions());
+        revocation.or(removal).or(self.release_volumes(gateway, |_, record| {
             is_revoked && record.config.iter_attachments().any(|attachment| attachment.gateway_id == gateway_id)
         }))
     }

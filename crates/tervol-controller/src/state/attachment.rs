@@ -1,5 +1,7 @@
 //! Which gateway may use a volume.
 
+use std::collections::BTreeSet;
+
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
@@ -50,6 +52,19 @@ pub struct AttachCommand {
 }
 
 impl VolumeRecord {
+    /// Returns every gateway that may ever have had an attachment, or `None` if the history is incomplete.
+    pub(crate) fn find_past_holders(&self) -> Option<BTreeSet<GatewayId>> {
+        let is_complete =
+            self.attach_requests.len() < REQUEST_HISTORY_CAPACITY && self.fences.cleared_gateways.is_none();
+        is_complete.then(|| self.attach_requests.iter().map(|request| request.gateway_id).collect())
+    }
+
+    /// Returns whether the gateway's process `boot_id` has requested the attachment `generation` itself.
+    pub(crate) fn is_requested_by(&self, boot_id: BootId, generation: AttachmentGeneration) -> bool {
+        let mut requests = self.attach_requests.iter().filter(|request| request.boot_id == boot_id);
+        requests.any(|request| request.granted.is_some_and(|granted| granted.generation == generation))
+    }
+
     pub(super) fn is_handoff_destination(&self, gateway_id: GatewayId) -> bool {
         self.handoff_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id)
     }

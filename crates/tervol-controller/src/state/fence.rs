@@ -59,7 +59,7 @@ pub(crate) struct Fences {
     /// reboot. One that attaches again is therefore another machine, whose clients are stale. Newest first.
     #[n(3)]
     pub(super) displaced_instances: VecDeque<GatewayInstance>,
-    /// A new token has ended the last attachment. Its gateway has no fence, but the primary must enforce that end like one.
+    /// A new token has ended the last attachment. Only a leader of release 0.3.0 reads this.
     #[n(4)]
     pub has_replaced_writer: bool,
 }

@@ -283,13 +283,25 @@ impl Transaction<'_> {
     }
 
     pub(super) fn remove_ungranted_reader(&mut self, gateway_id: GatewayId) {
+        self.remove_reader(gateway_id, |state, name| !state.is_granted(gateway_id, name));
+    }
+
+    /// Removes the gateway from the readers of the volumes whose name `is_match` accepts. Returns `None` if there is none.
+    pub(super) fn remove_reader(
+        &mut self,
+        gateway_id: GatewayId,
+        is_match: impl Fn(&ClusterState, &str) -> bool,
+    ) -> Option<()> {
         let is_affected = |record: &&VolumeRecord| {
-            record.config.readers.contains(&gateway_id) && !self.state.is_granted(gateway_id, &record.config.name)
+            record.config.readers.contains(&gateway_id) && is_match(self.state, &record.config.name)
         };
-        for mut record in self.state.volumes.values().filter(is_affected).cloned().collect::<Vec<_>>() {
+        let records = Vec::from_iter(self.state.volumes.values().filter(is_affected).cloned());
+        let has_match = !records.is_empty();
+        for mut record in records {
             record.config.readers.retain(|reader| *reader != gateway_id);
             self.publish_volume(record);
         }
+        has_match.then_some(())
     }
 
     pub(super) fn start_snapshot_operation(

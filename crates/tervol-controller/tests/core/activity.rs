@@ -94,6 +94,25 @@ fn withhold_attachment_list_while_two_processes_report() {
 }
 
 #[test]
+fn list_only_attachments_of_earlier_processes() {
+    // The process with the boot ID 1 has requested the attachment.
+    for (boot_id, expected_count) in [(BootId(1), 0), (BootId(2), 1)] {
+        let (mut fixture, gateway, _) = start_fixture();
+        for _ in 0..8 {
+            let report =
+                GatewayReport { name: NAME.into(), boot_id, needs_attachment_list: true, ..GatewayReport::default() };
+            fixture.deliver(gateway, ControlRequest::GatewayReport(report));
+            fixture.run_for(GATEWAY_REPORT_INTERVAL);
+        }
+        let attachment_count = fixture.sent.iter().find_map(|(_, command)| match command {
+            ControlCommand::AttachmentList { attachments, .. } => Some(attachments.len()),
+            _ => None,
+        });
+        assert_eq!(attachment_count, Some(expected_count), "boot_id={boot_id:?}");
+    }
+}
+
+#[test]
 fn fence_every_client_that_could_return_after_a_release() {
     let original = GatewayInstance::default();
     let name = String::from("db");

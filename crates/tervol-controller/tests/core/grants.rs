@@ -133,3 +133,14 @@ fn refuse_reservation_that_commits_after_grant_removal() {
         assert!(matches!(fixture.core.poll_admin_reply(), Some((_, Err(ApiError::NotGranted { .. })))));
     }
 }
+
+#[test]
+fn count_no_replica_of_revoked_server_that_is_still_online() {
+    let (mut fixture, [first, second, _]) = Fixture::with_volume(3);
+    let list_volumes =
+        |fixture: &Fixture| fixture.core.read_status(fixture.now).unwrap().list_dependent_volumes(second);
+    assert!(list_volumes(&fixture).is_empty());
+    let holder = format!("{}.server", fixture.core.get_state().get_servers()[&first].registration.name);
+    fixture.commit(Command::RevokeCredentials { holder, min_serial: 1 });
+    assert_eq!(list_volumes(&fixture), ["db"]);
+}

@@ -101,3 +101,18 @@ async fn revoke_replaced_credentials_before_first_response() {
         assert!(revocations.contains(&entry), "revocations={revocations:?} lack entry={entry:?}");
     }
 }
+
+#[tokio::test]
+async fn refuse_unforced_revocation_that_takes_the_quorum() {
+    let cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    wait_for_all_members(&client).await;
+    let leader = client.get_status().await.unwrap().leader;
+    let revocations = NAMES.into_iter().filter(|name| *name != leader).map(async |name| {
+        let entry = RevocationEntry { name: name.into(), role: "controller".into(), min_serial: get_current_serial() };
+        client.revoke_credentials(&entry, true, false).await
+    });
+    let errors = Vec::from_iter(futures::future::join_all(revocations).await.into_iter().filter_map(Result::err));
+    assert!(matches!(&errors[..], [error] if error.to_string().contains("no quorum")), "errors={errors:?}");
+    assert_eq!(client.list_revocations().await.unwrap().len(), 1);
+}

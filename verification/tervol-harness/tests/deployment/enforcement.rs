@@ -30,6 +30,98 @@ fn fail_fence_that_no_primary_enforces() -> Result<()> {
     Ok(())
 }
 
+/// Returns a cluster with the volume `db`, which keeps a quorum of witnesses without two servers.
+fn start_with_five_servers() -> Result<LocalCluster> {
+    let cluster = start_with_nodes(5, 2)?;
+    cluster.create_volume("db", MIB)?;
+    Ok(cluster)
+}
+
+/// The gateways can still write to `db`, because they reach its primary and a backup, which hear of no change.
+fn partition_majority_of_replicas(cluster: &LocalCluster) -> Result<()> {
+    let volume = show_volume(cluster, "db")?;
+    let replicas = volume["replicas"].as_array().into_iter().flatten();
+    let backup = replicas.map(|replica| &replica["server"]).find(|server| **server != volume["primary"]);
+    let servers = [&volume["primary"]].into_iter().chain(backup).filter_map(|name| name.as_str().map(String::from));
+    let nodes = Vec::from_iter(servers.chain(cluster.list_node_names("gateway")?));
+    cluster.partition_nodes(&nodes, &cluster.list_node_names("controller")?)
+}
+
+fn connect_with_token(cluster: &LocalCluster) -> Result<NbdClient> {
+    let mut client = NbdClient::connect(&run_line(cluster, "volume attach db --gateway gateway-1 --token-only")?)?;
+    client.write_at(0, &[1; 4096])?;
+    Ok(client)
+}
+
+/// Runs `first_line`, which ends the attachment of `db` only in the controllers. No later command may succeed.
+fn check_commands_after_unenforced_end(first_line: &str, has_leader_change: bool, later_lines: &[&str]) -> Result<()> {
+    let cluster = start_with_five_servers()?;
+    let _client = connect_with_token(&cluster)?;
+    partition_majority_of_replicas(&cluster)?;
+    assert_error(run_line(&cluster, first_line), "volume=db to enforce the");
+    if has_leader_change {
+        wait_for_controllers(&cluster)?;
+        cluster.kill_node(&find_leader(&cluster)?)?;
+        wait_until(TIMEOUT, || run_line(&cluster, "volume show db"))?;
+    }
+    map_in_parallel(later_lines, |line| {
+        assert_error(run_line(&cluster, line), "volume=db to enforce the");
+        Ok(())
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+const NBD_CLIENT_REVOCATION: &str = "credentials revoke nbd-client --role nbd-client --force";
+
+#[test]
+fn fail_attach_and_revocation_after_unenforced_detach() -> Result<()> {
+    let lines = [
+        "volume attach db --gateway gateway-1 --token-only",
+        "volume attach db --gateway gateway-1 --force",
+        "volume detach db",
+        NBD_CLIENT_REVOCATION,
+    ];
+    check_commands_after_unenforced_end("volume detach db --force", false, &lines)
+}
+
+#[test]
+fn fail_revocation_at_next_leader_after_unenforced_detach() -> Result<()> {
+    check_commands_after_unenforced_end("volume detach db --force", true, &[NBD_CLIENT_REVOCATION])
+}
+
+#[test]
+fn fail_removal_of_access_after_unenforced_token_replacement() -> Result<()> {
+    let lines = ["credentials revoke gateway-1 --role gateway --force", "grant remove gateway-1 * --force"];
+    check_commands_after_unenforced_end("volume attach db --gateway gateway-1", false, &lines)
+}
+
+#[test]
+fn fail_handoff_cancellation_that_no_primary_enforces() -> Result<()> {
+    let cluster = start_with_five_servers()?;
+    let _source = connect_with_token(&cluster)?;
+    let mut destination = NbdClient::connect(&run_line(&cluster, "volume handoff db --to gateway-2")?)?;
+    destination.read_at(0, 4096)?;
+    partition_majority_of_replicas(&cluster)?;
+    assert_error(run_line(&cluster, "volume handoff db --cancel"), "to enforce the cancellation, which is stored");
+    cluster.close();
+    Ok(())
+}
+
+/// No leader has seen the replacement, with which the gateway could still read from the servers.
+#[test]
+fn fail_revocation_of_nbd_client_while_reader_has_replacement_credentials() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    NbdClient::connect(&run_line(&cluster, "snapshot uri db nightly")?)?.read_at(0, 4096)?;
+    run_line(&cluster, "credentials issue gateway-1 --role gateway --authority authority.pem --output new.pem")?;
+    run_line(&cluster, "credentials revoke gateway-1 --role gateway --older-than new.pem --force")?;
+    assert_error(run_line(&cluster, NBD_CLIENT_REVOCATION), "gateway=gateway-1 to enforce the revocation");
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn fail_grant_removal_while_a_replica_serves_snapshots() -> Result<()> {
     let cluster = start_cluster()?;

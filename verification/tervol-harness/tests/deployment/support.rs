@@ -27,8 +27,12 @@ pub fn start_cluster() -> Result<LocalCluster> {
 }
 
 pub fn start_with_gateways(gateway_count: usize) -> Result<LocalCluster> {
+    start_with_nodes(3, gateway_count)
+}
+
+pub fn start_with_nodes(server_count: usize, gateway_count: usize) -> Result<LocalCluster> {
     let extra_arguments = ["--wal-size", "8MiB", "--gateways", &gateway_count.to_string()].map(String::from).into();
-    let cluster = LocalCluster::start(ClusterOptions { server_count: 3, extra_arguments, ..Default::default() })?;
+    let cluster = LocalCluster::start(ClusterOptions { server_count, extra_arguments, ..Default::default() })?;
     cluster.get_network().enter_namespace()?;
     Ok(cluster)
 }

@@ -2,15 +2,47 @@
 
 use std::collections::BTreeSet;
 
-use tervol_protocol::{GatewayId, NodeId, ServerId, VolumeId};
+use tervol_protocol::{GatewayId, NodeId, ServerId, VolumeId, matches_volume_pattern};
 
 use super::Context;
+use crate::leader::{AccessKind, EndedAccess};
 use crate::{ClusterState, VolumeRecord};
 use tervol_api::ApiError;
+
+/// The access that a request removes. It waits for every end of such access, whichever command has caused that.
+pub(super) enum AccessScope {
+    /// The attachments of a volume.
+    Volume(VolumeId),
+    /// What the gateway had through `pattern`, and no other grant covers.
+    Grant {
+        gateway_id: GatewayId,
+        pattern: String,
+    },
+    Gateway(GatewayId),
+    /// What a client could use through a gateway that lacks `AffectedVolumes::revocation_version`.
+    NbdClient,
+}
+
+impl AccessScope {
+    fn covers_access(&self, state: &ClusterState, access: &EndedAccess, lacks_revocation: bool) -> bool {
+        let EndedAccess { volume_name, kind, .. } = access;
+        match self {
+            Self::Volume(volume_id) => access.volume_id == *volume_id && *kind == AccessKind::Attachment,
+            Self::Grant { gateway_id, pattern } => {
+                access.gateway_id == *gateway_id
+                    && matches_volume_pattern(pattern, volume_name)
+                    && !state.is_granted(*gateway_id, volume_name)
+            }
+            Self::Gateway(gateway_id) => access.gateway_id == *gateway_id,
+            Self::NbdClient => lacks_revocation && *kind != AccessKind::DetachedAttachment,
+        }
+    }
+}
 
 /// The volumes, by name, whose servers must confirm a committed change.
 #[derive(Default)]
 pub(super) struct AffectedVolumes {
+    pub scope: Option<AccessScope>,
     /// The primary enforces the end of an attachment.
     pub attached: Vec<String>,
     /// Every replica serves snapshots.
@@ -74,6 +106,15 @@ impl AffectedVolumes {
         let commit_time = context.shared.lock().1;
         let revocation_version = self.revocation_version;
         let lacks_revocation = |node_id| context.credentials.get_acknowledged_version(node_id) < revocation_version;
+        // It is listed once, so that later changes cannot prolong the wait.
+        let mut ended_access = match &self.scope {
+            Some(scope) => {
+                let (locked, now) = context.shared.lock();
+                let volume_id = if let AccessScope::Volume(volume_id) = scope { Some(*volume_id) } else { None };
+                locked.core.read_status(now)?.list_unenforced_access(volume_id)
+            }
+            None => Vec::new(),
+        };
         loop {
             self.remove_current_members(context).await;
             {
@@ -85,9 +126,19 @@ impl AffectedVolumes {
                         reader.is_deletion_delivered(volume.volume_id, &volume.server_ids, commit_time)
                     });
                     self.with_snapshot_reader.retain(|name| !list_stale_ids(name).is_empty());
+                    ended_access.retain(|access| {
+                        let lacks_revocation = lacks_revocation(NodeId::Gateway(access.gateway_id));
+                        let is_covered = |scope: &AccessScope| {
+                            scope.covers_access(locked.core.get_state(), access, lacks_revocation)
+                        };
+                        self.scope.as_ref().is_some_and(is_covered) && !reader.is_end_enforced(access)
+                    });
                 }
                 self.node_ids.retain(|node_id| lacks_revocation(*node_id));
-                let Some(nodes) = self.describe_pending_nodes(context, locked.core.get_state()) else { return Ok(()) };
+                let nodes = self.describe_pending_nodes(context, locked.core.get_state());
+                let Some(nodes) = nodes.or_else(|| ended_access.first().map(describe_enforcing_replicas)) else {
+                    return Ok(());
+                };
                 if !locked.core.is_leading() {
                     // The retry waits at the next leader.
                     return Err(ApiError::NotLeader);
@@ -130,6 +181,11 @@ impl AffectedVolumes {
     }
 }
 
+fn describe_enforcing_replicas(access: &EndedAccess) -> String {
+    let replicas = if access.kind == AccessKind::SnapshotReader { "all replicas" } else { "the primary" };
+    format!("{replicas} of volume={}", access.volume_name)
+}
+
 pub(super) fn list_volume_names(state: &ClusterState, is_match: impl Fn(&VolumeRecord) -> bool) -> Vec<String> {
     state
         .iter_volumes_after("")
@@ -138,7 +194,7 @@ pub(super) fn list_volume_names(state: &ClusterState, is_match: impl Fn(&VolumeR
         .collect()
 }
 
-/// A fence counts too, because the request that set it may have ended before the primary had it.
+/// A fence counts too, so that the primary also refuses the connections of a gateway that the same revocation has fenced.
 pub(super) fn may_be_attached(record: &VolumeRecord, gateway_id: GatewayId) -> bool {
     let holder_ids = record.config.iter_attachments().map(|attachment| attachment.gateway_id);
     holder_ids.chain(record.fences.iter_gateways()).any(|id| id == gateway_id)

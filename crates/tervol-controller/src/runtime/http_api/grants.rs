@@ -6,7 +6,7 @@ use axum::response::IntoResponse;
 use tervol_protocol::{GatewayId, matches_volume_pattern};
 use utoipa_axum::routes;
 
-use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached};
+use super::enforcement::{AccessScope, AffectedVolumes, list_volume_names};
 use super::idempotency::{bind_token, commit_once};
 use super::{ApiResult, Routes, SharedContext, check_volume_id, read_state};
 use crate::state::validate_grant;
@@ -95,14 +95,14 @@ async fn remove_grant(
     let may_be_reader = |record: &VolumeRecord| match has_grant {
         true => read_volumes.binary_search_by_key(&record.config.name.as_str(), String::as_str).is_ok(),
         // A partitioned replica may still have a deleted snapshot.
-        false => !record.registry.snapshots.is_empty() || record.registry.last_operation_id != Default::default(),
+        false => record.has_had_snapshot(),
     };
     let list_affected_volumes = |state: &ClusterState| {
         let has_lost_grant = |record: &VolumeRecord| {
             matches_volume_pattern(&pattern, &record.config.name) && !state.is_granted(gateway_id, &record.config.name)
         };
         AffectedVolumes {
-            attached: list_volume_names(state, |record| has_lost_grant(record) && may_be_attached(record, gateway_id)),
+            scope: Some(AccessScope::Grant { gateway_id, pattern: pattern.clone() }),
             with_snapshot_reader: list_volume_names(state, |record| has_lost_grant(record) && may_be_reader(record)),
             is_change_unknown: !has_grant,
             ..AffectedVolumes::default()

@@ -12,7 +12,7 @@ use tervol_transport::{CertificateInfo, Identity, Role, SerialFields, compute_ge
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached};
+use super::enforcement::{AccessScope, AffectedVolumes, list_volume_names, may_be_attached};
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state};
 use crate::runtime::actor::{find_actor_certificate, find_actor_tenant};
 use crate::runtime::commit::commit_commands;
@@ -23,6 +23,9 @@ use tervol_api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry, ServerMod
 
 /// A revocation is permanent, so one far in the future would block its name.
 const MAX_SERIAL_LEAD: std::time::Duration = std::time::Duration::from_secs(3600);
+
+/// Each revocation is checked against the result of all earlier ones.
+static REVOCATION_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -128,6 +131,43 @@ fn list_affected_volumes(context: &Context, identity: &Identity, min_serial: u64
     })
 }
 
+/// Refuses to revoke the credentials in use of a voter without which no majority runs.
+async fn check_controller_quorum(context: &Context, identity: &Identity, min_serial: u64) -> Result<(), ApiError> {
+    let voter_ids = context.members.list_voter_ids();
+    let mut remaining_ids = voter_ids.clone();
+    {
+        let core = &context.shared.lock().0.core;
+        let get_holder = |id: &u64| Identity::new(context.members.get_name(*id), Role::Controller).get_holder();
+        remaining_ids.retain(|id| !core.get_state().is_holder_revoked(&get_holder(id)));
+        let holder = identity.get_holder();
+        let is_voter = remaining_ids.iter().any(|id| get_holder(id) == holder);
+        if !is_voter || core.get_state().get_used_serial(&holder) >= min_serial {
+            return Ok(());
+        }
+        remaining_ids.retain(|id| get_holder(id) != holder);
+    }
+    let deadline = tokio::time::Instant::now() + context.timeouts.unconfirmed_quorum;
+    loop {
+        let is_running = async |id: u64| {
+            id == context.members.own_id || context.peers.call::<u64>(id, "revocation-version", &()).await.is_ok()
+        };
+        let answers = futures::future::join_all(remaining_ids.iter().map(|id| is_running(*id))).await;
+        let (running_count, voter_count) =
+            (answers.into_iter().filter(|is_running| *is_running).count(), voter_ids.len());
+        if 2 * running_count > voter_count {
+            return Ok(());
+        }
+        if tokio::time::Instant::now() >= deadline {
+            let reason = format!(
+                "without its credentials, only {running_count} of {voter_count} controllers would run, which is no quorum: \
+                 start the others first, or force the revocation"
+            );
+            return Err(ApiError::ControllerChangeRefused { name: identity.name.clone(), reason });
+        }
+        tokio::time::sleep(context.timeouts.member_poll_interval).await;
+    }
+}
+
 /// Returns what the revoked credentials of `identity` can reach, even while its newer credentials are in use.
 fn list_accessible_volumes(context: &Context, state: &ClusterState, identity: &Identity) -> AffectedVolumes {
     let holder = identity.get_holder();
@@ -139,13 +179,18 @@ fn list_accessible_volumes(context: &Context, state: &ClusterState, identity: &I
     match identity.role {
         Role::Gateway => {
             let gateway_id = GatewayId::from_name(&identity.name);
+            volumes.scope = Some(AccessScope::Gateway(gateway_id));
             volumes.attached = list_volume_names(state, |record| may_be_attached(record, gateway_id));
             volumes.with_snapshot_reader =
                 list_volume_names(state, |record| record.config.readers.contains(&gateway_id));
         }
         Role::NbdClient => {
-            let is_reader_revoked =
-                |id| state.find_gateway_name(id).is_some_and(|name| is_revoked(name, Role::Gateway));
+            volumes.scope = Some(AccessScope::NbdClient);
+            // From cluster version 7, a revoked gateway remains a reader only if it has replacement credentials.
+            let is_reader_revoked = |id| {
+                !state.has_corrected_transitions()
+                    && state.find_gateway_name(id).is_some_and(|name| is_revoked(name, Role::Gateway))
+            };
             for config in state.iter_volumes_after("").map(|record| &record.config) {
                 let holder_ids = config.iter_attachments().map(|attachment| attachment.gateway_id);
                 let reader_ids = config.readers.iter().copied().filter(|id| !is_reader_revoked(*id));
@@ -231,6 +276,9 @@ async fn revoke_credentials(
     let identity = Identity::new(name, role.parse().map_err(|error| refuse(format!("role={role:?}: {error}")))?);
     identity.validate_name().map_err(|error| refuse(error.to_string()))?;
     confirm_leadership(&context).await?;
+    let guard = REVOCATION_LOCK.lock().await;
+    // A request whose client has disconnected may have left an uncommitted revocation.
+    commit_commands(&context, Vec::new()).await?;
     record_certificates(&context).await?;
     let highest_serial = read_state(&context, |state| state.get_highest_serial(&identity.get_holder())).await?;
     let highest_serial = highest_serial.max(query.issued_serial);
@@ -243,6 +291,7 @@ async fn revoke_credentials(
     }
     if !query.is_forced {
         ApiError::check_affected_guests(list_affected_volumes(&context, &identity, min_serial)?)?;
+        check_controller_quorum(&context, &identity, min_serial).await?;
     }
     if query.is_dry_run {
         return Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response());
@@ -253,6 +302,7 @@ async fn revoke_credentials(
         Command::RevokeCredentials { holder: identity.get_holder(), min_serial }
     };
     commit_commands(&context, vec![command]).await?;
+    drop(guard);
     // The driver does the same, but possibly after the response.
     publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
     // `read_state` would refuse a client that has just revoked its own credentials.

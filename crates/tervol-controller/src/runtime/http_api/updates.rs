@@ -7,11 +7,11 @@ use tervol_protocol::{ClusterVersion, IoLimits};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::enforcement::AffectedVolumes;
+use super::enforcement::{AccessScope, AffectedVolumes};
 use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
-use crate::{AdminRequest, VolumeRecord, VolumeUpdate};
+use crate::{AdminRequest, VolumeUpdate};
 use tervol_api::{
     ApiError, AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest,
     RecoverRequest, RecoveryStatus, ResizeRequest, ResolveRequest, TokenQuery, VolumeStatus, WritersRequest,
@@ -70,13 +70,15 @@ async fn update_volume(
     let kept_gateway = if let VolumeUpdate::EnsureToken { gateway } = &update { Some(gateway.clone()) } else { None };
     let issues_token = is_attach || kept_gateway.is_some() || matches!(update, VolumeUpdate::SetHandoff { .. });
     let token = bind_token(query.idempotency_token, &update).or(issues_token.then(rand::random));
-    let is_forced = matches!(
-        update,
-        VolumeUpdate::Attach { is_forced: true, .. }
-            | VolumeUpdate::Detach { is_forced: true }
-            | VolumeUpdate::DetachGateway { is_forced: true, .. }
-            | VolumeUpdate::CompleteHandoff
-    );
+    let enforced_change = match update {
+        VolumeUpdate::Attach { .. }
+        | VolumeUpdate::EnsureToken { .. }
+        | VolumeUpdate::Detach { .. }
+        | VolumeUpdate::DetachGateway { .. }
+        | VolumeUpdate::CompleteHandoff => Some("fence"),
+        VolumeUpdate::CancelHandoff => Some("cancellation"),
+        _ => None,
+    };
     let is_conditional = matches!(update, VolumeUpdate::EnsureToken { .. } | VolumeUpdate::DetachGateway { .. });
     let check_state = |state: &crate::ClusterState| {
         if is_conditional {
@@ -85,14 +87,11 @@ async fn update_volume(
         check_volume_id(state, &name, query.volume_id)
     };
     let response = execute_checked_request(&context, build_update_request(&name, update, token), check_state).await?;
-    // An import loses its attachment without a fence.
-    let has_former_holder = |record: &VolumeRecord| {
-        is_forced && (record.fences.iter_gateways().next().is_some() || record.import_token.is_some())
-            || (is_attach || is_forced) && record.fences.has_replaced_writer
-    };
-    if context.shared.lock().0.core.get_state().find_volume(&name).is_some_and(has_former_holder) {
-        let volumes = AffectedVolumes { attached: vec![name.clone()], ..AffectedVolumes::default() };
-        volumes.wait_for_enforcement(&context, "fence").await?;
+    if let Some(change) = enforced_change {
+        let volume_id =
+            context.shared.lock().0.core.get_state().find_volume(&name).map(|record| record.config.volume_id);
+        let volumes = AffectedVolumes { scope: volume_id.map(AccessScope::Volume), ..AffectedVolumes::default() };
+        volumes.wait_for_enforcement(&context, change).await?;
     }
     match (token.filter(|_| issues_token), kept_gateway) {
         (Some(token), Some(gateway)) => {
