@@ -39,8 +39,10 @@ enum StreamState {
 
 pub(crate) struct AttachedVolume {
     pub config: VolumeConfig,
-    /// The connection to the controller has failed since its last config, so a newer one may be lost.
+    /// A newer config may be lost, as after a failed connection to the controller.
     pub is_config_stale: bool,
+    /// The next `GetVolume` does not wait for a tick.
+    is_config_request_due: bool,
     pub client_count: usize,
     /// That of all its clients.
     pub lock_token: Option<u64>,
@@ -86,6 +88,7 @@ impl AttachedVolume {
             write_access: WriteAccess::new(config.get_writer_record(is_standby)),
             config,
             is_config_stale: false,
+            is_config_request_due: false,
             size_queries: VecDeque::new(),
             client_count: 0,
             lock_token: None,
@@ -110,7 +113,7 @@ impl AttachedVolume {
     }
 
     pub fn get_summary(&self) -> VolumeSummary {
-        VolumeSummary { name: self.config.name.to_string(), size_bytes: self.config.size_bytes }
+        VolumeSummary::from(&self.config)
     }
 
     pub fn get_deadline(&self) -> Timestamp {
@@ -145,6 +148,10 @@ impl AttachedVolume {
         self.waiting_clients.retain(|(client, _)| client.client_id != client_id);
         self.write_access.remove_client(client_id);
         self.queue.release_client(client_id);
+        // A detach cannot be withdrawn, and silent controllers look like running ones. So it waits for their answer.
+        if self.client_count == 0 && self.config.get_writer_record(!self.is_holder()).is_token_required() {
+            (self.is_config_stale, self.is_config_request_due) = (true, true);
+        }
     }
 
     pub fn take_activity(&mut self) -> tervol_protocol::GuestActivity {
@@ -224,7 +231,7 @@ impl AttachedVolume {
         self.queue.requeue_in_flight(outputs);
     }
 
-    /// Handles every reply but a holder's `Fenced`.
+    /// Handles every reply but `Fenced` and `Redirect`.
     pub fn handle_reply(
         &mut self,
         now: Timestamp,
@@ -280,8 +287,7 @@ impl AttachedVolume {
             }
             // No refusal counts as liveness: a primary that only refuses must be replaced.
             (GuestReplyBody::StreamClosed, StreamState::Open { .. }) => self.end_stream(now, outputs),
-            // A standby is also fenced by its own takeover, which only a config can tell it.
-            (GuestReplyBody::StreamClosed | GuestReplyBody::NotPrimary | GuestReplyBody::Fenced, _) => {
+            (GuestReplyBody::StreamClosed | GuestReplyBody::NotPrimary, _) => {
                 self.detector.record_refusal(now);
                 self.end_stream(now, outputs);
             }
@@ -315,13 +321,13 @@ impl AttachedVolume {
         }
         self.send_operations(now, outputs);
         self.report_primary(now, servers, outputs);
+        if std::mem::take(&mut self.is_config_request_due) || self.is_config_stale && now >= self.next_tick {
+            outputs.send_control(ControlRequest::GetVolume { volume_id: self.config.volume_id });
+        }
         if now < self.next_tick {
             return;
         }
         self.send_size_query(now, outputs);
-        if self.is_config_stale {
-            outputs.send_control(ControlRequest::GetVolume { volume_id: self.config.volume_id });
-        }
         let is_idle = self.queue.is_empty() && matches!(self.stream_state, StreamState::Open { .. });
         let is_tick_needed = self.detector.start_tick(now, is_idle);
         if !is_tick_needed {

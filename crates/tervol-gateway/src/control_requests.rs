@@ -10,7 +10,7 @@ use tervol_protocol::{
 
 use crate::outputs::Outputs;
 use crate::timeouts::Timeouts;
-use crate::{ClientId, ControlError, ExportRequest, GuestEvent, QueryId};
+use crate::{ClientHistory, ClientId, ControlError, ExportRequest, GuestEvent, QueryId};
 
 /// Limit on unanswered listings, and separately on unanswered attaches.
 const MAX_PENDING_CONTROL_REQUESTS: usize = 1024;
@@ -30,7 +30,10 @@ struct PendingQuery {
 pub(crate) struct WaitingClient {
     pub client_id: ClientId,
     pub request: ExportRequest,
+    pub history: ClientHistory,
     pub deadline: Timestamp,
+    /// The revision of the volume's config that a controller has reported since the client has connected.
+    pub confirmed_revision: Option<Revision>,
 }
 
 /// The fields of a `ControlRequest::Attach` that outlast its clients.

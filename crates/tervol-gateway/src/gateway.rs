@@ -165,6 +165,11 @@ impl GatewayCore {
         Some(&self.readers.find_reader(client_id)?.listing)
     }
 
+    /// Returns the creation time of the client's snapshot, in milliseconds since the Unix epoch.
+    pub(crate) fn find_snapshot_time(&self, client_id: ClientId) -> Option<u64> {
+        self.readers.find_reader(client_id)?.snapshot.unix_milliseconds
+    }
+
     /// Returns a key that the writers of one volume share. Its read-only clients share a second, and its snapshots' a third.
     pub fn find_export_key(&self, client_id: ClientId, is_read_only: bool) -> Option<u64> {
         match self.clients.get(&client_id) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tervol_protocol::{AttachError, ExportName, ProcessId, SnapshotId, VolumeSummary, WriterConflict};
+use tervol_protocol::{AttachError, ExportIds, ExportName, ProcessId, SnapshotId, VolumeSummary, WriterConflict};
 
 /// One user of a volume, such as an NBD connection. All clients of a volume share its attachment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -197,6 +197,13 @@ pub enum ControlError {
     ExportReplaced { name: Box<ExportName>, peer: Box<ClientPeer> },
     #[error("the gateway cannot record the client for its next process: {reason}")]
     StateNotSaved { reason: String },
+}
+
+impl ControlError {
+    /// `ids` are those of the export that has replaced the one which `peer` may know under `name`.
+    pub(crate) fn from_replacement(name: &ExportName, ids: ExportIds, peer: ClientPeer) -> Self {
+        Self::ExportReplaced { name: Box::new(name.clone().with_ids(ids)), peer: Box::new(peer) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

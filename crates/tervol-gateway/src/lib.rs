@@ -4,6 +4,7 @@
 //! clients and the network.
 
 mod attachment;
+mod client_history;
 mod common_state;
 mod control_requests;
 mod counters;
@@ -20,6 +21,7 @@ mod request_queue;
 pub mod runtime;
 mod timeouts;
 
+pub use client_history::{ClientHistory, LostConnection, WriterStamp};
 pub use counters::Counters;
 pub use gateway::shards::select_shard;
 pub use gateway::{GatewayCore, GatewayOptions};

@@ -17,6 +17,7 @@ mod shards;
 mod state_file;
 mod tcp_liveness;
 mod tls_listener;
+mod upgrade_file;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -37,6 +38,7 @@ use self::servers::Servers;
 pub use self::shards::Shards;
 pub use self::tls_listener::TlsConfig;
 use self::tls_listener::TlsListener;
+use self::upgrade_file::UpgradeFile;
 use crate::GatewayOptions;
 
 #[derive(Clone, Debug)]
@@ -89,9 +91,12 @@ pub async fn run(
     let remote_path = config.tls.as_ref().map(|tls| tls.state_directory.join(remote_file_name));
     let inherited_entries = restarter.as_ref().map(Restarter::list_reader_entries).unwrap_or_default();
     let reader_file = ReaderFile::load(&config.socket_path, remote_path, inherited_entries);
+    let start_ticks = processes::find_own_start_ticks().filter(|_| !reader_file.has_predecessor);
+    let upgrade_file = UpgradeFile::load(&config.socket_path, start_ticks, network.watch_cluster_info());
     let backend = Arc::new(VolumeBackend::new(
         shards.clone(),
         reader_file.clone(),
+        upgrade_file.clone(),
         config.is_attach_forced,
         config.is_user_isolated,
     ));
@@ -115,12 +120,13 @@ pub async fn run(
     let (list_sender, list_receiver) = mpsc::channel(1);
     controller_link.spawn(relay_messages(network, control_receiver, list_sender, shards.clone()));
     controller_link.spawn(reader_file.synchronize_clients());
+    controller_link.spawn(upgrade_file.synchronize_version());
     let reporter = reporter::Reporter::new(config.options.clone(), control_sender, list_receiver);
     controller_link.spawn(reporter.send_reports(shards.clone()));
     let tls_connections = restarter.as_ref().map(|restarter| restarter.tls_connections.clone()).unwrap_or_default();
     let serve_connections = async {
         match restarter {
-            Some(restarter) => restarter.serve_connections(servers, &shards).await,
+            Some(restarter) => restarter.serve_connections(servers, &backend).await,
             None => servers.serve_connections().await,
         }
     };

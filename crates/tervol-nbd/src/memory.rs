@@ -1,7 +1,7 @@
 //! Bounds the memory of the requests of all connections. A request that does not fit stays in its socket.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
@@ -25,6 +25,8 @@ pub struct MemoryPool {
     tiers: [Arc<Budget>; 3],
     /// The part of the last tier that rate-limited exports may hold. The rest fits any request of another export.
     rate_limited_share: Arc<Budget>,
+    /// The same for read-only exports, whose reads keep their memory while their servers are down.
+    read_only_share: Arc<Budget>,
     exports: Mutex<HashMap<u64, Weak<ExportMemory>>>,
     wait_count: Arc<AtomicU64>,
 }
@@ -41,6 +43,7 @@ impl MemoryPool {
         Self {
             tiers: tier_bytes.map(Budget::new),
             rate_limited_share: Budget::new(share_bytes),
+            read_only_share: Budget::new(share_bytes),
             exports: Mutex::default(),
             wait_count: Arc::default(),
         }
@@ -55,12 +58,14 @@ impl MemoryPool {
         let create_tier = |index: usize| Tier {
             export: Budget::new(EXPORT_TIER_BYTES[index]),
             rate_limited_share: (index == 2).then(|| self.rate_limited_share.clone()),
+            read_only_share: (index == 2).then(|| self.read_only_share.clone()),
             pool: self.tiers[index].clone(),
         };
         let memory = Arc::new(ExportMemory {
             tiers: std::array::from_fn(create_tier),
             max_iops: AtomicU64::new(u64::MAX),
             max_bytes_per_second: AtomicU64::new(u64::MAX),
+            is_read_only: AtomicBool::new(false),
             waiting_writes: Arc::default(),
             wait_count: self.wait_count.clone(),
         });
@@ -79,6 +84,7 @@ pub struct ExportMemory {
     tiers: [Tier; 3],
     max_iops: AtomicU64,
     max_bytes_per_second: AtomicU64,
+    is_read_only: AtomicBool,
     /// Each write that waits in `reserve_bytes` holds a read guard until it has its payload and starts.
     waiting_writes: Arc<RwLock<()>>,
     wait_count: Arc<AtomicU64>,
@@ -86,7 +92,7 @@ pub struct ExportMemory {
 
 /// Dropping it returns the memory.
 pub struct Reservation {
-    permits: [Option<Permit>; 3],
+    permits: [Option<Permit>; 4],
     waiting_write_guard: Option<OwnedRwLockReadGuard<()>>,
 }
 
@@ -131,6 +137,17 @@ impl ExportMemory {
         self.max_bytes_per_second.store(max_bytes_per_second.unwrap_or(u64::MAX), Ordering::Relaxed);
     }
 
+    pub fn set_read_only(&self, is_read_only: bool) {
+        self.is_read_only.store(is_read_only, Ordering::Relaxed);
+    }
+
+    fn select_shares(&self, byte_count: u32) -> Shares {
+        Shares {
+            is_rate_limited: self.is_rate_limited(byte_count),
+            is_read_only: self.is_read_only.load(Ordering::Relaxed),
+        }
+    }
+
     /// Returns how often a request of any export has found no memory.
     pub(crate) fn get_wait_count(&self) -> u64 {
         self.wait_count.load(Ordering::Relaxed)
@@ -151,8 +168,8 @@ impl ExportMemory {
 
     /// Never overtakes a request that waits for the same tier.
     pub fn try_reserve_bytes(&self, byte_count: u32) -> Option<Reservation> {
-        let is_rate_limited = self.is_rate_limited(byte_count);
-        let reservation = self.tiers.iter().find_map(|tier| tier.try_reserve_bytes(byte_count, is_rate_limited));
+        let shares = self.select_shares(byte_count);
+        let reservation = self.tiers.iter().find_map(|tier| tier.try_reserve_bytes(byte_count, shares));
         if reservation.is_none() {
             self.wait_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -161,13 +178,13 @@ impl ExportMemory {
 
     pub async fn reserve_bytes(self: Arc<Self>, byte_count: u32, is_write: bool) -> Reservation {
         let waiting_write_guard = if is_write { Some(self.waiting_writes.clone().read_owned().await) } else { None };
-        let is_rate_limited = self.is_rate_limited(byte_count);
+        let shares = self.select_shares(byte_count);
         let fits_tier = |index: usize| byte_count as usize <= EXPORT_TIER_BYTES[index];
         let reservation = tokio::select! {
             biased;
-            reservation = self.tiers[0].reserve_bytes(byte_count, is_rate_limited), if fits_tier(0) => reservation,
-            reservation = self.tiers[1].reserve_bytes(byte_count, is_rate_limited), if fits_tier(1) => reservation,
-            reservation = self.tiers[2].reserve_bytes(byte_count, is_rate_limited) => reservation,
+            reservation = self.tiers[0].reserve_bytes(byte_count, shares), if fits_tier(0) => reservation,
+            reservation = self.tiers[1].reserve_bytes(byte_count, shares), if fits_tier(1) => reservation,
+            reservation = self.tiers[2].reserve_bytes(byte_count, shares) => reservation,
         };
         Reservation { waiting_write_guard, ..reservation }
     }
@@ -178,30 +195,39 @@ impl ExportMemory {
     }
 }
 
+/// The shares toward which a request counts.
+#[derive(Clone, Copy)]
+struct Shares {
+    is_rate_limited: bool,
+    is_read_only: bool,
+}
+
 struct Tier {
     export: Arc<Budget>,
     rate_limited_share: Option<Arc<Budget>>,
+    read_only_share: Option<Arc<Budget>>,
     pool: Arc<Budget>,
 }
 
 impl Tier {
     /// In the order of acquisition.
-    fn iter_budgets(&self, is_rate_limited: bool) -> impl Iterator<Item = &Arc<Budget>> {
-        let share = self.rate_limited_share.as_ref().filter(|_| is_rate_limited);
-        std::iter::once(&self.export).chain(share).chain([&self.pool])
+    fn iter_budgets(&self, shares: Shares) -> impl Iterator<Item = &Arc<Budget>> {
+        let rate_limited_share = self.rate_limited_share.as_ref().filter(|_| shares.is_rate_limited);
+        let read_only_share = self.read_only_share.as_ref().filter(|_| shares.is_read_only);
+        std::iter::once(&self.export).chain(rate_limited_share).chain(read_only_share).chain([&self.pool])
     }
 
-    fn try_reserve_bytes(&self, byte_count: u32, is_rate_limited: bool) -> Option<Reservation> {
-        let mut permits = [None, None, None];
-        for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(is_rate_limited)) {
+    fn try_reserve_bytes(&self, byte_count: u32, shares: Shares) -> Option<Reservation> {
+        let mut permits = [const { None }; 4];
+        for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(shares)) {
             *permit = Some(budget.try_acquire_bytes(byte_count)?);
         }
         Some(Reservation { permits, waiting_write_guard: None })
     }
 
-    async fn reserve_bytes(&self, byte_count: u32, is_rate_limited: bool) -> Reservation {
-        let mut permits = [None, None, None];
-        for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(is_rate_limited)) {
+    async fn reserve_bytes(&self, byte_count: u32, shares: Shares) -> Reservation {
+        let mut permits = [const { None }; 4];
+        for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(shares)) {
             *permit = Some(budget.acquire_bytes(byte_count).await);
         }
         Reservation { permits, waiting_write_guard: None }
@@ -273,6 +299,28 @@ mod tests {
             Vec::from_iter(byte_counts.into_iter().map_while(|byte_count| memory.try_reserve_bytes(byte_count)))
         });
         assert!(pool.get_export_memory(3).try_reserve_bytes(MAX_PAYLOAD_BYTES).is_some());
+    }
+
+    /// Five exports, whose servers are down, each request 64 MiB.
+    fn check_write_beside_unavailable_exports(is_read_only: bool) {
+        let pool = MemoryPool::new(384 << 20);
+        let _reservations = [0, 1, 2, 3, 4].map(|key| {
+            let memory = pool.get_export_memory(key);
+            memory.set_read_only(is_read_only);
+            [(); 2].map(|()| memory.try_reserve_bytes(MAX_PAYLOAD_BYTES))
+        });
+        assert!(pool.get_export_memory(5).try_reserve_bytes(4 << 20).is_some(), "the healthy export's write waits");
+    }
+
+    #[test]
+    fn admit_write_beside_reads_of_unavailable_snapshots() {
+        check_write_beside_unavailable_exports(true);
+    }
+
+    #[test]
+    #[should_panic(expected = "the healthy export's write waits")]
+    fn admit_write_beside_writers_of_unavailable_volumes() {
+        check_write_beside_unavailable_exports(false);
     }
 
     #[test]

@@ -362,3 +362,25 @@ impl ReplyQueue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::UNRESERVED_BYTES;
+
+    #[test]
+    #[should_panic(expected = "a stopped client keeps unreserved_bytes=1048575")]
+    fn keep_no_large_segment_without_reservation() {
+        let (mut queue, mut header) = (ReplyQueue::new(false), Header::default());
+        header.length = 2 << 20;
+        queue.push_reply(header, Ok(CommandOutput::Data(vec![vec![0; 1 << 20].into(); 2])), 0, None);
+        // The socket takes the reply's header and one byte of its data.
+        queue.consume_bytes(16 + 1);
+        queue.evict_data();
+        let unreserved_bytes: usize = queue.copy_output().0.iter().map(Bytes::len).sum();
+        assert!(
+            unreserved_bytes <= UNRESERVED_BYTES as usize,
+            "a stopped client keeps unreserved_bytes={unreserved_bytes}"
+        );
+    }
+}

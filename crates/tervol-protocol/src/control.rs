@@ -760,6 +760,19 @@ pub struct VolumeSummary {
     pub name: String,
     #[n(1)]
     pub size_bytes: u64,
+    /// `None` from release 0.3.0, like `revision`.
+    #[n(2)]
+    pub ids: Option<crate::ExportIds>,
+    /// That of the volume's config.
+    #[n(3)]
+    pub revision: Option<Revision>,
+}
+
+impl From<&VolumeConfig> for VolumeSummary {
+    fn from(config: &VolumeConfig) -> Self {
+        let (ids, revision) = (Some(config.get_export_ids()), Some(config.revision));
+        Self { name: config.name.to_string(), size_bytes: config.size_bytes, ids, revision }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, Encode, Decode)]

@@ -35,7 +35,7 @@ pub enum ExportMode {
     Snapshot(String),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, Encode, Decode)]
 pub struct ExportIds {
     #[n(0)]
     pub cluster_id: ClusterId,
@@ -44,6 +44,18 @@ pub struct ExportIds {
     /// The ID of a snapshot, the revision of a token, or else an attachment generation. `None` matches any.
     #[n(2)]
     pub instance_id: Option<u64>,
+}
+
+impl ExportIds {
+    pub fn has_same_volume(self, other: Self) -> bool {
+        (self.cluster_id, self.volume_id) == (other.cluster_id, other.volume_id)
+    }
+}
+
+impl VolumeConfig {
+    pub fn get_export_ids(&self) -> ExportIds {
+        ExportIds { cluster_id: self.cluster_id, volume_id: self.volume_id, instance_id: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,8 +107,7 @@ impl ExportName {
     /// Returns true if the name has no IDs.
     pub fn matches_ids(&self, config: &VolumeConfig, instance_id: u64) -> bool {
         self.ids.is_none_or(|ids| {
-            (ids.cluster_id, ids.volume_id) == (config.cluster_id, config.volume_id)
-                && ids.instance_id.is_none_or(|id| id == instance_id)
+            ids.has_same_volume(config.get_export_ids()) && ids.instance_id.is_none_or(|id| id == instance_id)
         })
     }
 }

@@ -53,6 +53,9 @@ pub struct SnapshotSummary {
     pub name: String,
     #[n(2)]
     pub size_bytes: u64,
+    /// The time of its creation. `None` from release 0.3.0.
+    #[n(3)]
+    pub unix_milliseconds: Option<u64>,
 }
 
 /// What a gateway needs to read the snapshots of one volume.

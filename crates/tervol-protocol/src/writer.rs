@@ -85,7 +85,7 @@ impl std::fmt::Display for ProcessId {
     }
 }
 
-/// The writer on one gateway: a required `token`, or `processes`, but never both.
+/// The writer on one gateway: a required `token`, `processes` or a lock client, but only one of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct WriterRecord {
     /// It outlasts the gateway's attachment. Only an operator's command issues or ends one.
@@ -97,6 +97,12 @@ pub struct WriterRecord {
     /// That of the last applied [`WriterUpdate`].
     #[n(2)]
     pub version: u64,
+    /// Changes with each new writer and each rollback, and outlasts the writer. `None` before cluster version 7.
+    #[n(3)]
+    pub first_revision: Option<Revision>,
+    /// A client with a lock token, whose process the gateway cannot identify, may write. It ends with its attachment.
+    #[cbor(n(4), skip_if = "crate::encoding::is_default")]
+    pub has_lock_writer: bool,
 }
 
 impl WriterRecord {
@@ -105,7 +111,15 @@ impl WriterRecord {
     }
 
     pub fn has_writer(&self) -> bool {
-        self.is_token_required() || !self.processes.is_empty()
+        self.is_token_required() || self.has_writer_without_token()
+    }
+
+    pub fn has_writer_without_token(&self) -> bool {
+        !self.processes.is_empty() || self.has_lock_writer
+    }
+
+    pub fn has_process(&self, process: ProcessId) -> bool {
+        self.processes.iter().any(|recorded| recorded.is_same_process(process))
     }
 
     pub fn has_token(&self, token: AttachmentToken) -> bool {
@@ -125,6 +139,9 @@ pub struct WriterUpdate {
     /// The token that becomes required.
     #[n(2)]
     pub used_token: Option<AttachmentToken>,
+    /// Replaces [`WriterRecord::has_lock_writer`]. The leader clears it before cluster version 7.
+    #[cbor(n(3), skip_if = "crate::encoding::is_default")]
+    pub has_lock_writer: bool,
 }
 
 /// Why the controllers refuse a [`WriterUpdate`].

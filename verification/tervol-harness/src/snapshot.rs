@@ -147,7 +147,8 @@ impl SnapshotUser {
             changes.push((offset, data, is_trim));
         }
         wait_until(TIMEOUT, || {
-            let mut client = cluster.connect_export(volume)?;
+            // After a lost connection and a rollback, the plain name would be read-only for this process.
+            let mut client = cluster.connect_export(&format!("{volume}+force"))?;
             for (offset, data, is_trim) in &changes {
                 let offset = *offset;
                 let length = data.len() as u32;

@@ -354,10 +354,7 @@ impl Leader {
                 send_snapshot_list(&mut self.outbox, state, gateway_id, request_id, &name)
             }
             ControlRequest::ListVolumes { request_id, name } => {
-                let summarize = |record: &VolumeRecord| VolumeSummary {
-                    name: record.config.name.to_string(),
-                    size_bytes: record.config.size_bytes,
-                };
+                let summarize = |record: &VolumeRecord| VolumeSummary::from(&record.config);
                 let is_granted = |record: &&VolumeRecord| state.is_granted(gateway_id, &record.config.name);
                 let volumes = match name {
                     Some(name) => state.find_volume(&name).into_iter().filter(is_granted).map(summarize).collect(),
@@ -406,12 +403,13 @@ impl Leader {
                     self.outbox.send_volume(state, source, volume_id);
                 }
             }
-            ControlRequest::UpdateWriter { volume_id, generation, update } => {
+            ControlRequest::UpdateWriter { volume_id, generation, mut update } => {
                 let attachment = Attachment { gateway_id, generation };
                 if find_attached_config(volume_id).is_some_and(|config| {
                     config.has_attachment(attachment)
                         && config.accepts_writer_update(config.standby == Some(attachment), &update)
                 }) {
+                    update.has_lock_writer &= state.has_corrected_transitions();
                     self.outbox.propose(Command::UpdateWriter { volume_id, generation, update });
                 } else {
                     self.outbox.send_volume(state, source, volume_id);

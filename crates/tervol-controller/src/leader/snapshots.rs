@@ -178,6 +178,7 @@ fn build_listing(state: &ClusterState, request_id: u64, record: Option<&VolumeRe
         id: snapshot.id,
         name: snapshot.name.clone(),
         size_bytes: snapshot.size_bytes,
+        unix_milliseconds: Some(snapshot.unix_milliseconds),
     };
     let list_snapshots = |record: &VolumeRecord| SnapshotListing {
         config: record.config.clone(),

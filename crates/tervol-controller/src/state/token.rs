@@ -32,7 +32,7 @@ impl Transaction<'_> {
         self.forget_handoff(record);
         let writer = &mut record.config.writer;
         // The primary then refuses the old writer, also if its gateway does not learn of the new token.
-        if writer.is_token_required() || is_token_only && !writer.processes.is_empty() {
+        if writer.is_token_required() || is_token_only && writer.has_writer_without_token() {
             record.fences.has_replaced_writer |= record.config.attachment.take().is_some();
             writer.processes.clear();
         }

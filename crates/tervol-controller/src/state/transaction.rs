@@ -193,6 +193,9 @@ impl Transaction<'_> {
         let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
         record.config.revision = Revision(self.allocate_id());
         record.config.timeline_id = self.state.find_timeline_id(record.config.revision).unwrap_or_default();
+        if let Some(previous) = previous_config.as_ref().filter(|_| self.state.has_corrected_transitions()) {
+            record.track_writers(previous);
+        }
         let has_same_activity = |previous: &VolumeConfig| {
             let config = &record.config;
             (previous.attachment, previous.snapshot_operation, previous.pending_size_bytes, &previous.members)

@@ -173,7 +173,7 @@ impl VolumeRecord {
                 if self.is_held_by_other(identify_gateway(gateway)?) && !is_forced {
                     return Err(ApiError::AttachedElsewhere { name });
                 }
-                if is_token_only && !config.writer.processes.is_empty() && !is_forced {
+                if is_token_only && config.writer.has_writer_without_token() && !is_forced {
                     return Err(ApiError::VolumeInUse { name });
                 }
             }

@@ -1,7 +1,7 @@
 //! A volume's writers include the destination of its handoff, whether or not that is connected.
 
 use tervol_api::ApiError;
-use tervol_protocol::{GatewayId, IssuedToken};
+use tervol_protocol::{GatewayId, IssuedToken, SnapshotAction, VolumeConfig, WriterRecord};
 
 use super::{ClusterState, Command, SnapshotCommand, SnapshotCommandKind, VolumeRecord, VolumeUpdate};
 
@@ -32,6 +32,27 @@ impl VolumeRecord {
             issued.gateway_id == gateway_id
                 && self.recent_update_tokens.range(..index).all(|token| *token != issued.update_token)
         })
+    }
+
+    /// Ends a lock client with its attachment, and sets `first_revision` if a writer or a rollback is not in `previous`. It is part of
+    /// every publication since cluster version 7.
+    pub(super) fn track_writers(&mut self, previous: &VolumeConfig) {
+        let config = &mut self.config;
+        config.writer.has_lock_writer &= config.attachment == previous.attachment;
+        let is_rollback = config.snapshot_operation != previous.snapshot_operation
+            && config
+                .snapshot_operation
+                .is_some_and(|operation| matches!(operation.action, SnapshotAction::Rollback(_)));
+        for record in [&mut config.writer, &mut config.standby_writer] {
+            let is_known =
+                [&previous.writer, &previous.standby_writer].into_iter().any(|other| has_same_writer(record, other));
+            if record.has_writer() && !is_known {
+                record.first_revision = Some(config.revision);
+            }
+        }
+        if is_rollback {
+            config.writer.first_revision = Some(config.revision);
+        }
     }
 
     fn refuse_pending_handoff(&self) -> Result<(), ApiError> {
@@ -78,6 +99,16 @@ impl ClusterState {
             _ => Ok(()),
         }
     }
+}
+
+/// A writer that a handoff promotes keeps its `first_revision`. That tells it from a process with an equal ID on another machine.
+fn has_same_writer(record: &WriterRecord, previous: &WriterRecord) -> bool {
+    let find_token =
+        |record: &WriterRecord| record.token.filter(|issued| issued.is_required).map(|issued| issued.token);
+    record.first_revision == previous.first_revision
+        && (find_token(record).is_some_and(|token| Some(token) == find_token(previous))
+            || record.processes.iter().any(|process| previous.has_process(*process))
+            || record.has_lock_writer && previous.has_lock_writer)
 }
 
 fn validate_rollback_writers(record: &VolumeRecord, command: &SnapshotCommand) -> Result<(), ApiError> {

@@ -1,6 +1,6 @@
 //! The clients that have joined an attachment, until each is refused or admitted for reading or writing.
 
-use tervol_protocol::{AttachError, ControlRequest, ExportMode, Timestamp, WriterConflict};
+use tervol_protocol::{AttachError, ControlRequest, ExportMode, Revision, Timestamp, WriterConflict};
 
 use super::AttachedVolume;
 use super::write_access::WriteClaim;
@@ -19,6 +19,8 @@ pub(super) enum ProbeState {
 enum Decision {
     Wait,
     Probe,
+    /// A controller must report the revision of the config.
+    Confirm,
     ReadOnly,
     /// The client may write once the controllers have committed the claim.
     Write(WriteClaim),
@@ -44,9 +46,39 @@ impl AttachedVolume {
         }
     }
 
+    pub fn confirm_revision(&mut self, client_id: ClientId, revision: Revision) {
+        for (client, _) in self.waiting_clients.iter_mut().filter(|(client, _)| client.client_id == client_id) {
+            client.confirmed_revision = Some(revision);
+        }
+    }
+
+    /// `claim` has no conflict with the present writers.
+    fn decide_write_access(&self, client: &WaitingClient, claim: WriteClaim) -> Decision {
+        let (config, request) = (&self.config, &client.request);
+        let record = config.get_writer_record(!self.is_holder());
+        if request.name.mode == ExportMode::Plain
+            && !claim.iter_processes().any(|process| record.has_process(process))
+            && client.history.is_superseded(config, record)
+        {
+            tracing::warn!(
+                volume = config.name.as_str(),
+                peer = %request.peer,
+                "the connection is read-only: its process may resend writes that precede another writer or a rollback. Restart it, or use a token"
+            );
+            return Decision::ReadOnly;
+        }
+        // The gateway may have missed `multi-writer on`, and ending the other client cannot be undone.
+        match client.confirmed_revision {
+            _ if config.is_multi_writer || !self.write_access.supersedes_other_client(claim) => Decision::Write(claim),
+            None => Decision::Confirm,
+            Some(revision) if revision > config.revision => Decision::Wait,
+            Some(_) => Decision::Write(claim),
+        }
+    }
+
     fn decide_admission(
         &self,
-        WaitingClient { request, .. }: &WaitingClient,
+        client @ WaitingClient { request, .. }: &WaitingClient,
         probe_state: ProbeState,
         pending_claims: &[WriteClaim],
     ) -> Result<Decision, ControlError> {
@@ -56,6 +88,9 @@ impl AttachedVolume {
         let is_locking = request.name.find_lock_token().is_some();
         if !request.name.matches_ids(config, token.map_or(self.get_generation().0, |token| token.revision.0)) {
             return Err(ControlError::OtherIds { name: request.name.clone() });
+        }
+        if client.history.is_volume_replaced(config.get_export_ids()) {
+            return Err(ControlError::from_replacement(&request.name, config.get_export_ids(), request.peer));
         }
         if token.is_some_and(|token| token.revision > config.revision) {
             return Ok(Decision::Wait);
@@ -83,7 +118,7 @@ impl AttachedVolume {
         };
         let has_disconnected_process = !self.write_access.get_disconnected_processes().is_empty();
         match self.write_access.check_claim(config, !self.is_holder(), pending_claims, checked_claim, is_locking) {
-            Ok(()) => Ok(claim.map_or(Decision::ReadOnly, Decision::Write)),
+            Ok(()) => Ok(claim.map_or(Decision::ReadOnly, |claim| self.decide_write_access(client, claim))),
             Err(WriterConflict::OtherProcess(_)) if has_disconnected_process && probe_state != ProbeState::Finished => {
                 Ok(Decision::Probe)
             }
@@ -113,6 +148,13 @@ impl AttachedVolume {
                 Ok(Decision::Wait) => {
                     self.is_config_stale = true;
                     self.waiting_clients.push((client, probe_state));
+                }
+                Ok(Decision::Confirm) => {
+                    if probe_state == ProbeState::NotStarted || now >= self.next_tick {
+                        let name = Some(self.config.name.to_string());
+                        outputs.send_control(ControlRequest::ListVolumes { request_id: client_id.0, name });
+                    }
+                    self.waiting_clients.push((client, ProbeState::Finished));
                 }
                 Ok(Decision::Probe) => {
                     if probe_state == ProbeState::NotStarted {

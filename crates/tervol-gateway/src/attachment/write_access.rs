@@ -37,7 +37,7 @@ impl WriteClaim {
         }
     }
 
-    fn iter_processes(self) -> impl Iterator<Item = ProcessId> {
+    pub fn iter_processes(self) -> impl Iterator<Item = ProcessId> {
         let process = if let Self::Process(process) = self { Some(process) } else { None };
         process.into_iter().flat_map(|process| process.parent_id.into_iter().chain([process.id]))
     }
@@ -83,7 +83,12 @@ impl WriteAccess {
         Self {
             writers: BTreeMap::new(),
             disconnected_processes: record.processes.iter().copied().filter(|_| is_kept).collect(),
-            update: WriterUpdate { version: record.version, processes: record.processes.clone(), used_token: None },
+            update: WriterUpdate {
+                version: record.version,
+                processes: record.processes.clone(),
+                used_token: None,
+                has_lock_writer: record.has_lock_writer,
+            },
             first_versions: record.processes.iter().map(|process| (*process, record.version)).collect(),
         }
     }
@@ -122,6 +127,7 @@ impl WriteAccess {
             version: self.update.version,
             processes: processes.into_iter().collect(),
             used_token: pending_claims.iter().rev().find_map(find_new_token),
+            has_lock_writer: self.writers.values().chain(pending_claims).any(|claim| *claim == WriteClaim::Lock),
         }
     }
 
@@ -158,7 +164,9 @@ impl WriteAccess {
     pub fn revise_update(&mut self, record: &WriterRecord, pending_claims: &[WriteClaim]) -> bool {
         let update = self.build_update(record, pending_claims);
         let has_token_changed = update.used_token != self.update.used_token && !record.is_token_required();
-        if update.processes == self.update.processes && !has_token_changed {
+        if (&update.processes, update.has_lock_writer) == (&self.update.processes, self.update.has_lock_writer)
+            && !has_token_changed
+        {
             return false;
         }
         let version = self.update.version.max(record.version) + 1;
@@ -177,7 +185,10 @@ impl WriteAccess {
         match claim {
             _ if mutation::is_enabled(Mutation::AdmitUnrecordedWriter) => true,
             WriteClaim::Token(..) => record.is_token_required(),
-            _ => claim.iter_processes().all(|process| self.first_versions[&process] <= record.version),
+            WriteClaim::Lock => self.update.version <= record.version,
+            WriteClaim::Process(_) => {
+                claim.iter_processes().all(|process| self.first_versions[&process] <= record.version)
+            }
         }
     }
 
@@ -185,6 +196,11 @@ impl WriteAccess {
     pub fn is_superseded(&self, claim: WriteClaim, is_multi_writer: bool) -> bool {
         let mut tls_claims = self.writers.values().filter(|other| other.find_tls_connection().is_some());
         tls_claims.any(|other| other.supersedes(claim, is_multi_writer))
+    }
+
+    /// Returns whether `claim` would end a connection that it leaves open on a multi-writer volume.
+    pub fn supersedes_other_client(&self, claim: WriteClaim) -> bool {
+        self.writers.values().any(|earlier| claim.supersedes(*earlier, false) && !claim.supersedes(*earlier, true))
     }
 
     /// Returns the clients that lose the right to write.

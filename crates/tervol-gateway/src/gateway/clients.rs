@@ -5,12 +5,17 @@ use tervol_protocol::{ExportIds, ProcessId, Timestamp};
 use super::GatewayCore;
 use crate::attachment::AttachedVolume;
 use crate::control_requests::WaitingClient;
-use crate::{ClientId, ControlError, ExportRequest, GuestEvent, IoError};
+use crate::{ClientHistory, ClientId, ControlError, ExportRequest, GuestEvent, IoError, WriterStamp};
 
 impl GatewayCore {
     /// Joins this gateway's attachment of the volume, or requests one. A snapshot needs none. Answered by
     /// [`GuestEvent::Attached`], possibly after a [`GuestEvent::ProbeRequested`].
-    pub fn open_export(&mut self, now: Timestamp, mut request: ExportRequest) -> ClientId {
+    pub fn open_export(&mut self, now: Timestamp, request: ExportRequest) -> ClientId {
+        self.reopen_export(now, request, ClientHistory::default())
+    }
+
+    /// Like [`Self::open_export`], for a client that may be reconnecting to a volume.
+    pub fn reopen_export(&mut self, now: Timestamp, mut request: ExportRequest, history: ClientHistory) -> ClientId {
         let client_id = ClientId(self.common.allocate_id());
         if request.name.is_snapshot() {
             self.readers.open_snapshot(now, client_id, request.name, &mut self.outputs);
@@ -19,7 +24,9 @@ impl GatewayCore {
         // The IDs are checked only after the attach, which must not fence a guest for a client that is then refused.
         request.is_forced &=
             request.name.ids.is_none() && request.name.find_lock_token().is_none() && !request.name.is_read_only();
-        let client = WaitingClient { client_id, request, deadline: now + self.timeouts.control_timeout };
+        request.is_forced &= history.lost_connections.is_empty();
+        let deadline = now + self.timeouts.control_timeout;
+        let client = WaitingClient { client_id, request, history, deadline, confirmed_revision: None };
         self.join_attachment(now, client_id.0, client);
         client_id
     }
@@ -85,6 +92,13 @@ impl GatewayCore {
 
     pub(crate) fn has_other_clients(&mut self, client_id: ClientId) -> bool {
         self.find_client_volume(client_id).is_some_and(|volume| volume.client_count > 1)
+    }
+
+    /// Returns `None` unless the client may write.
+    pub fn find_writer_stamp(&self, client_id: ClientId) -> Option<WriterStamp> {
+        let volume = &self.volumes[self.clients.get(&client_id)?.as_ref().ok()?];
+        volume.write_access.find_claim(client_id)?;
+        Some(WriterStamp(volume.config.get_writer_record(!volume.is_holder()).first_revision))
     }
 
     pub(crate) fn is_client_fenced(&self, client_id: ClientId) -> bool {

@@ -5,7 +5,7 @@ use tervol_protocol::{AttachError, Attachment, ControlCommand, Timestamp, Volume
 use super::GatewayCore;
 use crate::attachment::AttachedVolume;
 use crate::control_requests::{Detach, PendingAttach};
-use crate::{GuestEvent, IoError, QueryId};
+use crate::{ClientId, GuestEvent, IoError, QueryId};
 
 impl GatewayCore {
     /// Returns the cluster of all attached volumes and open snapshots.
@@ -47,6 +47,11 @@ impl GatewayCore {
                 let volume = self.volumes.values_mut().find(|volume| volume.has_size_query(query_id));
                 if let Some((volume, summary)) = volume.zip(volumes.first()) {
                     volume.handle_listed_size(query_id, summary.size_bytes, &mut self.outputs);
+                }
+                if let [summary] = volumes.as_slice()
+                    && let Some(volume) = self.find_client_volume(ClientId(request_id))
+                {
+                    volume.confirm_revision(ClientId(request_id), summary.revision.unwrap_or_default());
                 }
                 self.control_requests.finish_query(query_id, volumes, &mut self.outputs);
             }

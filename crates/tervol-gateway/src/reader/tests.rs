@@ -16,8 +16,12 @@ fn create_reader() -> SnapshotReader {
     let location = ReplicaLocation { replica_id: ReplicaId(1), server_id: ServerId(1), address: String::new() };
     let members = vec![Member { location, has_vote: true }];
     let config = VolumeConfig::new(ClusterId(1), VolumeId(1), "db".into(), BLOCK_BYTES, members);
-    let snapshots =
-        [BASE_ID, SnapshotId(2)].map(|id| SnapshotSummary { id, name: id.0.to_string(), size_bytes: BLOCK_BYTES });
+    let snapshots = [BASE_ID, SnapshotId(2)].map(|id| SnapshotSummary {
+        id,
+        name: id.0.to_string(),
+        size_bytes: BLOCK_BYTES,
+        unix_milliseconds: None,
+    });
     let listing = SnapshotListing { config, snapshots: snapshots.to_vec() };
     let mut reader =
         SnapshotReader::new(ClientId(1), Timeouts::new(DEFAULT_FAILURE_TIMEOUT), listing, snapshots[1].clone());
@@ -178,4 +182,20 @@ fn request_listing_with_first_confirmation_until_primary_answers_again() {
     reader.handle_reply(now, ReaderReply { volume_id: VolumeId(1), tag, result: None }, &mut Outputs::default());
     reader.last_sequence = 3;
     assert!(!is_listing_requested(&mut reader, 1));
+}
+
+#[test]
+#[should_panic(expected = "no confirmation is requested from the new primary")]
+fn confirm_read_with_member_that_has_joined_since_the_last_listing() {
+    let (mut reader, mut outputs) = (create_reader(), Outputs::default());
+    let mut config = reader.listing.config.clone();
+    config.revision.0 += 1;
+    config.members[0].location.server_id = ServerId(2);
+    // The controllers fail before they answer the request for a listing.
+    reader.handle_volume_change(config.revision, Some(&config));
+    reader.last_sequence = 1;
+    reader.send_due_confirmation(Timestamp::default(), &CommonState::new(Default::default()), &mut outputs);
+    let is_for_new_member =
+        |output: &NetworkOutput| matches!(output, NetworkOutput::Send { destination: NodeId::Server(ServerId(2)), .. });
+    assert!(outputs.network.iter().any(is_for_new_member), "no confirmation is requested from the new primary");
 }

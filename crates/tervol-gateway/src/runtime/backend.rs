@@ -7,7 +7,9 @@ use std::time::Duration;
 use tervol_nbd::{
     Backend, Bitmap, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError, ExportMemory,
 };
-use tervol_protocol::{AttachError, ExportMode, ExportName, ExportNameError, LatencyKind, SnapshotId, VolumeSummary};
+use tervol_protocol::{
+    AttachError, ExportMode, ExportName, ExportNameError, LatencyKind, ProcessId, SnapshotId, VolumeSummary,
+};
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
@@ -17,8 +19,10 @@ use super::export_filter::ExportFilter;
 use super::processes::{identify_peer, select_exited_processes};
 use super::reader_file::{ReaderEntry, ReaderFile};
 use super::shards::Shards;
+use super::upgrade_file::UpgradeFile;
 use crate::{
-    ClientId, ClientPeer, ControlError, ExportRequest, IoError, IoOutput, IoRequest, OpenedExport, TlsConnection,
+    ClientHistory, ClientId, ClientPeer, ControlError, ExportRequest, IoError, IoOutput, IoRequest, OpenedExport,
+    TlsConnection,
 };
 
 /// How long a client waits for the answer to another client's attach with another lock token.
@@ -28,6 +32,7 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
     pub reader_file: Arc<ReaderFile>,
+    upgrade_file: Arc<UpgradeFile>,
     is_attach_forced: bool,
     is_user_isolated: bool,
     peer: ClientPeer,
@@ -40,16 +45,18 @@ impl VolumeBackend {
     pub fn new(
         shards: Arc<Shards>,
         reader_file: Arc<ReaderFile>,
+        upgrade_file: Arc<UpgradeFile>,
         is_attach_forced: bool,
         is_user_isolated: bool,
     ) -> Self {
         let (peer, tls_client) = (ClientPeer::Unidentified, OnceLock::new());
-        Self { shards, reader_file, is_attach_forced, is_user_isolated, peer, filter: None, tls_client }
+        Self { shards, reader_file, upgrade_file, is_attach_forced, is_user_isolated, peer, filter: None, tls_client }
     }
 
     fn bind_connection(&self, peer: ClientPeer, filter: Option<ExportFilter>) -> Self {
-        let (shards, reader_file) = (self.shards.clone(), self.reader_file.clone());
-        Self { shards, reader_file, peer, filter, tls_client: OnceLock::new(), ..*self }
+        let (shards, reader_file, upgrade_file) =
+            (self.shards.clone(), self.reader_file.clone(), self.upgrade_file.clone());
+        Self { shards, reader_file, upgrade_file, peer, filter, tls_client: OnceLock::new(), ..*self }
     }
 
     /// Returns the backend for one connection over TLS.
@@ -69,6 +76,41 @@ impl VolumeBackend {
             text.parse().map_err(|error: ExportNameError| ExportError::Refused { reason: error.to_string() })?;
         self.filter.as_ref().map_or(Ok(()), |filter| filter.check_volume(&name.volume))?;
         Ok(name)
+    }
+
+    fn find_process(&self) -> Option<ProcessId> {
+        if let ClientPeer::Process(process) = self.peer { Some(process.id) } else { None }
+    }
+
+    fn collect_history(&self, name: &ExportName) -> ClientHistory {
+        if name.is_snapshot() {
+            return ClientHistory::default();
+        }
+        ClientHistory {
+            lost_connections: self.reader_file.list_lost_connections(name, self.peer),
+            written_volume_ids: self.find_process().and_then(|process| self.upgrade_file.list_written_volumes(process)),
+        }
+    }
+
+    /// Returns the volume that has the name of `name`, without attaching it. Fails if the client must not reach that volume.
+    async fn query_own_volume(&self, name: &ExportName) -> Result<Option<VolumeSummary>, ControlError> {
+        let volume = self.query_volumes(Some(&name.volume)).await?.pop();
+        let Some(ids) = volume.as_ref().and_then(|volume| volume.ids) else { return Ok(volume) };
+        if name.ids.is_some_and(|stated_ids| !stated_ids.has_same_volume(ids)) {
+            Err(ControlError::OtherIds { name: name.clone() })
+        } else if self.collect_history(name).is_volume_replaced(ids) {
+            Err(ControlError::from_replacement(name, ids, self.peer))
+        } else {
+            Ok(volume)
+        }
+    }
+
+    /// Whether the client may have opened an earlier snapshot of that name before an upgrade, which has left no record of it.
+    fn is_snapshot_newer_than_client(&self, export: &VolumeExport) -> bool {
+        let creation_time = export.shared.lock_state().core.find_snapshot_time(export.client_id);
+        self.find_process()
+            .zip(creation_time)
+            .is_some_and(|(process, time)| self.upgrade_file.may_replace_snapshot(process, time))
     }
 
     async fn open_client(&self, name: &ExportName, is_forced: bool) -> Result<VolumeExport, ControlError> {
@@ -97,8 +139,15 @@ impl VolumeBackend {
         if was_attached {
             // The query updates the attachment's size.
             self.query_volumes(Some(volume_name)).await?;
+        } else if !name.is_snapshot()
+            && name.mode != ExportMode::Token
+            && (name.ids.is_some() || !self.collect_history(name).lost_connections.is_empty())
+        {
+            // The attachment of a client that is then refused would keep the volume from other gateways.
+            self.query_own_volume(name).await?;
         }
         shard.wait_for_socket_events().await;
+        let history = self.collect_history(name);
         let mut may_have_old_size = false;
         // Created before the wait, so that its drop releases the client if the wait fails or is cancelled.
         let mut export = self.shards.select_shard(volume_name, |shard| {
@@ -107,7 +156,7 @@ impl VolumeBackend {
                 may_have_old_size = state.core.has_pending_attach(volume_name)
                     || !was_attached && state.core.is_volume_attached(volume_name);
                 let request = ExportRequest { name: name.clone(), peer: self.peer, is_forced };
-                let client_id = state.core.open_export(shard.get_time(), request);
+                let client_id = state.core.reopen_export(shard.get_time(), request, history);
                 state.mailboxes.insert(client_id, Mailbox { open_sender: Some(sender), ..Mailbox::default() });
                 client_id
             });
@@ -202,8 +251,8 @@ impl Backend for VolumeBackend {
         if name.is_snapshot() {
             return Ok(self.open_client(&name, false).await.map_err(convert_control_error)?.size_bytes);
         }
-        let volumes = self.query_volumes(Some(&name.volume)).await.map_err(convert_control_error)?;
-        volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: text.to_owned() })
+        let volume = self.query_own_volume(&name).await.map_err(convert_control_error)?;
+        volume.map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: text.to_owned() })
     }
 
     async fn open_export(&self, text: &str) -> Result<VolumeExport, ExportError> {
@@ -218,12 +267,16 @@ impl Backend for VolumeBackend {
         };
         let export = result.map_err(convert_control_error)?;
         let entry = self.describe_client(&export, &name)?;
-        if self.reader_file.is_export_replaced(&entry) {
-            let (name, peer) = (Box::new(name.with_ids(entry.ids)), Box::new(self.peer));
-            return Err(convert_control_error(ControlError::ExportReplaced { name, peer }));
+        if self.reader_file.is_export_replaced(&entry)
+            || !entry.has_stated_ids && self.is_snapshot_newer_than_client(&export)
+        {
+            return Err(convert_control_error(ControlError::from_replacement(&name, entry.ids, self.peer)));
         }
         if export.is_read_only {
             self.reader_file.record_client(export.client_id, entry).await.map_err(convert_control_error)?;
+        } else if let Some(process) = self.find_process().filter(|_| name.mode == ExportMode::Plain) {
+            self.upgrade_file.record_writer(process, entry.ids.volume_id).await;
+            self.reader_file.record_writer(export.client_id, entry).await;
         }
         if matches!(self.peer, ClientPeer::Tls(_)) {
             self.tls_client.get_or_init(|| export.guard.clone());
@@ -295,6 +348,7 @@ impl Export for VolumeExport {
         let memory = self.memory.get_or_init(|| self.shared.memory_pool.get_export_memory(key.unwrap_or_default()));
         let limits = state.core.get_client_limits(self.client_id);
         memory.set_rate_limits(limits.max_iops, limits.max_bytes_per_second);
+        memory.set_read_only(self.is_read_only);
         memory.clone()
     }
 

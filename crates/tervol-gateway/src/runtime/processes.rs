@@ -98,6 +98,10 @@ fn read_process_id(pid: i32) -> io::Result<Option<ProcessId>> {
     Ok(Some(ProcessId { kernel_boot_id, namespace_inode, pid, start_ticks, pidfd_inode }))
 }
 
+pub(super) fn find_own_start_ticks() -> Option<u64> {
+    read_process_id(std::process::id() as i32).ok()??.start_ticks
+}
+
 /// Returns true only with proof, so no error counts as an exit. Blocks on `/proc`.
 pub(super) fn has_process_exited(recorded: ProcessId) -> bool {
     let Ok(namespace_inode) = read_namespace_inode() else { return false };

@@ -1,5 +1,5 @@
 //! Remembers the IDs behind the names that each read-only client has opened, so that its reconnection reaches no later
-//! volume, snapshot or bitmap base of the same name.
+//! volume, snapshot or bitmap base of the same name. The same holds for a process that writes under a plain name.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
@@ -11,9 +11,9 @@ use tokio::sync::Notify;
 
 use super::processes::{has_process_exited, is_in_own_namespace};
 use super::state_file::{SaveError, StateFile, run_blocking};
-use crate::{ClientId, ClientPeer, ControlError, GatewayCore};
+use crate::{ClientId, ClientPeer, ControlError, GatewayCore, LostConnection, WriterStamp};
 
-/// Beyond it, the oldest lost connection is forgotten.
+/// Beyond it, the oldest lost connection is forgotten, a read-only one if possible.
 const MAX_LOST_COUNT: usize = 8192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -30,6 +30,14 @@ enum ReaderId {
 }
 
 impl ReaderId {
+    fn from_peer(peer: ClientPeer) -> Self {
+        match peer {
+            ClientPeer::Process(process) => Self::Process(process.id),
+            ClientPeer::Unidentified => Self::UnidentifiedProcess,
+            ClientPeer::Tls(connection) => Self::Tls { credentials_id: connection.credentials_id },
+        }
+    }
+
     /// Returns false only if the connecting client `self` is shown to differ from `recorded`.
     fn may_equal(self, recorded: Self) -> bool {
         match (self, recorded) {
@@ -42,7 +50,7 @@ impl ReaderId {
     }
 }
 
-/// One read-only connection.
+/// One connection that is read-only, or writes under a plain name.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub(super) struct ReaderEntry {
     #[n(0)]
@@ -54,10 +62,17 @@ pub(super) struct ReaderEntry {
     pub ids: ExportIds,
     /// Whether the client's export name had `ids`.
     #[n(3)]
-    has_stated_ids: bool,
+    pub has_stated_ids: bool,
     /// The newest snapshot that can be the base of one of its dirty bitmaps.
     #[n(4)]
     last_base_id: Option<SnapshotId>,
+    /// `None` if the connection is read-only.
+    #[n(5)]
+    writer_stamp: Option<WriterStamp>,
+}
+
+fn format_name_without_ids(name: &ExportName) -> String {
+    ExportName { ids: None, ..name.clone() }.to_string()
 }
 
 impl ReaderEntry {
@@ -71,16 +86,22 @@ impl ReaderEntry {
         let ids = core.find_export_ids(client_id)?;
         let snapshots = core.find_snapshot_listing(client_id).into_iter().flat_map(|listing| &listing.snapshots);
         Some(Self {
-            reader_id: match peer {
-                ClientPeer::Process(process) => ReaderId::Process(process.id),
-                ClientPeer::Unidentified => ReaderId::UnidentifiedProcess,
-                ClientPeer::Tls(connection) => ReaderId::Tls { credentials_id: connection.credentials_id },
-            },
-            name: ExportName { ids: None, ..name.clone() }.to_string(),
+            reader_id: ReaderId::from_peer(peer),
+            name: format_name_without_ids(name),
             ids,
             has_stated_ids: name.ids.is_some_and(|stated_ids| !name.is_snapshot() || stated_ids == ids),
             last_base_id: snapshots.map(|snapshot| snapshot.id).max(),
+            writer_stamp: core.find_writer_stamp(client_id),
         })
+    }
+
+    /// Returns false only if the connecting client `reader_id` is not that of this entry. A process writes only under its own ID.
+    fn may_have_client(&self, reader_id: ReaderId) -> bool {
+        match (reader_id, self.reader_id) {
+            _ if self.writer_stamp.is_none() => reader_id.may_equal(self.reader_id),
+            (ReaderId::Process(process), ReaderId::Process(recorded)) => process.is_same_process(recorded),
+            _ => false,
+        }
     }
 
     fn is_remote(&self) -> bool {
@@ -99,14 +120,17 @@ impl ReaderState {
     fn add_lost_entry(&mut self, entry: ReaderEntry) {
         if !self.lost_entries.contains(&entry) {
             self.lost_entries.push_back(entry);
-            self.lost_entries.drain(..self.lost_entries.len().saturating_sub(MAX_LOST_COUNT));
+        }
+        if self.lost_entries.len() > MAX_LOST_COUNT {
+            let index = self.lost_entries.iter().position(|entry| entry.writer_stamp.is_none());
+            self.lost_entries.remove(index.unwrap_or(0));
         }
     }
 
-    /// Returns the connections that `entry` may replace. The gateway may not have noticed yet that a TCP connection is lost.
-    fn iter_predecessors(&self, entry: &ReaderEntry) -> impl Iterator<Item = &ReaderEntry> {
+    /// Returns the connections that one of `reader_id` may replace. The gateway may not have noticed yet that a TCP connection is lost.
+    fn iter_predecessors(&self, reader_id: ReaderId) -> impl Iterator<Item = &ReaderEntry> {
         let entries = self.lost_entries.iter().chain(self.open_entries.values().filter(|other| other.is_remote()));
-        entries.filter(|other| entry.reader_id.may_equal(other.reader_id))
+        entries.filter(move |other| other.may_have_client(reader_id))
     }
 }
 
@@ -116,6 +140,8 @@ pub(super) struct ReaderFile {
     remote_file: Option<StateFile>,
     state: Mutex<ReaderState>,
     removals: Notify,
+    /// Whether an earlier process has left a valid file during this boot of the kernel.
+    pub has_predecessor: bool,
 }
 
 impl ReaderFile {
@@ -128,13 +154,15 @@ impl ReaderFile {
         let file = StateFile::new(socket_path, "readers");
         let remote_file = remote_path.map(StateFile::create_durable);
         let mut state = ReaderState::default();
-        for entry in remote_file.iter().chain([&file]).filter_map(StateFile::load_state::<Vec<ReaderEntry>>).flatten() {
+        let local_entries = file.load_state::<Vec<ReaderEntry>>();
+        let has_predecessor = local_entries.is_some();
+        for entry in remote_file.iter().filter_map(StateFile::load_state).chain(local_entries).flatten() {
             match inherited_entries.iter().position(|inherited| *inherited == entry) {
                 Some(index) => _ = inherited_entries.swap_remove(index),
                 None => state.add_lost_entry(entry),
             }
         }
-        Arc::new(Self { file, remote_file, state: Mutex::new(state), removals: Notify::new() })
+        Arc::new(Self { file, remote_file, state: Mutex::new(state), removals: Notify::new(), has_predecessor })
     }
 
     fn lock_state(&self) -> MutexGuard<'_, ReaderState> {
@@ -145,14 +173,41 @@ impl ReaderFile {
     pub fn is_export_replaced(&self, entry: &ReaderEntry) -> bool {
         let has_other_ids =
             |other: &ReaderEntry| other.name == entry.name && other.ids != entry.ids && !other.has_stated_ids;
-        !entry.has_stated_ids && self.lock_state().iter_predecessors(entry).any(has_other_ids)
+        !entry.has_stated_ids && self.lock_state().iter_predecessors(entry.reader_id).any(has_other_ids)
+    }
+
+    /// `name` is that of a volume.
+    pub fn list_lost_connections(&self, name: &ExportName, peer: ClientPeer) -> Vec<LostConnection> {
+        let (state, text) = (self.lock_state(), format_name_without_ids(name));
+        let describe_entry = |entry: &ReaderEntry| LostConnection {
+            ids: entry.ids,
+            requires_same_volume: name.ids.is_none() && !entry.has_stated_ids,
+            writer_stamp: entry.writer_stamp,
+        };
+        state
+            .iter_predecessors(ReaderId::from_peer(peer))
+            .filter(|entry| entry.name == text)
+            .map(describe_entry)
+            .collect()
+    }
+
+    /// A failure does not refuse the writer, because the controllers' record and the fence protect its volume too. Also after one, the
+    /// caller must call [`Self::remove_client`].
+    pub async fn record_writer(self: &Arc<Self>, client_id: ClientId, entry: ReaderEntry) {
+        // The process is the writer again, and the controllers' record now covers its lost connections.
+        self.lock_state().lost_entries.retain(|lost| {
+            let is_earlier_writer = lost.writer_stamp.is_some() && lost.writer_stamp != entry.writer_stamp;
+            !(is_earlier_writer && lost.ids == entry.ids && lost.may_have_client(entry.reader_id))
+        });
+        self.insert_client(client_id, entry);
+        self.save_entries(false).await.unwrap_or_else(|error| tracing::error!(%error, "cannot record a writer"));
     }
 
     /// Returns the newest bitmap base that the client of `entry` may get, if it may be reconnecting.
     pub fn find_last_base_id(&self, entry: &ReaderEntry) -> Option<SnapshotId> {
         let state = self.lock_state();
         state
-            .iter_predecessors(entry)
+            .iter_predecessors(entry.reader_id)
             .filter(|other| other.ids == entry.ids)
             .filter_map(|other| other.last_base_id)
             .min()
@@ -201,16 +256,15 @@ impl ReaderFile {
 
     async fn save_entries(self: &Arc<Self>, includes_remote_file: bool) -> Result<(), SaveError> {
         let reader_file = self.clone();
-        let save_files = move || {
-            let result = reader_file.file.save_state(|| reader_file.list_entries());
-            let Some(remote_file) = reader_file.remote_file.as_ref().filter(|_| includes_remote_file) else {
-                return result;
-            };
-            let list_remote_entries =
-                || Vec::from_iter(reader_file.list_entries().into_iter().filter(ReaderEntry::is_remote));
-            remote_file.save_state(list_remote_entries).and(result)
-        };
-        run_blocking(save_files).await
+        run_blocking(move || reader_file.save_files(includes_remote_file)).await
+    }
+
+    /// Blocks.
+    pub fn save_files(&self, includes_remote_file: bool) -> Result<(), SaveError> {
+        let result = self.file.save_state(|| self.list_entries());
+        let Some(remote_file) = self.remote_file.as_ref().filter(|_| includes_remote_file) else { return result };
+        let list_remote_entries = || Vec::from_iter(self.list_entries().into_iter().filter(ReaderEntry::is_remote));
+        remote_file.save_state(list_remote_entries).and(result)
     }
 
     /// Removes the lost connections of processes that have exited. Blocks on `/proc`.
@@ -237,6 +291,7 @@ mod tests {
             ids: ExportIds { cluster_id: ClusterId(2), volume_id: VolumeId(3), instance_id: Some(snapshot_id) },
             has_stated_ids: false,
             last_base_id: None,
+            writer_stamp: None,
         }
     }
 

@@ -28,7 +28,6 @@ use super::backend::VolumeBackend;
 use super::driver::State;
 use super::reader_file::ReaderEntry;
 use super::servers::{SavedServers, Servers};
-use super::shards::Shards;
 use super::tls_listener::ConnectionCounter;
 use crate::GatewayCore;
 use crate::gateway::saved_state::SavedState;
@@ -170,19 +169,24 @@ impl Restarter {
     }
 
     /// Serves connections and restart requests. A restart that fails leaves this process serving.
-    pub(super) async fn serve_connections(mut self, mut servers: Servers, shards: &Shards) -> Infallible {
+    pub(super) async fn serve_connections(mut self, mut servers: Servers, backend: &VolumeBackend) -> Infallible {
         loop {
             tokio::select! {
                 never = servers.serve_connections() => return never,
                 Some(()) = self.requests.recv() => {}
                 Some(()) = self.hangups.recv() => {}
             }
-            let Err(error) = self.restart_process(&mut servers, shards).await;
+            let Err(error) = self.restart_process(&mut servers, backend).await;
             tracing::error!(%error, "graceful restart failed");
         }
     }
 
-    async fn restart_process(&self, servers: &mut Servers, shards: &Shards) -> Result<Infallible, RestartError> {
+    async fn restart_process(
+        &self,
+        servers: &mut Servers,
+        backend: &VolumeBackend,
+    ) -> Result<Infallible, RestartError> {
+        let shards = &backend.shards;
         let mut checked_tls_count = self.tls_connections.get_count();
         let tls_count = loop {
             let mut state = self.save_state(servers, &shards.lock_states(), checked_tls_count, &mut Vec::new());
@@ -208,6 +212,11 @@ impl Restarter {
             state.route_events(shard.get_time());
             servers.complete_mutations(state);
         }
+        // The successor takes each saved connection that it does not inherit for a lost one.
+        backend
+            .reader_file
+            .save_files(true)
+            .unwrap_or_else(|error| tracing::error!(%error, "cannot record the clients"));
         let mut descriptors = Vec::new();
         let state_file = create_state_file(&self.save_state(servers, &locked_shards, tls_count, &mut descriptors))?;
         descriptors.push(state_file.as_fd());

@@ -31,7 +31,7 @@ struct SavedConnection {
     size_bytes: u64,
     #[n(2)]
     state: ConnectionState,
-    /// `None` if the connection is writable.
+    /// `None` if the connection writes under another name than a plain one.
     #[n(3)]
     reader_entry: Option<ReaderEntry>,
 }

@@ -1,13 +1,13 @@
 use tervol_gateway::*;
 use tervol_protocol::*;
 
-use crate::mock_cluster::{SIZE_BYTES, get_server};
+use crate::mock_cluster::get_server;
 use crate::scenario::*;
 
 #[test]
 fn describe_does_not_attach() {
     let mut scenario = Scenario::new();
-    let volume = VolumeSummary { name: "db".to_owned(), size_bytes: SIZE_BYTES };
+    let volume = VolumeSummary::from(&scenario.cluster.config);
     for (name, expected) in [("db", vec![volume]), ("missing", vec![])] {
         let query_id = scenario.gateway.describe_volume(scenario.now, name);
         assert_eq!(scenario.wait_for_event(), GuestEvent::Listed { query_id, result: Ok(expected) });

@@ -75,7 +75,7 @@ impl MockCluster {
         let holder = self.config.attachment;
         match request {
             ControlRequest::ListVolumes { request_id, name } => {
-                let volume = VolumeSummary { name: "db".to_owned(), size_bytes: self.config.size_bytes };
+                let volume = VolumeSummary::from(&self.config);
                 let volumes = name.is_none_or(|name| name == "db").then_some(volume).into_iter().collect();
                 return Some(ControlCommand::VolumeList { request_id, volumes });
             }

@@ -333,3 +333,21 @@ fn drop_queued_reads_of_released_client() {
     assert_eq!(scenario.wait_for_completion(), Ok(IoOutput::Done));
     assert!(scenario.now.0 < FAILURE_TIMEOUT, "now={:?}", scenario.now);
 }
+
+/// The primary answers a read of an unreadable block only after 30 s.
+#[test]
+#[should_panic(expected = "the write waits behind the reads")]
+fn send_write_beside_many_reads_of_unreadable_block() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    (0..32).for_each(|tag| {
+        scenario.gateway.submit_request(client_id, tag, IoRequest::Read { offset: 0, length: 1 << 20 })
+    });
+    scenario.gateway.submit_request(client_id, 32, build_write(1 << 30, 4096, 1));
+    let mut is_write_sent = false;
+    while scenario.now.0 < FAILURE_TIMEOUT * 3 {
+        let requests = scenario.take_requests();
+        is_write_sent |= get_operations(&requests).iter().any(|operation| matches!(operation, Operation::Write { .. }));
+        scenario.now = scenario.now + FAILURE_TIMEOUT / 10;
+    }
+    assert!(is_write_sent, "the write waits behind the reads");
+}

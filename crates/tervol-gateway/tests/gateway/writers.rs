@@ -6,7 +6,17 @@ use crate::scenario::*;
 
 /// Returns the client, and whether it may write.
 fn open_export(scenario: &mut Scenario, name: &str, peer: ClientPeer) -> Result<(ClientId, bool), ControlError> {
-    scenario.gateway.open_export(scenario.now, ExportRequest { name: name.parse().unwrap(), peer, is_forced: false });
+    reopen_export(scenario, name, peer, ClientHistory::default())
+}
+
+fn reopen_export(
+    scenario: &mut Scenario,
+    name: &str,
+    peer: ClientPeer,
+    history: ClientHistory,
+) -> Result<(ClientId, bool), ControlError> {
+    let request = ExportRequest { name: name.parse().unwrap(), peer, is_forced: false };
+    scenario.gateway.reopen_export(scenario.now, request, history);
     loop {
         match scenario.wait_for_event() {
             GuestEvent::ProbeRequested { client_id, .. } => scenario.gateway.finish_probe(client_id, &[]),
@@ -226,4 +236,99 @@ fn fail_requests_of_fenced_standby_without_controllers() {
     assert!(matches!(scenario.gateway.poll_event(), Some(GuestEvent::Attached { result: Ok(_), .. })));
     scenario.cluster.attach_gateway("other");
     assert_eq!(scenario.execute_request(client_id, IoRequest::Read { offset: 0, length: 1 }), Err(IoError::Fenced));
+}
+
+#[test]
+fn readmit_token_while_controllers_are_silent() {
+    let mut scenario = Scenario::new();
+    let name = issue_token(&mut scenario);
+    let (client_id, _) = open_export(&mut scenario, &name, build_tls_peer(1, 1)).unwrap();
+    scenario.unreachable_nodes.push(NodeId::Controller);
+    scenario.gateway.release_client(client_id);
+    scenario.run_for(FAILURE_TIMEOUT * 20);
+    let (client_id, _) = open_export(&mut scenario, &name, build_tls_peer(1, 2)).unwrap();
+    scenario.unreachable_nodes.clear();
+    scenario.gateway.release_client(client_id);
+    scenario.exchange_messages();
+    assert_eq!(scenario.cluster.config.attachment, None);
+}
+
+/// The worker's own ID must be recorded first, because its parent may exit.
+#[test]
+#[should_panic(expected = "the worker is refused: ControllerUnavailable")]
+fn admit_worker_of_connected_writer_while_controllers_are_down() {
+    let (mut scenario, _) = Scenario::create_attached();
+    scenario.unreachable_nodes.push(NodeId::Controller);
+    open_export(&mut scenario, "db", build_peer(2, Some(1))).expect("the worker is refused");
+}
+
+#[test]
+fn supersede_other_tls_client_only_with_confirmed_config() {
+    let mut scenario = Scenario::new();
+    let name = issue_token(&mut scenario);
+    let (source_id, _) = open_export(&mut scenario, &name, build_tls_peer(1, 1)).unwrap();
+    scenario.unreachable_nodes.push(NodeId::Controller);
+    scenario.cluster.config.is_multi_writer = true;
+    scenario.cluster.config.revision.0 += 1;
+    let expected = Err(ControlError::ControllerUnavailable { timeout: FAILURE_TIMEOUT * 10 });
+    assert_eq!(open_export(&mut scenario, &name, build_tls_peer(2, 2)), expected);
+    scenario.unreachable_nodes.clear();
+    assert!(open_export(&mut scenario, &name, build_tls_peer(2, 3)).unwrap().1);
+    assert_eq!(scenario.execute_request(source_id, build_write(0, 1, 1)), Ok(IoOutput::Done));
+}
+
+#[test]
+fn record_unidentified_lock_client_as_writer() {
+    for has_standby_writer in [false, true] {
+        let mut scenario = Scenario::new();
+        scenario.cluster.config.standby_writer.processes.extend(has_standby_writer.then(|| build_process(2)));
+        let open_writer = |scenario: &mut Scenario| {
+            let (client_id, _) = open_export(scenario, "db+7", ClientPeer::Unidentified)?;
+            let name = format!("db+7:0.1.{}", scenario.gateway.find_generation(client_id).unwrap().0);
+            open_export(scenario, &name, ClientPeer::Unidentified)
+        };
+        let error = open_writer(&mut scenario).err();
+        let conflict = WriterConflict::StandbyWriter;
+        assert_eq!(error, has_standby_writer.then(|| ControlError::OtherWriter { name: "db".into(), conflict }));
+        assert_eq!(scenario.cluster.config.writer.has_writer(), !has_standby_writer);
+    }
+}
+
+fn build_history(volume_id: u64, writer_stamp: Option<WriterStamp>) -> ClientHistory {
+    let ids = ExportIds { cluster_id: Default::default(), volume_id: VolumeId(volume_id), instance_id: None };
+    let lost_connections = vec![LostConnection { ids, requires_same_volume: true, writer_stamp }];
+    ClientHistory { lost_connections, written_volume_ids: None }
+}
+
+#[test]
+fn readmit_process_with_lost_connection_only_if_no_writer_has_followed() {
+    for (name, first_revision, expected) in [("db", 1, true), ("db", 2, false), ("db+force", 2, true)] {
+        let mut scenario = Scenario::new();
+        scenario.cluster.config.writer.first_revision = Some(Revision(first_revision));
+        let history = build_history(1, Some(WriterStamp(Some(Revision(1)))));
+        assert_eq!(reopen_export(&mut scenario, name, build_peer(1, None), history).unwrap().1, expected);
+    }
+}
+
+#[test]
+fn refuse_client_of_replaced_volume_before_it_becomes_the_writer() {
+    for writer_stamp in [None, Some(WriterStamp(None))] {
+        let mut scenario = Scenario::new();
+        let result = reopen_export(&mut scenario, "db", build_peer(1, None), build_history(2, writer_stamp));
+        assert!(matches!(result, Err(ControlError::ExportReplaced { .. })), "result={result:?}");
+        assert_eq!(scenario.cluster.config.writer.version, 0);
+    }
+}
+
+#[test]
+fn admit_process_from_before_upgrade_only_as_first_writer() {
+    let mut scenario = Scenario::new();
+    scenario.cluster.config.lineage_id = LineageId::MIGRATED;
+    for (pid, volume_ids, expected) in [(1, vec![], true), (2, vec![], false), (1, vec![VolumeId(1)], true)] {
+        let history = ClientHistory { written_volume_ids: Some(volume_ids), ..ClientHistory::default() };
+        let (client_id, may_write) = reopen_export(&mut scenario, "db", build_peer(pid, None), history).unwrap();
+        assert_eq!(may_write, expected, "pid={pid}");
+        scenario.gateway.release_client(client_id);
+        scenario.run_for(FAILURE_TIMEOUT);
+    }
 }

@@ -26,7 +26,10 @@ impl VolumeConfig {
                 .processes
                 .iter()
                 .any(|recorded| update.processes.iter().any(|process| process.is_same_process(*recorded))),
-            (None, None) => false,
+            (None, None) if update.has_lock_writer && record.is_token_required() => {
+                return Err(WriterConflict::TokenRequired);
+            }
+            (None, None) => update.has_lock_writer && !record.has_lock_writer,
         };
         // The guest may have migrated, and only read since.
         if is_new_writer
@@ -54,6 +57,7 @@ impl VolumeConfig {
         let record = if is_standby { &mut self.standby_writer } else { &mut self.writer };
         record.version = update.version;
         record.processes.clone_from(&update.processes);
+        record.has_lock_writer = update.has_lock_writer;
         if let Some(issued) = &mut record.token {
             issued.is_required |= update.used_token.is_some();
         }

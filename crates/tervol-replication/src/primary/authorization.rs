@@ -10,7 +10,10 @@ pub(crate) fn authorize_stream(
     stream_id: StreamId,
 ) -> Result<(), GuestReplyBody> {
     let is_holder = config.has_attachment(Attachment { gateway_id, generation: stream_id.generation });
-    if is_holder || mutation::is_enabled(Mutation::SkipAttachmentFencing) {
+    if is_holder && stream_id.epoch < config.epoch && config.primary.is_some() {
+        // The gateway has missed the unasked redirect, and may not reach the controllers.
+        Err(GuestReplyBody::Redirect(Box::new(config.clone())))
+    } else if is_holder || mutation::is_enabled(Mutation::SkipAttachmentFencing) {
         Ok(())
     } else if config.takeover.is_some_and(|takeover| {
         takeover.standby_generation == stream_id.generation

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use tervol_controller::{AdminRequest, VolumeUpdate};
-use tervol_protocol::{AttachmentToken, ControlRequest, Message};
+use tervol_protocol::{AttachmentToken, ControlRequest, GuestReplyBody, Message};
 use tervol_sim::Address::{Controller, Gateway};
 use tervol_sim::{
     Client, CrashKind, Envelope, GuestId, GuestKind, LinkFault, RuleAction, Simulation, SimulationConfig,
@@ -20,6 +20,7 @@ define_tests!(
     ignore_late_writer_update,
     refuse_new_writer_on_partitioned_handoff_source,
     swap_tokens_at_first_write_of_destination,
+    follow_new_primary_without_controllers_after_lost_redirect,
     compete_for_volume_under_random_faults,
 );
 
@@ -218,6 +219,21 @@ pub fn swap_tokens_at_first_write_of_destination(seed: u64) -> Outcome {
     submit_update(simulation, VolumeUpdate::SetHandoff { gateway: Some(Gateway(0).to_string()) })?;
     submit_update(simulation, VolumeUpdate::CompleteHandoff)?;
     assert!(!connect_and_write(simulation, source_guest)? && !connect_and_write(simulation, destination_guest)?);
+    Ok(())
+}
+
+pub fn follow_new_primary_without_controllers_after_lost_redirect(seed: u64) -> Outcome {
+    let simulation = &mut Simulation::start(SimulationConfig::new(seed))?;
+    let (_, client) = start_writer(simulation, 0, GuestKind::Process)?;
+    simulation.cut_both_directions(Gateway(0), Controller);
+    let rule = simulation.add_rule(RuleAction::Drop, |envelope| {
+        matches!(&envelope.message, Message::GuestReply(reply) if matches!(reply.body, GuestReplyBody::Redirect(_)))
+    });
+    let backup = simulation.list_members(0).into_iter().find(|server| Some(*server) != simulation.find_primary(0));
+    simulation.move_primary(backup.expect("the volume has a backup"))?;
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.disable_rule(rule);
+    assert!(try_write(simulation, client)?);
     Ok(())
 }
 

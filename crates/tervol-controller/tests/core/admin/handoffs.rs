@@ -153,7 +153,8 @@ pub(super) const PROCESS: ProcessId =
 fn attach_process(fixture: &mut Fixture, index: u64) -> AttachmentGeneration {
     attach_gateway(fixture, index).unwrap();
     let Attachment { gateway_id, generation } = fixture.get_config().iter_attachments().last().unwrap();
-    let update = WriterUpdate { version: 1, processes: vec![PROCESS], used_token: None };
+    let version = fixture.log.len() as u64;
+    let update = WriterUpdate { version, processes: vec![PROCESS], ..WriterUpdate::default() };
     let request = ControlRequest::UpdateWriter { volume_id: fixture.get_config().volume_id, generation, update };
     fixture.deliver(NodeId::Gateway(gateway_id), request);
     fixture.run_until_idle();
@@ -530,5 +531,45 @@ fn return_no_later_token_to_repeated_conditional_attach() {
         assert_eq!([execute_request(fixture), execute_request(fixture)], [token.clone(), token]);
         update_volume(fixture, build_attach(later_index, true)).unwrap();
         assert_eq!(execute_request(fixture), None);
+    }
+}
+
+#[test]
+fn end_lock_client_like_a_process_at_token_only_attach() {
+    for is_finalized in [false, true] {
+        let fixture = &mut create_fixture();
+        is_finalized.then(|| finalize_upgrade(fixture));
+        attach_gateway(fixture, 1).unwrap();
+        record_writer(fixture, 1, WriterUpdate { has_lock_writer: true, ..WriterUpdate::default() }).unwrap();
+        assert_eq!(fixture.get_config().writer.has_lock_writer, is_finalized);
+        assert_eq!(update_volume(fixture, build_attach(1, false)).is_err(), is_finalized);
+        if is_finalized {
+            update_volume(fixture, build_attach(1, true)).unwrap();
+            assert_eq!((fixture.get_config().attachment, fixture.get_config().writer.has_lock_writer), (None, false));
+        }
+    }
+}
+
+#[test]
+fn change_first_revision_only_for_another_writer_or_a_rollback() {
+    let fixture = &mut create_fixture();
+    attach_process(fixture, 1);
+    assert_eq!(fixture.get_config().writer.first_revision, None);
+    finalize_upgrade(fixture);
+    change_snapshots(fixture, SnapshotCommandKind::Create, "base").unwrap();
+    type Step = fn(&mut Fixture);
+    let steps: [(Step, bool); 7] = [
+        (|fixture| _ = attach_process(fixture, 1), false),
+        (|fixture| update_volume(fixture, VolumeUpdate::Detach { is_forced: true }).unwrap(), false),
+        (|fixture| reserve_volume(fixture, 2, false), false),
+        (|fixture| _ = attach_process(fixture, 2), true),
+        (detach_holder, false),
+        (|fixture| _ = change_snapshots(fixture, SnapshotCommandKind::Rollback, "base").unwrap(), true),
+        (|fixture| update_volume(fixture, build_attach(2, false)).unwrap(), true),
+    ];
+    for (index, (run_step, expected)) in steps.into_iter().enumerate() {
+        let previous_revision = fixture.get_config().writer.first_revision;
+        run_step(fixture);
+        assert_eq!(fixture.get_config().writer.first_revision != previous_revision, expected, "index={index}");
     }
 }

@@ -378,3 +378,67 @@ fn keep_io_limit_during_blocked_reload() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn keep_superseded_process_from_writing_after_its_fence_is_lifted() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _lost_connection = volume.connect()?;
+    cluster.kill_node("gateway-1")?;
+    cluster.start_node("gateway-1")?;
+    run_line(&cluster, "volume detach db --force")?;
+    run_line(&cluster, "volume attach db")?;
+    wait_until(TIMEOUT, || write_from_other_process(&volume.uri))?;
+    wait_until_detached(&cluster, "db")?;
+    assert!(volume.connect()?.write_at(0, &[1]).is_err(), "the superseded process has written");
+    wait_until_detached(&cluster, "db")?;
+    for line in ["volume detach db", "volume delete db", "volume create db --size 1MiB"] {
+        run_line(&cluster, line)?;
+    }
+    let event_count =
+        run_line(&cluster, "events --volume db")?.lines().filter(|line| line.contains("generation=")).count();
+    assert_error(NbdClient::connect(&volume.uri).map(drop).map_err(Into::into), "was replaced");
+    let events = run_line(&cluster, "events --volume db")?;
+    assert_eq!(events.lines().filter(|line| line.contains("generation=")).count(), event_count, "events={events}");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn forget_reader_whose_close_is_unsaved_at_reload() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri.replace("/db?", "/db@nightly?");
+    run_line(&cluster, "snapshot create db nightly")?;
+    let reader = NbdClient::connect(&uri)?;
+    // The gateway cannot create its temporary file.
+    let temporary_path = format!("{}.readers.new", uri.split_once("?socket=").context("the URI has no socket")?.1);
+    std::fs::create_dir(&temporary_path)?;
+    drop(reader);
+    wait_for_log(&cluster, "gateway-1", "cannot record the read-only clients")?;
+    std::fs::remove_dir(&temporary_path)?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    replace_snapshot(&cluster)?;
+    NbdClient::connect(&uri)?.read_at(0, 1)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_ids_of_replaced_volume_without_attaching_it() -> Result<()> {
+    const REP_ERR_POLICY: u32 = 0x8000_0002;
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    // The option is NBD_OPT_INFO.
+    let mut socket = UnixStream::connect(uri.split_once("?socket=").context("the URI has no socket")?.1)?;
+    socket.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x06\0\0\0\x0c\0\0\0\x06db:1.1\0\0")?;
+    // The greeting, and the reply's magic, option and type.
+    let mut output = [0; 18 + 16];
+    socket.read_exact(&mut output)?;
+    assert_eq!(output[30..], REP_ERR_POLICY.to_be_bytes());
+    assert_error(NbdClient::connect(&uri.replace("/db?", "/db:1.1?")).map(drop).map_err(Into::into), "other IDs");
+    let events = run_line(&cluster, "events --volume db --json")?;
+    assert!(!events.contains("attached"), "events={events}");
+    cluster.close();
+    Ok(())
+}

@@ -1,0 +1,45 @@
+//! The connections that a client may be replacing. It resends their writes, whatever has happened to the volume since.
+
+use minicbor::{Decode, Encode};
+use tervol_protocol::{ExportIds, LineageId, Revision, VolumeConfig, VolumeId, WriterRecord};
+
+/// The `first_revision` of the [`WriterRecord`] under which a connection could write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct WriterStamp(#[n(0)] pub Option<Revision>);
+
+/// A connection to the same export name that the client has not closed itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LostConnection {
+    pub ids: ExportIds,
+    /// Whether neither its name nor the new one has IDs, so that the client cannot tell another volume from its own.
+    pub requires_same_volume: bool,
+    /// `None` if it was read-only.
+    pub writer_stamp: Option<WriterStamp>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ClientHistory {
+    pub lost_connections: Vec<LostConnection>,
+    /// Set if the process may have written through a release before 0.3.0: the volumes of which it has been the writer since.
+    pub written_volume_ids: Option<Vec<VolumeId>>,
+}
+
+impl ClientHistory {
+    /// Whether the volume with `ids` has replaced that of a lost connection.
+    pub(crate) fn is_volume_replaced(&self, ids: ExportIds) -> bool {
+        self.lost_connections.iter().any(|lost| lost.requires_same_volume && !lost.ids.has_same_volume(ids))
+    }
+
+    /// Whether another writer or a rollback has followed the client's writes. The client is not in `record`.
+    pub(crate) fn is_superseded(&self, config: &VolumeConfig, record: &WriterRecord) -> bool {
+        let has_other_stamp = |lost: &LostConnection| {
+            lost.ids.has_same_volume(config.get_export_ids())
+                && lost.writer_stamp.is_some_and(|stamp| stamp != WriterStamp(record.first_revision))
+        };
+        let has_unrecorded_writes = config.lineage_id == LineageId::MIGRATED
+            && self.written_volume_ids.as_ref().is_some_and(|volume_ids| !volume_ids.contains(&config.volume_id));
+        // The migration leaves both at their defaults.
+        let has_had_writer = config.writer.version > 0 || config.writer.first_revision.is_some();
+        self.lost_connections.iter().any(has_other_stamp) || has_unrecorded_writes && has_had_writer
+    }
+}

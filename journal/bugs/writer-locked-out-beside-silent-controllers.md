@@ -1,0 +1,11 @@
+# A token's guest could not reconnect while the controllers were silent
+
+**Found by** a model tester, with paused controllers or a partition, and one TCP reset.
+
+**Cause.** The gateway kept a token's attachment only after a failed connection to the controller. Otherwise it began a detach, which cannot be withdrawn.
+
+**Fix.** After the last connection has ended, it requests the config, and detaches only once that has arrived.
+
+**Open.** A new forked worker of a connected writer still needs the controllers, because its parent may exit.
+
+**Cost.** One round trip before such a detach. **Tests.** `readmit_token_while_controllers_are_silent`, and `admit_worker_of_connected_writer_while_controllers_are_down` as an expected failure.
