@@ -27,6 +27,8 @@ pub(crate) struct ServerGate {
     refused_servers: BTreeMap<ServerId, Holdings>,
     /// The other connected servers.
     accepted_servers: BTreeSet<ServerId>,
+    /// The servers that were connected when a recovery restored their revocations. They can never report.
+    revoked_servers: BTreeSet<ServerId>,
     request_interval: Duration,
     request_count: usize,
     interval_end: Timestamp,
@@ -152,6 +154,7 @@ impl ServerGate {
                     self.request_count = 0;
                 }
                 self.request_inventory(state, outbox, server_id, heartbeat);
+                self.omit_revoked_servers(state, outbox);
                 let unclaimed_count = state.iter_unclaimed_ids(server_id).count();
                 heartbeat.has_assignments &= heartbeat.holdings.unclaimed_replica_count == unclaimed_count;
                 Some(request)
@@ -214,6 +217,28 @@ impl ServerGate {
         outbox.send(NodeId::Server(server_id), command);
     }
 
+    /// Lowers the count that a recovery waits for, but not below that of the servers which can still report.
+    fn omit_revoked_servers(&mut self, state: &ClusterState, outbox: &mut Outbox) {
+        let Some(required_count) = state.find_required_server_count() else { return };
+        if self.revoked_servers.is_empty() || self.iter_connected_servers().any(|id| self.revoked_servers.contains(&id))
+        {
+            return;
+        }
+        let is_unreported = |server_id: &ServerId| state.is_inventory_required(*server_id);
+        let omitted_count = std::mem::take(&mut self.revoked_servers).into_iter().filter(is_unreported).count();
+        let min_count = state.count_reported_servers() + self.iter_connected_servers().filter(is_unreported).count();
+        let server_count = required_count.saturating_sub(omitted_count).max(min_count);
+        if server_count < required_count {
+            let (cluster_id, generation) = (state.get_cluster_id(), state.get_revision().get_generation());
+            outbox.propose(Command::Recover(RecoveryCommand::Start {
+                cluster_id,
+                generation,
+                server_count,
+                proved_revision: None,
+            }));
+        }
+    }
+
     pub(super) fn is_output_permitted(&self, output: &NetworkOutput) -> bool {
         use ControlCommand::{Assignments, RegistrationRequired, StorePosition, Volume, VolumeDeleted};
         let NetworkOutput::Send { destination, message: Message::ControlCommand(command), .. } = output else {
@@ -237,6 +262,13 @@ impl ServerGate {
 
     /// A new leader's state may have been behind only because it had entries left to apply.
     pub(super) fn record_state_change(&mut self, state: &ClusterState) {
+        for revocation in state.iter_revocations().take_while(|_| state.get_volumes().is_empty()) {
+            let name =
+                revocation.holder.strip_suffix(".server").filter(|_| state.is_holder_revoked(&revocation.holder));
+            let is_connected =
+                |id: &ServerId| self.accepted_servers.contains(id) || self.refused_servers.contains_key(id);
+            self.revoked_servers.extend(name.map(ServerId::from_name).filter(is_connected));
+        }
         let covered = self.refused_servers.extract_if(.., |id, holdings| !state.is_behind_server(*id, holdings));
         self.accepted_servers.extend(covered.map(|(server_id, _)| server_id));
     }

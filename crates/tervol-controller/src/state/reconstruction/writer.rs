@@ -51,9 +51,9 @@ impl<'a> Evidence<'a> {
         if !state.has_corrected_transitions() {
             return Some(reported);
         }
-        // A later config with the same attachment may have another token.
+        // A later config may have another token. If the gateway has released the attachment, the primary need not have it.
         let is_proved = self.find_current_config().is_some() || self.has_running_primary(reported);
-        self.find_newest_config().filter(|_| is_proved)
+        self.find_latest_config().filter(|_| is_proved)
     }
 
     pub fn restore_writer(&self, state: &ClusterState, config: &mut VolumeConfig) {
@@ -69,7 +69,8 @@ impl<'a> Evidence<'a> {
 
     /// Returns the token that the volume's writers needed last, if `config` has none.
     pub fn find_lost_token(&self, state: &ClusterState, config: &VolumeConfig) -> Option<IssuedToken> {
-        let previous = self.find_latest_config()?;
+        let previous =
+            self.find_latest_config().or(self.iter_reported_configs().max_by_key(|config| config.revision))?;
         let is_lost = state.has_corrected_transitions() && config.writer.token.is_none();
         previous.writer.token.filter(|issued| issued.is_required && is_lost)
     }

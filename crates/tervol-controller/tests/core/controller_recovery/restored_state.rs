@@ -239,3 +239,48 @@ fn restore_tenants_only_from_current_directory() {
         assert_eq!(fixture.count_events(tervol_api::EventKind::TenantChanged), expected);
     }
 }
+
+/// Returns a cluster whose gateway has released its attachment, and whose operator has then replaced the token. Also
+/// returns the ended token, and the entries from before the release.
+fn replace_released_token() -> (Fixture, IssuedToken, Vec<(ServerId, InventoryEntry)>) {
+    let mut lost = create_cluster();
+    let gateway_id = issue_token(&mut lost, false).gateway_id;
+    let generation = lost.attach(NodeId::Gateway(gateway_id), 1, false).unwrap().unwrap().generation;
+    let ended = lost.get_config().writer.token.unwrap();
+    let entries = list_entries(&lost);
+    lost.commit(Command::Detach { volume_id: lost.get_config().volume_id, generation });
+    issue_token(&mut lost, true);
+    (lost, ended, entries)
+}
+
+#[test]
+fn restore_no_token_from_primary_that_a_header_contradicts() {
+    let (lost, ended, stale_entries) = replace_released_token();
+    let mut entries = list_entries(&lost);
+    entries.iter_mut().for_each(|(_, entry)| entry.config = None);
+    entries[0] = stale_entries[0].clone();
+    assert!(!recover_volume(&lost, None, &entries).get_config().writer.has_token(ended.token));
+}
+
+#[test]
+#[should_panic(expected = "the ended token has returned")]
+fn restore_no_token_whose_end_no_replica_has_seen() {
+    let (lost, ended, stale_entries) = replace_released_token();
+    let writer = recover_volume(&lost, None, &stale_entries).get_config().writer;
+    assert!(!writer.has_token(ended.token), "the ended token has returned");
+}
+
+#[test]
+fn wait_for_no_server_whose_revocation_is_restored() {
+    let lost = create_cluster();
+    let entries = list_entries(&lost);
+    let mut fixture = start_recovery(&lost, None, &entries);
+    let revoked_id = entries[2].0;
+    let revocations = vec![(format!("{}.server", fixture.servers[&revoked_id].registration.name), 1)];
+    send_inventory(&mut fixture, &entries[0], revocations);
+    fixture.kill_server(revoked_id);
+    fixture.send(entries[1].0, ControlRequest::Heartbeat(fixture.build_heartbeat(entries[1].0)));
+    assert_eq!(fixture.core.get_state().find_required_server_count(), Some(2));
+    send_inventory(&mut fixture, &entries[1], Vec::new());
+    assert_eq!(fixture.get_config().members.len(), 2);
+}
