@@ -154,6 +154,9 @@ pub struct TokenStatus {
     pub gateway: Option<String>,
     /// Whether all other export names of the volume are read-only. The token's first connection sets it.
     pub is_required: bool,
+    /// Whether a request without `keeps_token` has issued it. False for a token from before cluster version 7.
+    #[serde(default)]
+    pub is_exclusive: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

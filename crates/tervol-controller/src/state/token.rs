@@ -4,10 +4,20 @@ use tervol_protocol::{AttachmentToken, GatewayId, IssuedToken, Revision};
 
 use super::{Transaction, VolumeRecord};
 
+impl VolumeRecord {
+    /// Whether a request without `keeps_token` is known to have issued `token`, so that it belongs to one particular client.
+    pub(crate) fn is_token_exclusive(&self, token: AttachmentToken) -> bool {
+        self.first_exclusive_token.is_some_and(|revision| revision <= token.revision)
+    }
+}
+
 impl Transaction<'_> {
-    fn issue_token(&mut self, record: &VolumeRecord, gateway_id: GatewayId, is_required: bool) -> IssuedToken {
+    fn issue_token(&mut self, record: &mut VolumeRecord, gateway_id: GatewayId, is_required: bool) -> IssuedToken {
         let (cluster_id, volume_id) = (record.config.cluster_id, record.config.volume_id);
         let token = AttachmentToken { cluster_id, volume_id, revision: Revision(self.allocate_global_id()) };
+        if self.state.has_corrected_transitions() {
+            record.first_exclusive_token.get_or_insert(token.revision);
+        }
         let is_plain_name_fenced = is_required
             && record.fences.may_have_lost_fence(gateway_id)
             && !self.state.is_gateway_admitted(gateway_id, record);

@@ -302,6 +302,7 @@ impl Transaction<'_> {
                     return self.publish_volume(record);
                 }
                 self.reserve_volume(&mut record, gateway, false, true);
+                record.first_exclusive_token = None;
                 (EventKind::Attached, format!("reserved for gateway={gateway} keeps_token=true"))
             }
             VolumeUpdate::DetachGateway { gateway, token_id, .. } if record.has_other_writer(gateway, *token_id) => {

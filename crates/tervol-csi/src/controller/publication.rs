@@ -3,7 +3,7 @@
 //! Both requests are conditional in the controllers, so one that arrives late cannot end the token of a running pod.
 
 use bpfman_csi::v1::*;
-use tervol_api::{AttachRequest, VolumeStatus, validate_name};
+use tervol_api::{AttachRequest, TokenStatus, VolumeStatus, validate_name};
 use tonic::{Result, Status};
 
 use super::{ControllerService, convert_error, ignore_not_found};
@@ -31,10 +31,14 @@ pub async fn publish_volume(
     if let Some(holder) = find_holder(&volume).filter(|holder| *holder != node_id) {
         return Err(Status::failed_precondition(format!("volume_id={volume_id:?} is published to node_id={holder:?}")));
     }
-    let request = AttachRequest { gateway: node_id, is_forced: false, is_token_only: true, keeps_token: true };
+    let request = AttachRequest { gateway: node_id.clone(), is_forced: false, is_token_only: true, keeps_token: true };
     let token = service.api.attach_volume(&volume_id, &request).await.map_err(convert_error)?.token;
     let token = (token.filter(|token| token.gateway == Some(request.gateway)))
         .ok_or_else(|| Status::aborted(format!("another request has ended the token of volume_id={volume_id:?}")))?;
+    if token.is_exclusive {
+        let message = format!("another client of node_id={node_id:?} has the token of volume_id={volume_id:?}");
+        return Err(Status::failed_precondition(message));
+    }
     Ok(ControllerPublishVolumeResponse { publish_context: [(EXPORT_NAME_KEY.into(), token.export_name)].into() })
 }
 
@@ -44,7 +48,9 @@ pub async fn unpublish_volume(
     volume: Option<VolumeStatus>,
     node_id: String,
 ) -> Result<ControllerUnpublishVolumeResponse> {
-    if let Some(volume) = volume {
+    // The driver never publishes a volume with an exclusive token.
+    let is_foreign = |token: &TokenStatus| token.is_exclusive && token.is_required;
+    if let Some(volume) = volume.filter(|volume| !volume.token.as_ref().is_some_and(is_foreign)) {
         let gateway = if node_id.is_empty() { find_holder(&volume) } else { Some(&*node_id) };
         if let Some(gateway) = gateway.filter(|gateway| validate_name(gateway).is_ok()) {
             ignore_not_found(service.api.detach_gateway(&volume, gateway, true).await.map_err(convert_error))?;

@@ -63,7 +63,21 @@ impl MappedVolume {
         Ok(list_mounts()?.into_iter().filter(|mount| self.has_mount(mount)).collect())
     }
 
+    /// An interrupted `cryptsetup open` can leave a device without a live table, which `cryptsetup` neither opens nor closes.
+    fn remove_inactive_crypt_device(&self) -> Result<()> {
+        let name = self.get_crypt_name();
+        let has_attribute = |entry: &fs::DirEntry, attribute, expected| {
+            fs::read_to_string(entry.path().join(attribute)).is_ok_and(|text| text.trim_end() == expected)
+        };
+        let mut entries = fs::read_dir("/sys/block")?.flatten();
+        if entries.any(|entry| has_attribute(&entry, "dm/name", &*name) && has_attribute(&entry, "size", "0")) {
+            run_program(Command::new("dmsetup").args(["remove", "--noudevsync", &name]))?;
+        }
+        Ok(())
+    }
+
     pub fn open_luks(&self, passphrase: &str) -> Result<()> {
+        self.remove_inactive_crypt_device()?;
         if self.find_crypt_device().is_some() {
             return Ok(());
         }
@@ -74,6 +88,7 @@ impl MappedVolume {
     }
 
     pub fn close_luks(&self) -> Result<()> {
+        self.remove_inactive_crypt_device()?;
         self.update_open_luks("close")
     }
 

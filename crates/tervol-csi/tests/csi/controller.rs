@@ -323,3 +323,19 @@ async fn end_unpublish_whose_caller_has_gone() -> Result<()> {
     controllers.iter().try_for_each(|name| fixture.cluster.resume_node(name))?;
     fixture.cluster.close()
 }
+
+#[tokio::test]
+async fn neither_share_nor_end_token_of_operator() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", MIB, "none", None)).await?;
+    let uri = fixture.cluster.run_tervol(&["volume", "attach", "csi.db", "--gateway", "gateway-1", "--token-only"])?;
+    let mut client = NbdClient::connect(uri.trim())?;
+    assert_status(fixture.publish_volume("csi.db", "gateway-1").await, Code::FailedPrecondition, "another client");
+    // Kubernetes also unpublishes a volume whose publication has failed.
+    fixture.unpublish_volume("csi.db", "gateway-1").await?;
+    client.write_at(0, b"kept")?;
+
+    fixture.cluster.run_tervol(&["volume", "detach", "csi.db", "--force"])?;
+    assert_eq!(open_volume(&mut fixture, "csi.db").await?.read_at(0, 4)?, b"kept");
+    fixture.cluster.close()
+}

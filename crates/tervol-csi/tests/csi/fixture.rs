@@ -28,6 +28,7 @@ pub const DRIVER_PROGRAMS: &[&str] = &[
     "blockdev",
     "blkdiscard",
     "cryptsetup",
+    "dmsetup",
     "e2fsck",
     "mkfs.ext4",
     "resize2fs",

@@ -380,3 +380,35 @@ async fn stage_and_unstage_beside_unrelated_processes() -> Result<()> {
     node.unstage_volume(first).await?;
     node.finish()
 }
+
+#[tokio::test]
+async fn stage_and_unstage_after_interrupted_luks_open() -> Result<()> {
+    let mut node = Node::start().await?;
+    let volume = &node.provision_volume(build_create_request("db", 32 * MIB, "luks", None), RAW).await?;
+    let create_device = "dmsetup create --noudevsync --notable tervol-csi.db.luks";
+    node.guest.run_command(create_device)?;
+    node.stage_volume(volume).await?;
+    node.guest.run_command(&format!(
+        "dmsetup remove --noudevsync --retry tervol-csi.db.luks; {create_device}; \
+         dmsetup load --noudevsync tervol-csi.db.luks --table '0 8 linear /dev/nbd0 0'"
+    ))?;
+    node.unstage_volume(volume).await?;
+    node.finish()
+}
+
+#[tokio::test]
+async fn fail_requests_of_deleted_volume_on_returning_node() -> Result<()> {
+    let mut node = Node::start().await?;
+    let volume = &node.provision_volume(build_create_request("db", MIB, "none", None), RAW).await?;
+    node.stage_volume(volume).await?;
+    node.fixture.cluster.kill_node("gateway-1")?;
+    node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
+    node.fixture.delete_volume(&volume.volume_id).await?;
+    node.fixture.cluster.start_node("gateway-1")?;
+    let verdict = node.guest.run_command("until grep -e 'csi.db.*does not exist' -e disconnected /tmp/log; do sleep 0.1; done")?;
+    tervol_harness::known_issue::expect_known_failure("the device's requests wait", || {
+        anyhow::ensure!(verdict.contains("the device's requests fail"), "{verdict}");
+        Ok(())
+    })?;
+    node.fixture.cluster.close()
+}

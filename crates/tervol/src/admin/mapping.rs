@@ -1,22 +1,26 @@
 //! `tervol volume map`, `unmap` and `list-mapped`
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tervol_api::client::ClientError;
-use tervol_api::{ApiError, AttachRequest, VolumeStatus};
+use tervol_api::{ApiError, AttachRequest, TokenStatus, VolumeStatus};
 use tervol_device::{Device, Driver, is_mapper_running};
 use tervol_protocol::{ExportMode, ExportName, SNAPSHOT_SEPARATOR, format_snapshot_name};
 
 use super::Client;
+use crate::files::replace_file;
 use crate::output::{Format, format_table, print_line};
 use crate::process::{Lifetime, Process};
 
 const MAPPER_LOG_PATH: &str = "/run/tervol-mapper.log";
 /// Serializes the commands of one machine, so that none supersedes the token of another.
 const COMMAND_LOCK_PATH: &str = "/run/tervol-map.lock";
+/// Has a file for each volume with the last token that this machine has mapped.
+const TOKEN_DIRECTORY: &str = "/var/lib/tervol/mapped";
 /// For a gateway to report that its last connection has ended.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -132,9 +136,19 @@ async fn map_volume(client: &Client, driver: &Driver, name: &str, gateway: &str,
             attachment.describe_gateway()
         );
     }
+    // The token's guest may be idle or reconnecting, unless it was a device of this machine before a reboot.
+    let token_path = Path::new(TOKEN_DIRECTORY).join(&volume.name);
+    let is_own = |token: &TokenStatus| fs::read_to_string(&token_path).is_ok_and(|text| text == token.export_name);
+    ensure!(
+        is_forced || volume.token.is_none_or(|token| !token.is_required || is_own(&token)),
+        "another client has the token of volume {name:?}: run `tervol volume detach {name}`, or pass --force"
+    );
     let request = AttachRequest { gateway: gateway.into(), is_forced, is_token_only: true, keeps_token: false };
     let export_name = super::attachment::get_export_name(client.api.attach_volume(name, &request).await?.token)?;
-    let result = Device::map_export(driver, &client.format_volume_uri(&export_name, Some(gateway))?);
+    let uri = client.format_volume_uri(&export_name, Some(gateway))?;
+    let result = fs::create_dir_all(TOKEN_DIRECTORY).with_context(|| format!("cannot create {TOKEN_DIRECTORY}"));
+    let result = result.and_then(|()| replace_file(&token_path, &export_name));
+    let result = result.and_then(|()| Device::map_export(driver, &uri));
     if result.is_err() {
         // The first error names the cause.
         _ = detach_token(client, name, &export_name).await;

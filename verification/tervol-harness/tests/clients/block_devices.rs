@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tervol_harness::guest_relays::{boot_node, install_client_config, relay_gateway};
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::linux_guest::{LinuxGuest, build_image};
 use tervol_harness::process::{ChildGuard, locate_binary};
 use tervol_harness::{ClusterOptions, LocalCluster, Role};
@@ -174,6 +175,38 @@ fn map_snapshot_again_after_its_device_has_failed() -> Result<()> {
     guest.run_command("while dd if=/dev/nbd0 of=/dev/null bs=4096 count=1 iflag=direct; do sleep 0.1; done")?;
     guest.run_command("tervol grant add gateway-1 '*'")?;
     guest.run_command("dd if=$(tervol volume map db@first) of=/dev/null bs=4096 count=1 iflag=direct")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn map_volume_with_token_only_if_this_machine_had_it() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    let guest = &mut guest;
+    guest.run_command("tervol volume create db --size 1MiB; tervol volume attach db --token-only")?;
+    check_refusal(guest, "tervol volume map db", "another client has the token")?;
+    // As at a reboot, the device goes and its token stays.
+    guest.run_command("tervol volume map db --force; tervol mapper --remove-devices")?;
+    guest.run_command("until tervol volume show db --json | grep '\"attachment\": null'; do sleep 0.1; done")?;
+    guest.run_command("tervol volume map db")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn force_unmap_while_socket_is_full() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    guest.run_command("tervol volume create db --size 16MiB; tervol volume map db; pkill -STOP socat")?;
+    guest.run_command("dd if=/dev/zero of=/dev/nbd0 bs=8M count=1 oflag=direct 2>/dev/null &")?;
+    guest.run_command("until grep -q sock_alloc_send_pskb /proc/*/wchan; do sleep 0.1; done")?;
+    guest.run_command("tervol volume unmap db --force >/tmp/unmap.log 2>&1 &")?;
+    let wait_for_result = "until grep -e nbd_disconnect /proc/*/stack || \
+        grep Unmapped /tmp/unmap.log; do sleep 0.1; done; sleep 3";
+    guest.run_command(wait_for_result)?;
+    expect_known_failure("the command waits", || {
+        ensure!(guest.run_command("cat /tmp/unmap.log")?.contains("Unmapped"), "the command waits");
+        Ok(())
+    })?;
     cluster.close();
     Ok(())
 }
