@@ -4,7 +4,7 @@ A model tester rotated credentials on a machine whose clock was ahead, and issue
 
 **Cause.** Without the serial log, only the clock orders two certificates.
 
-**Fix.** The command refuses unless the log knows the name, or `--generation` is given. `credentials revoke` needs no log.
+**Fix.** The command refuses unless the log knows the name, or `--generation` is given. `credentials revoke` needs no log. A second model tester found that a read-only log passed that check, but was then ignored; it now orders the serial too.
 
 **Rejected.** Starting a generation for each replacement would order them, but a later `revoke` that knows nothing of an unused replacement would miss it. The controllers cannot decide either: a certificate from a fast clock equals one that was really issued later. For the same reason, two copies of the log that have diverged still depend on their clocks.
 

@@ -6,4 +6,7 @@ A model tester ran the packaged units under systemd. `poweroff` hung for 512 s, 
 
 **Fix.** `tervol-devices.service` stops before the gateway, and removes the devices once their users have gone. Keeping the gateway running to the end was rejected, because it needs the network. Ordering each mount after the gateway puts a local mount after a service, which is an ordering cycle.
 
+**Failed attempt.** The first version unmounted as soon as that succeeded, and skipped devices below dm-crypt. A second model tester showed that an idle service then wrote its
+last file to the root file system, and that a container's writes through dm-crypt were lost. The unit now waits until systemd runs no other job, and removes the devices above its own.
+
 **Test.** `write_cached_data_and_remove_devices_at_shutdown`; `run_demo_from_package_as_restricted_user` checks the units. No test of the project boots systemd.

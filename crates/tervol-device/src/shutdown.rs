@@ -2,25 +2,28 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::mount::{UnmountFlags, unmount};
 
 use crate::{Device, Driver, read_mount_table};
 
-/// Exceeds the 90 s that systemd gives the devices' users to stop.
-const REMOVAL_TIMEOUT: Duration = Duration::from_secs(100);
+const UNIT_NAME: &str = "tervol-devices.service";
+/// The unit's `TimeoutStopSec` exceeds the sum of both timeouts.
+const STOP_JOB_TIMEOUT: Duration = Duration::from_secs(900);
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Unmounts and removes every device once its users have stopped. After the timeout, writes the cached data, and fails
 /// the further requests of the remaining ones.
 pub fn remove_all_devices() -> Result<()> {
-    let (mut devices, start_time) = (Device::list_devices(), Instant::now());
-    if devices.is_empty() {
+    if Device::list_devices().is_empty() {
         return Ok(());
     }
-    let driver = Driver::open()?;
+    wait_for_other_units();
+    let (driver, mut devices, start_time) = (Driver::open()?, Device::list_devices(), Instant::now());
     while !devices.is_empty() && start_time.elapsed() < REMOVAL_TIMEOUT {
         let log_error =
             |error: &anyhow::Error| tracing::warn!(error = format!("{error:#}"), "cannot remove a device yet");
@@ -34,6 +37,21 @@ pub fn remove_all_devices() -> Result<()> {
     Ok(())
 }
 
+/// A service may need a mount that it has no file open on, so an unmount that succeeds does not prove that its users have stopped.
+fn wait_for_other_units() {
+    let has_running_job = || {
+        let output = Command::new("systemctl").args(["list-jobs", "--no-legend", "--full"]).output();
+        let is_other_job = |line: &str| line.trim_end().ends_with(" running") && !line.contains(UNIT_NAME);
+        output.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).lines().any(is_other_job))
+    };
+    // No job runs between the end of one and the start of the next, so one sample proves nothing.
+    let (start_time, mut idle_count) = (Instant::now(), 0);
+    while idle_count < 3 && start_time.elapsed() < STOP_JOB_TIMEOUT {
+        idle_count = if has_running_job() { 0 } else { idle_count + 1 };
+        std::thread::sleep(RETRY_INTERVAL);
+    }
+}
+
 fn remove_device(driver: &Driver, device: &Device) -> Result<()> {
     let names = list_stacked_devices(&device.get_name());
     let mounts = read_mount_table()?;
@@ -43,9 +61,13 @@ fn remove_device(driver: &Driver, device: &Device) -> Result<()> {
         unmount(&mount.path, UnmountFlags::empty())
             .map_err(|error| anyhow::anyhow!("cannot unmount {:?}: {error}", mount.path))?;
     }
-    // dm-crypt and LVM keep a device open until the end of the shutdown, but have no cache.
-    let has_holder = names.iter().any(|name| !list_entry_names(&locate_device(name).join("holders")).is_empty());
-    if has_holder { Ok(()) } else { device.unmap_export(driver, false) }
+    // The kernel refuses to remove a device of dm-crypt or LVM while it has a user.
+    for dm_name in names.iter().flat_map(|name| fs::read_to_string(locate_device(name).join("dm/name"))) {
+        let output = Command::new("dmsetup").args(["remove", "--noudevsync", "--", dm_name.trim_end()]).output();
+        let output = output.context("cannot run dmsetup")?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    }
+    device.unmap_export(driver, false)
 }
 
 fn locate_device(name: &str) -> PathBuf {
@@ -56,7 +78,7 @@ fn list_entry_names(directory: &Path) -> Vec<String> {
     fs::read_dir(directory).into_iter().flatten().flatten().flat_map(|entry| entry.file_name().into_string()).collect()
 }
 
-/// Returns `name`, its partitions, and all devices above them.
+/// Returns `name`, its partitions, and all devices above them. Each precedes those below it.
 fn list_stacked_devices(name: &str) -> Vec<String> {
     let directory = locate_device(name);
     let mut children = list_entry_names(&directory);

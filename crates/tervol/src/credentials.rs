@@ -216,10 +216,11 @@ async fn revoke_generation(
     let issued_serial = authority.map_or(Ok(0), |path| CertificateAuthority::read_issued_serial(path, identity))?;
     let entry = api.plan_revocation(entry, issued_serial, is_forced).await?;
     // A request that fails or is interrupted may be stored, so the authority must know the next generation first.
+    // If it cannot record that, the revocation still proceeds.
     let record_revocation = |path| CertificateAuthority::record_revocation(path, identity, entry.min_serial);
     let advice = if entry.min_serial == u64::MAX {
         Some("That was its last generation. Issue new credentials under another name".into())
-    } else if authority.map_or(Ok(false), record_revocation)? {
+    } else if matches!(authority.map(record_revocation), Some(Ok(true))) {
         None
     } else {
         let code = format_generation_code(identity, SerialFields::decode_serial(entry.min_serial).generation);

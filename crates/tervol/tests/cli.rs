@@ -308,7 +308,17 @@ fn refuse_replacement_that_serial_log_cannot_order() {
     workspace.run_command("credentials issue alice --role admin --authority authority.pem --output old.pem");
     let replace = "credentials issue alice --role admin --replace --output new.pem --authority";
     workspace.assert_failure(&format!("{replace} copy.pem"), "--replace may not revoke them");
-    workspace.run_command(&format!("{replace} authority.pem"));
+
+    // The log is from a clock that is ahead, and is mounted read-only.
+    let (future_serial, directory) = (1_u64 << 52, workspace.root.path());
+    fs::write(directory.join("authority.pem.serials"), format!("alice.admin {future_serial}\n")).unwrap();
+    let script = format!(
+        "mount --bind -o ro authority.pem.serials authority.pem.serials && {} {replace} authority.pem",
+        env!("CARGO_BIN_EXE_tervol")
+    );
+    let mut command = Command::new("unshare");
+    assert!(command.args(["--mount", "sh", "-c", &script]).current_dir(directory).status().unwrap().success());
+    assert!(workspace.read_json("credentials show new.pem")[0]["serial"].as_u64() > Some(future_serial));
 }
 
 #[test]

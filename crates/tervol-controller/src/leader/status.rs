@@ -255,14 +255,16 @@ impl<'a> StatusReader<'a> {
 
     fn describe_token(
         &self,
-        config: &tervol_protocol::VolumeConfig,
+        record: &VolumeRecord,
         is_standby: bool,
     ) -> Option<tervol_api::TokenStatus> {
+        let config = &record.config;
         let issued = config.get_writer_record(is_standby).token?;
         Some(tervol_api::TokenStatus {
             export_name: tervol_protocol::ExportName::from_token(&config.name, issued.token).to_string(),
             gateway: self.state.find_gateway_name(issued.gateway_id).map(str::to_owned),
             is_required: issued.is_required,
+            is_exclusive: record.is_token_exclusive(issued.token),
         })
     }
 
@@ -336,8 +338,8 @@ impl<'a> StatusReader<'a> {
             limits: config.limits,
             reserved_gateway: record.reserved_gateway.clone(),
             handoff_gateway: record.handoff_gateway.clone(),
-            token: self.describe_token(config, false),
-            handoff_token: self.describe_token(config, true),
+            token: self.describe_token(record, false),
+            handoff_token: self.describe_token(record, true),
             fenced_gateways: (record.fences.iter_gateways())
                 .filter_map(|gateway_id| self.state.find_gateway_name(gateway_id).map(str::to_owned))
                 .collect(),

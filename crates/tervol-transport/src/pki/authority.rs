@@ -84,11 +84,7 @@ impl CertificateAuthority {
 
     /// Returns the highest serial of `identity` in the log of the authority at `path`, or 0.
     pub fn read_issued_serial(path: &Path, identity: &Identity) -> Result<u64, CredentialsError> {
-        let path = path.with_added_extension(SERIAL_LOG_EXTENSION);
-        match std::fs::File::open(&path).and_then(|file| read_highest_serial(&file, &identity.get_holder())) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(0),
-            result => result.map_err(|error| CredentialsError::File { path, error }),
-        }
+        read_logged_serial(&path.with_added_extension(SERIAL_LOG_EXTENSION), identity)
     }
 
     /// Reads only the certificate, so the file need not contain the private key.
@@ -151,6 +147,8 @@ impl CertificateAuthority {
         let fields = SerialFields { generation: self.min_generation, issued_at_microseconds: get_current_serial() };
         let mut serial = compute_next_serial(previous_serial, fields.encode_serial());
         if let Some(path) = &self.serial_log_path {
+            // A log that is not writable still orders the new credentials.
+            serial = compute_next_serial(read_logged_serial(path, identity)?, serial);
             let result = allocate_serial(path, &identity.get_holder(), serial);
             serial = result.map_err(|error| CredentialsError::File { path: path.clone(), error })?.unwrap_or(serial);
         }
@@ -167,6 +165,13 @@ impl CertificateAuthority {
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
         Credentials::from_parts(&key.serialize_pem(), certificate.der(), authorities)
+    }
+}
+
+fn read_logged_serial(log_path: &Path, identity: &Identity) -> Result<u64, CredentialsError> {
+    match std::fs::File::open(log_path).and_then(|file| read_highest_serial(&file, &identity.get_holder())) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(0),
+        result => result.map_err(|error| CredentialsError::File { path: log_path.into(), error }),
     }
 }
 

@@ -25,7 +25,7 @@ fn start_cluster() -> Result<Machine> {
     let cluster = LocalCluster::start(ClusterOptions { extra_arguments, ..Default::default() })?;
     cluster.get_network().enter_namespace()?;
     let tervol = format!("tervol={}", locate_binary()?.display());
-    let mut guest = boot_node(1, &["fio", "mkfs.ext4", "resize2fs", "e2fsck", "pkill", &tervol], "", &[])?;
+    let mut guest = boot_node(1, &["fio", "mkfs.ext4", "resize2fs", "e2fsck", "pkill", "dmsetup", &tervol], "", &[])?;
     let credentials_path = cluster.get_cluster_directory().join("credentials/admin.pem");
     let mut relays = install_client_config(&cluster, &mut guest, &credentials_path)?;
     relays.push(relay_gateway(&cluster, 1)?);
@@ -159,7 +159,17 @@ fn write_cached_data_and_remove_devices_at_shutdown() -> Result<()> {
     guest.run_command("mkdir /mnt/nested; mount -t tmpfs none /mnt/nested; head -c 65536 /dev/urandom >/tmp/data")?;
     guest.run_command("exec 3>/mnt/file; (sleep 2; cat /tmp/data >&3) &")?;
     guest.run_command("tervol mapper --remove-devices; test ! -e /sys/block/nbd0/backend")?;
-    guest.run_command("mount $(tervol volume map db --force) /mnt; cmp /tmp/data /mnt/file")?;
+
+    // A service that is still stopping writes its last file, through a device of the device mapper.
+    guest.run_command(
+        "dmsetup create --noudevsync linear --table \"0 32768 linear $(tervol volume map db --force) 0\"; mount /dev/dm-0 /mnt",
+    )?;
+    guest.run_command(
+        "printf '#!/bin/sh\\n[ -e /tmp/stopped ] || { cp /tmp/data /mnt/last; touch /tmp/stopped; echo 7 db.service stop running; }' \
+         >/bin/systemctl; chmod +x /bin/systemctl",
+    )?;
+    guest.run_command("tervol mapper --remove-devices; test ! -e /sys/block/nbd0/backend")?;
+    guest.run_command("mount $(tervol volume map db --force) /mnt; cmp /tmp/data /mnt/file; cmp /tmp/data /mnt/last")?;
     cluster.close();
     Ok(())
 }
