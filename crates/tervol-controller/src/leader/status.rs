@@ -253,11 +253,7 @@ impl<'a> StatusReader<'a> {
         Ok(VolumeStatus { token: volume.token.filter(|_| is_kept), handoff_token: None, ..volume })
     }
 
-    fn describe_token(
-        &self,
-        record: &VolumeRecord,
-        is_standby: bool,
-    ) -> Option<tervol_api::TokenStatus> {
+    fn describe_token(&self, record: &VolumeRecord, is_standby: bool) -> Option<tervol_api::TokenStatus> {
         let config = &record.config;
         let issued = config.get_writer_record(is_standby).token?;
         Some(tervol_api::TokenStatus {

@@ -42,6 +42,7 @@ impl VolumeRecord {
             max_used_epoch: None,
             activity_revision: None,
             resumed_epoch: None,
+            first_exclusive_token: None,
             update_token: 0,
             fences: Default::default(),
             import_token: None,

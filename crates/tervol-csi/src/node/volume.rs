@@ -64,20 +64,16 @@ impl MappedVolume {
     }
 
     /// An interrupted `cryptsetup open` can leave a device without a live table, which `cryptsetup` neither opens nor closes.
-    fn remove_inactive_crypt_device(&self) -> Result<()> {
-        let name = self.get_crypt_name();
-        let has_attribute = |entry: &fs::DirEntry, attribute, expected| {
-            fs::read_to_string(entry.path().join(attribute)).is_ok_and(|text| text.trim_end() == expected)
-        };
-        let mut entries = fs::read_dir("/sys/block")?.flatten();
-        if entries.any(|entry| has_attribute(&entry, "dm/name", &*name) && has_attribute(&entry, "size", "0")) {
-            run_program(Command::new("dmsetup").args(["remove", "--noudevsync", &name]))?;
+    fn remove_inactive_crypt_device(&self) {
+        let has_table = |name| fs::read_to_string(format!("/sys/block/{name}/size")).is_ok_and(|size| size != "0\n");
+        if is_encrypted(&self.volume_id) && !self.find_crypt_device().is_some_and(has_table) {
+            // It fails if there is none. A device without any table is not in sysfs, and `cryptsetup` reports one that remains.
+            _ = run_program(Command::new("dmsetup").args(["remove", "--noudevsync", &self.get_crypt_name()]));
         }
-        Ok(())
     }
 
     pub fn open_luks(&self, passphrase: &str) -> Result<()> {
-        self.remove_inactive_crypt_device()?;
+        self.remove_inactive_crypt_device();
         if self.find_crypt_device().is_some() {
             return Ok(());
         }
@@ -88,7 +84,7 @@ impl MappedVolume {
     }
 
     pub fn close_luks(&self) -> Result<()> {
-        self.remove_inactive_crypt_device()?;
+        self.remove_inactive_crypt_device();
         self.update_open_luks("close")
     }
 

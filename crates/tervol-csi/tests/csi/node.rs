@@ -405,7 +405,9 @@ async fn fail_requests_of_deleted_volume_on_returning_node() -> Result<()> {
     node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
     node.fixture.delete_volume(&volume.volume_id).await?;
     node.fixture.cluster.start_node("gateway-1")?;
-    let verdict = node.guest.run_command("until grep -e 'csi.db.*does not exist' -e disconnected /tmp/log; do sleep 0.1; done")?;
+    let verdict = node
+        .guest
+        .run_command("until grep -e 'csi.db.*does not exist' -e disconnected /tmp/log; do sleep 0.1; done")?;
     tervol_harness::known_issue::expect_known_failure("the device's requests wait", || {
         anyhow::ensure!(verdict.contains("the device's requests fail"), "{verdict}");
         Ok(())

@@ -88,7 +88,7 @@ convert_structs! {
         config, registry, creation_token, last_elected, election_cause, replicas, last_proposal, attach_requests,
         reserved_gateway, handoff_gateway, update_token, logged_refusals, fences, import_token, deletion,
         is_protected, cancelled_destination_id, recent_update_tokens, handoff_source_id,
-    } added { handoff_destination_id: None, max_used_epoch: None, activity_revision: None, resumed_epoch: None };
+    } added { handoff_destination_id: None, max_used_epoch: None, activity_revision: None, resumed_epoch: None, first_exclusive_token: None };
 }
 
 convert_enums! {
