@@ -295,3 +295,14 @@ async fn report_the_removal_of_a_retained_grant_to_a_retry() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn refuse_a_revocation_whose_retry_would_cover_later_credentials() {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    cluster.start_servers(&client).await;
+    let body = json!({"name": "operator", "role": "admin", "min_serial": 1}).to_string();
+    let request = (Method::POST, Uri::from_static("/v1/revocations?includes_used=true&is_forced=true"), body.into());
+    assert_eq!(proxy.send_request(&request).await.0, StatusCode::BAD_REQUEST);
+    assert_eq!(client.list_revocations().await.unwrap(), []);
+}

@@ -39,8 +39,8 @@ struct RevokeQuery {
     /// The highest serial that the authority has issued to this name and role. `min_serial` may cover it, whatever its date.
     #[serde(default)]
     issued_serial: u64,
-    /// Whether to only return the effective time. A retry with `includes_used` can revoke later credentials, whereas a
-    /// request with the result of a dry run can be repeated.
+    /// Whether to only return the effective time. Required with `includes_used`, whose retry could revoke later credentials.
+    /// A request with the result of a dry run can be repeated.
     #[serde(default)]
     is_dry_run: bool,
     /// Whether credentials with a serial of at least `min_serial` exist. A gateway then keeps its volumes.
@@ -272,6 +272,11 @@ async fn revoke_credentials(
     Json(entry): Json<RevocationEntry>,
 ) -> ApiResult {
     let refuse = |reason| ApiError::MalformedRequest { reason };
+    if query.includes_used && !query.is_dry_run {
+        let reason = "includes_used needs is_dry_run, because its retry could revoke later credentials: \
+                      then send the returned entry without both";
+        return Err(refuse(reason.into()));
+    }
     let RevocationEntry { name, role, min_serial } = entry;
     let identity = Identity::new(name, role.parse().map_err(|error| refuse(format!("role={role:?}: {error}")))?);
     identity.validate_name().map_err(|error| refuse(error.to_string()))?;
