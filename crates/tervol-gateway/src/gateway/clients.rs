@@ -24,7 +24,8 @@ impl GatewayCore {
         // The IDs are checked only after the attach, which must not fence a guest for a client that is then refused.
         request.is_forced &=
             request.name.ids.is_none() && request.name.find_lock_token().is_none() && !request.name.is_read_only();
-        request.is_forced &= history.lost_connections.is_empty();
+        // A process that resends writes may be superseded.
+        request.is_forced &= history.lost_connections.iter().all(|lost| lost.writer_stamp.is_none());
         let deadline = now + self.timeouts.control_timeout;
         let client = WaitingClient { client_id, request, history, deadline, confirmed_revision: None };
         self.join_attachment(now, client_id.0, client);

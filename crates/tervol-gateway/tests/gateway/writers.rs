@@ -332,3 +332,17 @@ fn admit_process_from_before_upgrade_only_as_first_writer() {
         scenario.run_for(FAILURE_TIMEOUT);
     }
 }
+
+#[test]
+fn take_volume_by_force_unless_client_has_lost_a_writable_connection() {
+    for writer_stamp in [None, Some(WriterStamp(None))] {
+        let mut scenario = Scenario::new();
+        scenario.cluster.attach_gateway("other");
+        let request = ExportRequest { name: "db".parse().unwrap(), peer: build_peer(1, None), is_forced: true };
+        scenario.gateway.reopen_export(scenario.now, request, build_history(1, writer_stamp));
+        assert_eq!(
+            matches!(scenario.wait_for_event(), GuestEvent::Attached { result: Ok(_), .. }),
+            writer_stamp.is_none()
+        );
+    }
+}
