@@ -4,4 +4,6 @@
 
 **Cause.** A released client's reads stayed in the queue, where no limit of memory bounded them.
 
-**Fix.** The gateway drops those that are not in flight. **Cost.** None. **Test.** `drop_queued_reads_of_released_client`.
+**Fix.** The gateway drops those that are not in flight. The simulator's checker accepts that error for a released client's read.
+
+**Cost.** None. **Test.** `drop_queued_reads_of_released_client`.

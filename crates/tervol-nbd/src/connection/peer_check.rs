@@ -78,8 +78,12 @@ impl PeerCheck {
         let stall = self.find_stall();
         self.interruption = None;
         let Some(socket) = self.socket.as_ref().filter(|_| is_required || stall.is_some()) else { return Ok(()) };
-        // Without a reply, nothing tells a TCP client that has closed its socket from one that has only ended its output.
-        let events = if socket.is_tcp() && stall == Some(sent_bytes) { PollFlags::RDHUP } else { PollFlags::empty() };
+        // Only the acknowledgment of a reply tells a TCP client that has just ended its output from one that has closed its socket.
+        let events = if socket.is_tcp() && (is_required || stall == Some(sent_bytes)) {
+            PollFlags::RDHUP
+        } else {
+            PollFlags::empty()
+        };
         if has_socket_event(&**socket, events)? { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
     }
 }

@@ -1,6 +1,7 @@
 //! The unread requests of a closed connection never start after those of other connections. The tests run on tokio's paused clock.
 
 use std::io;
+use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -61,8 +62,9 @@ impl ScriptedConnection {
         self.stream.write_all(&[encode_request(CMD_WRITE, 0, 0, 1), vec![1]].concat()).await.unwrap();
     }
 
-    fn reset_socket(&self) {
-        self.socket.ends[1].shutdown(std::net::Shutdown::Both).unwrap();
+    /// `Shutdown::Write` acts like a FIN, and `Shutdown::Both` like a reset.
+    fn close_socket(&self, shutdown: Shutdown) {
+        self.socket.ends[1].shutdown(shutdown).unwrap();
     }
 }
 
@@ -84,7 +86,7 @@ async fn start_write_after_backpressure_only_if_client_acknowledges_the_replies(
         backend.lock_disk().resume_completions();
         advance_clock().await;
         match is_closed {
-            true => connection.reset_socket(),
+            true => connection.close_socket(Shutdown::Both),
             false => connection.socket.has_unacknowledged_output.store(false, Ordering::Relaxed),
         }
         advance_clock().await;
@@ -95,11 +97,11 @@ async fn start_write_after_backpressure_only_if_client_acknowledges_the_replies(
 
 #[tokio::test(start_paused = true)]
 async fn drop_unread_write_of_closed_connection_only_beside_another_client() {
-    for has_other_client in [false, true] {
+    for (has_other_client, shutdown) in [(false, Shutdown::Write), (true, Shutdown::Write), (true, Shutdown::Both)] {
         let backend = MemoryBackend::new(4096);
         let _other_export = if has_other_client { backend.open_export("db").await.ok() } else { None };
         let mut connection = ScriptedConnection::open_export(&backend, false).await;
-        connection.reset_socket();
+        connection.close_socket(shutdown);
         connection.send_write().await;
         advance_clock().await;
         assert_eq!(backend.lock_disk().read_bytes(0, 1), [u8::from(!has_other_client)]);

@@ -258,6 +258,12 @@ impl Simulation {
                 let is_write = matches!(kind, OperationKind::Write | OperationKind::WriteZeros);
                 (is_write && self.checker.is_no_space_allowed, "no_space_errors")
             }
+            IoError::NotAttached => {
+                let is_mutation =
+                    matches!(kind, OperationKind::Write | OperationKind::WriteZeros | OperationKind::Trim);
+                let is_released = !self.gateways[client.gateway].clients.contains_key(&client.id);
+                (is_released && !is_mutation, "dropped_reads_of_released_clients")
+            }
             _ => (false, ""),
         };
         match is_allowed {
