@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Acknowledgment, Append, ControlRequest, DigestAudience, EpochHistory, FollowerMessage, Lsn, MAX_TRANSFER_BYTES,
-    NodeId, PrimaryMessage, ReadBack, Record, RecordBody, RecordFate, SealReport, ServerId, Session, SessionId,
-    Timestamp, mutation,
+    Acknowledgment, Append, BLOCKS_PER_REGION, ControlRequest, DigestAudience, EpochHistory, FollowerMessage, Lsn,
+    MAX_TRANSFER_BYTES, NodeId, PrimaryMessage, ReadBack, Record, RecordBody, RecordFate, SealReport, ServerId,
+    Session, SessionId, Timestamp, mutation,
 };
 
 use crate::hedged_reads::HedgedReads;
@@ -39,6 +39,10 @@ pub(crate) struct Follower {
     running_digest_count: usize,
     /// The proof of an interrupted session of this process and epoch has read the regions before this one.
     first_unread_region: u64,
+    /// The lowest region with damage since the start of this session. The next one cancels its repair, and reads it again.
+    first_damaged_region: Option<u64>,
+    /// No repair has started for some of that damage, so this session must not complete.
+    has_unrepaired_damage: bool,
     heartbeat_interval: Option<u64>,
     /// The last request to the controller, when it was first sent, and the earliest time of its next repetition.
     last_request: Option<(ControlRequest, Timestamp, Timestamp)>,
@@ -66,6 +70,8 @@ impl Follower {
             is_copy_paused: false,
             running_digest_count: 0,
             first_unread_region: 0,
+            first_damaged_region: None,
+            has_unrepaired_damage: false,
             heartbeat_interval: None,
             last_request: None,
         }
@@ -96,6 +102,14 @@ impl Follower {
         self.learner.is_none() && self.delegated_lane.is_none() && self.liveness.is_quiescent(server)
     }
 
+    pub fn record_damage(&mut self, first_block: u64, has_repair: bool) {
+        if self.learner.is_some() {
+            let region = first_block / BLOCKS_PER_REGION;
+            self.first_damaged_region = Some(self.first_damaged_region.map_or(region, |first| first.min(region)));
+            self.has_unrepaired_damage |= !has_repair;
+        }
+    }
+
     pub fn handle_disconnect(&mut self, local: &LocalState, server_id: ServerId) {
         if local.config.find_primary_location().is_some_and(|primary| primary.server_id == server_id)
             && !self.is_primary_disconnected
@@ -122,7 +136,8 @@ impl Follower {
             PrimaryMessage::StartRebuild(start) if session > current_session => {
                 let is_resumed =
                     self.learner.is_some() && !local.coverage.is_complete && !local.coverage.is_old_data_trusted;
-                let first_unread_region = if is_resumed { local.coverage.verified_region } else { 0 };
+                let intact_region = local.coverage.verified_region.min(self.first_damaged_region.unwrap_or(u64::MAX));
+                let first_unread_region = if is_resumed { intact_region } else { 0 };
                 if let Some(learner) = Learner::start_session(local, context, upstream, start) {
                     *self = Self { learner: Some(learner), has_seen_primary: true, ..Self::new(context.server.now) };
                     self.first_unread_region = first_unread_region;
@@ -163,6 +178,9 @@ impl Follower {
             }
             PrimaryMessage::StopBase { session, lane_id } => {
                 self.delegated_lane.take_if(|lane| lane.get_key() == (session, lane_id));
+            }
+            PrimaryMessage::CompleteRebuild if self.has_unrepaired_damage => {
+                return upstream.send(local, context, FollowerMessage::SessionUnknown);
             }
             PrimaryMessage::MatchLog { .. } => self.is_reply_requested = true,
             PrimaryMessage::Append(append) => self.handle_append(local, context, upstream, append),

@@ -199,6 +199,10 @@ impl Repairer {
         !self.repairs.is_empty() || self.write_count > 0
     }
 
+    pub fn is_repairing(&self, blocks: &Range<u64>) -> bool {
+        self.repairs.iter().any(|repair| repair.overlaps_blocks(blocks))
+    }
+
     pub fn is_busy(&self) -> bool {
         self.repairs.len() >= MAX_BACKGROUND_REPAIRS
     }

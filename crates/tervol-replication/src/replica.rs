@@ -204,13 +204,15 @@ impl Replica {
         {
             return;
         }
+        // The damage may lie in a region that the proof has passed. The primary repeats this message.
+        if matches!(message.body, PrimaryMessage::CompleteRebuild) && self.repairer.has_pending_repair() {
+            return;
+        }
         if let Role::Follower(follower) = &mut self.role {
             // An append may apply earlier records.
             self.repairer.track_overwrites(&self.local);
             let previous_session = self.local.coverage.session;
             follower.handle_message(&mut self.local, context, source, message.session, message.body);
-            // A full proof resets `has_found_damage`, but does not end the repairs that preceded it.
-            self.local.has_found_damage |= self.repairer.has_pending_repair();
             // A new session skips records, so the repairs cannot tell which replies are outdated.
             if self.local.coverage.session != previous_session {
                 self.repairer.cancel_repairs();
@@ -317,7 +319,10 @@ impl Replica {
         if self.inspection.as_ref().is_some_and(|inspection| inspection.is_running(context.server)) {
             self.local.damage_deadline = context.server.now + context.server.timeouts.failure;
         } else if self.local.is_repairable() {
-            self.repairer.start_repair(&self.local, blocks);
+            self.repairer.start_repair(&self.local, blocks.clone());
+        }
+        if let Role::Follower(follower) = &mut self.role {
+            follower.record_damage(blocks.start, self.repairer.is_repairing(&blocks));
         }
     }
 

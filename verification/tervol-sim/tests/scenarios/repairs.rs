@@ -9,7 +9,7 @@ use tervol_controller::SnapshotCommandKind;
 use tervol_gateway::IoError;
 use tervol_protocol::BLOCKS_PER_REGION;
 use tervol_server::ScrubOptions;
-use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, Violation};
+use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, Violation};
 use tervol_storage::{DiskOperation, FileName};
 
 use crate::support::*;
@@ -28,6 +28,8 @@ define_tests!(
     repair_damaged_primary_within_one_session,
     repair_lost_region_that_only_the_learner_has_allocated,
     repair_unchanged_blocks_before_promotion,
+    repair_proved_region_before_promotion,
+    read_damaged_region_again_in_resumed_session,
     scrub_end_of_replica_despite_frequent_restarts,
     fail_read_without_intact_copy_while_other_repairs_succeed,
 );
@@ -272,16 +274,63 @@ fn repair_lost_region_that_only_the_learner_has_allocated(seed: u64) -> Outcome 
     simulation.finish().map(drop)
 }
 
-/// The catch-up copies another block of region 0, and nothing of region 2. Its sample finds only the damage in region 3.
+/// The catch-up copies another block of region 0, and nothing of region 2. The audit of the promotion reads both.
 pub fn repair_unchanged_blocks_before_promotion(seed: u64) -> Outcome {
     let (mut simulation, client, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT * 10))?;
-    corrupt_blocks(&mut simulation, b, &[INITIAL_BLOCKS[0], INITIAL_BLOCKS[2], INITIAL_BLOCKS[3]])?;
+    corrupt_blocks(&mut simulation, b, &[INITIAL_BLOCKS[0], INITIAL_BLOCKS[2]])?;
     simulation.crash_server(b, CrashKind::Process);
     simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
     simulation.write_block(client, 100)?;
     simulation.start_server(b);
     simulation.wait_until(TIMEOUT, "B repairs a block", |simulation| simulation.get_server_counters(b).repairs > 0)?;
     simulation.wait_for_promotion(b)?;
+    simulation.finish().map(drop)
+}
+
+/// B has proved all regions, and then finds a damaged block while it answers A's repair request. Returns B, and the rules that
+/// drop B's own repair requests and the end of its session.
+fn damage_proved_region_of_learner(seed: u64) -> Outcome<(Simulation, usize, [RuleId; 2])> {
+    let config = SimulationConfig { audit_probability: 0.0, ..configure_one_scrub(seed, TIMEOUT * 10) };
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    let completions = simulation.intercept_kind(RuleAction::Drop, MessageKind::CompleteRebuild);
+    simulation.wipe_disk(b);
+    simulation.start_server(b);
+    corrupt_blocks(&mut simulation, b, &[0])?;
+    assert!(simulation.get_replica(b).coverage.verified_region > 0 && simulation.corrupt_block(a, 0, 0));
+    let [requests_of_b, replies_of_c] = [b, c].map(|server| {
+        simulation.add_rule(RuleAction::Drop, move |envelope| {
+            envelope.get_kind() == MessageKind::Repair && envelope.source == Address::Server(server)
+        })
+    });
+    simulation.submit_read(client, get_block_bytes(0));
+    simulation
+        .wait_until(TIMEOUT, "B finds the damage", |simulation| simulation.get_server_counters(b).damaged_reads > 0)?;
+    simulation.disable_rule(replies_of_c);
+    simulation
+        .wait_until(TIMEOUT, "A repairs the block", |simulation| simulation.get_server_counters(a).repairs > 0)?;
+    Ok((simulation, b, [requests_of_b, completions]))
+}
+
+fn repair_proved_region_before_promotion(seed: u64) -> Outcome {
+    let (mut simulation, b, [requests, completions]) = damage_proved_region_of_learner(seed)?;
+    simulation.disable_rule(completions);
+    simulation.run_for(Duration::from_secs(2))?;
+    assert_eq!(simulation.list_learners(0), [b]);
+    simulation.disable_rule(requests);
+    simulation.wait_for_promotion(b)?;
+    assert!(simulation.get_server_counters(b).repairs > 0);
+    simulation.finish().map(drop)
+}
+
+fn read_damaged_region_again_in_resumed_session(seed: u64) -> Outcome {
+    let (mut simulation, b, rules) = damage_proved_region_of_learner(seed)?;
+    let session = simulation.get_replica(b).coverage.session;
+    simulation.wait_until(TIMEOUT, "the session restarts", |simulation| {
+        simulation.get_replica(b).coverage.session > session
+    })?;
+    rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
+    simulation.wait_for_promotion(b)?;
+    assert!(simulation.get_server_counters(b).repairs > 0);
     simulation.finish().map(drop)
 }
 
