@@ -139,8 +139,15 @@ impl Assignments {
 
     /// The shard must send nothing after this call.
     pub fn log_stop(&self, set: &ReplicaSet) {
+        // Unlike a replica that a controller recovery has left unclaimed, one that these controllers retain never runs again.
+        let is_retained = |stored: &StoredReplica| {
+            self.unclaimed_ids.contains(&stored.replica_id)
+                && stored.header.config_position.revision.get_generation() == self.max_revision.get_generation()
+        };
         let is_confirmed = match self.is_received() {
-            true => !set.replicas.values().any(Replica::is_unconfirmed_member) && self.recovered.is_empty(),
+            true => {
+                !set.replicas.values().any(Replica::is_unconfirmed_member) && self.recovered.values().all(is_retained)
+            }
             false => self.is_log_complete,
         };
         if let Some((cluster_id, position)) = self.cluster_id.zip(self.position).filter(|_| is_confirmed) {

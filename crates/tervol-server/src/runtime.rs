@@ -36,6 +36,8 @@ pub enum RuntimeError {
     /// The text of the core's error, which the core owns.
     #[error("{0}")]
     Fatal(String),
+    #[error("the disk has not stored the stop record within timeout={0:?}, so this stop counts as a crash")]
+    UncleanStop(std::time::Duration),
     #[error("cannot start the thread of shard={shard}: {source}")]
     Thread { shard: usize, source: std::io::Error },
     #[error(

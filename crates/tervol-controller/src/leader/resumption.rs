@@ -76,9 +76,11 @@ impl<'a> StatusReader<'a> {
     pub fn get_resumption_plan(&self) -> ResumptionPlan {
         let mut plan = ResumptionPlan { lock: self.get_controller_recovery().lock, ..ResumptionPlan::default() };
         let mut absent_ids = BTreeSet::new();
-        for volume in self.iter_blocked_volumes().filter(|volume| !volume.record.is_deleted()) {
+        // The members of a deleted volume stay unconfirmed while it waits, which denies their servers' proofs to other volumes.
+        let is_listed = |volume: &BlockedVolume| !volume.record.is_deleted() || volume.has_quorum;
+        for volume in self.iter_blocked_volumes().filter(is_listed) {
             let name = volume.record.config.name.to_string();
-            if volume.lacks_target {
+            if volume.lacks_target && !volume.record.is_deleted() {
                 plan.volumes_without_target.push(name.clone());
             }
             if !volume.has_quorum {

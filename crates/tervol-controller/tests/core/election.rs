@@ -175,3 +175,22 @@ fn report_new_volume_as_unavailable_only_once_its_first_election_is_overdue() {
         fixture.run_for(TIMEOUT * 2);
     }
 }
+
+/// A known issue: the evicted backup may have rejoined, so restarted controllers require the primary's report.
+#[test]
+#[should_panic(expected = "the volume is unlocked")]
+fn unlock_volume_after_clean_stop_of_one_server_at_a_time() {
+    let (mut fixture, [primary, backup, evicted]) = Fixture::with_volume(3);
+    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
+    fixture.kill_server(evicted);
+    let replica_id = fixture.get_replica(evicted);
+    let evictions = vec![Eviction { replica_id, cause: EvictionCause::Silent, can_rejoin: true }];
+    let proposal = MembershipProposal { evictions, ..fixture.build_proposal(&[primary, backup]) };
+    fixture.send(primary, ControlRequest::ProposeMembers(proposal));
+    fixture.get_server(primary).is_running = false;
+    fixture.replace_leader();
+    fixture.commit(Command::LockVolumes);
+    [backup, evicted].into_iter().for_each(|server_id| fixture.restart_server(server_id, |_| ()));
+    fixture.run_for(TIMEOUT * 10);
+    assert_eq!(fixture.core.get_state().iter_locked_volumes().count(), 0, "the volume is unlocked");
+}

@@ -252,3 +252,17 @@ fn name_deleted_volume_that_blocks_removal() {
     let details = fixture.core.read_status(fixture.now).unwrap().get_server(&server_names[0]).unwrap();
     assert!(details.placement_error.is_some_and(|error| error.contains("retention purge")));
 }
+
+#[test]
+fn list_deleted_volume_that_waits_for_an_absent_server() {
+    let mut fixture = Fixture::new(4);
+    fixture.create_volume("db").unwrap();
+    let (config, primary) = (fixture.get_config(), fixture.find_primary().unwrap());
+    delete_volume(&mut fixture, "db");
+    fixture.is_seal_automatic = false;
+    fixture.kill_server(primary);
+    fixture.run_for(TIMEOUT * 10);
+    let plan = fixture.core.read_status(fixture.now).unwrap().get_resumption_plan();
+    assert_eq!(plan.waiting_volumes, [fixture.core.get_state().get_volumes()[&config.volume_id].config.name.as_str()]);
+    assert_eq!(plan.absent_servers, [fixture.servers[&primary].registration.name.as_str()]);
+}

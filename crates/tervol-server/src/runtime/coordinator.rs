@@ -22,8 +22,8 @@ use crate::{Coordinator, Counters, Gauges, ServerOptions, ShardContent, SharedRe
 /// The kernel releases a killed predecessor's lock only after its disk requests have completed.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// Everything acknowledged is already durable, so a stalled disk does not delay a stop beyond this.
-const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Everything acknowledged is already durable, but without its stop record a server proves no election.
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Between the coordinator and the shards. It holds a message for every replica of a large server.
 const QUEUE_CAPACITY: usize = 1 << 16;
 /// The WALs of all further shards may take this part of the free space.
@@ -198,10 +198,7 @@ pub async fn run_server(
         }
     }
     let stops = futures::future::join_all(shards.request_senders.iter().map(stop_shard));
-    if tokio::time::timeout(STOP_TIMEOUT, stops).await.is_err() {
-        tracing::warn!(timeout = ?STOP_TIMEOUT, "stopping before the last WAL batch is witnessed");
-    }
-    Ok(())
+    tokio::time::timeout(STOP_TIMEOUT, stops).await.map(drop).map_err(|_| RuntimeError::UncleanStop(STOP_TIMEOUT))
 }
 
 /// Returns when the WAL of `shard` is witnessed, or `shard` has ended.

@@ -401,6 +401,35 @@ fn recover_controllers_from_released_directories() -> Result<()> {
     Ok(())
 }
 
+/// That release records no clean stop, so no proof can replace the absent server.
+#[test]
+fn elect_without_absent_server_after_migration() -> Result<()> {
+    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/stored-data-ca7fcc2.tar.gz");
+    let (cluster, _) = extract_fixture(&archive_path)?;
+    cluster
+        .list_nodes()?
+        .iter()
+        .filter(|node| node.name != "server-3")
+        .try_for_each(|node| cluster.start_node(&node.name))?;
+    let plan = wait_until(TIMEOUT, || {
+        let plan: Value = serde_json::from_str(&run_line(&cluster, "recovery resume --json")?)?;
+        ensure!(plan["lock"].is_null() && plan["registering_server_count"] == 0, "plan={plan} is not final");
+        Ok(plan)
+    })?;
+    tervol_harness::known_issue::expect_known_failure("the volumes wait", || {
+        wait_until(Duration::from_secs(3), || {
+            let volumes = cluster.list_volume_statuses()?;
+            ensure!(
+                volumes.iter().all(|volume| volume.primary.as_ref().is_some_and(|name| name != "server-3")),
+                "the volumes wait: {plan}"
+            );
+            Ok(())
+        })
+    })?;
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn kill_nodes_during_migration() -> Result<()> {
     let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/used-cluster-0.1.0.tar.gz");

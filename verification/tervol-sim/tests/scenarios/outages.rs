@@ -7,6 +7,7 @@ use crate::support::*;
 
 define_tests!(
     resume_after_clean_stop,
+    resume_after_clean_stop_with_retained_replicas,
     resume_with_position_of_gateway,
     resume_on_request,
     wait_for_write_that_gateway_has_saved,
@@ -67,6 +68,51 @@ fn resume_after_clean_stop(seed: u64) -> Outcome {
     simulation.crash_gateway(0, CrashKind::PowerLoss);
     restart_backups(&mut simulation, members, Simulation::stop_server)?;
     check_election(simulation)
+}
+
+fn resume_after_clean_stop_with_retained_replicas(seed: u64) -> Outcome {
+    let config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
+    let (mut simulation, _, [a, b, c]) = start_cluster(config)?;
+    [a, b].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.recover_volume("volume-0")?.expect("two replicas are lost");
+    simulation.end_faults();
+    simulation.wait_until_healthy(TIMEOUT)?;
+    simulation.run_for(TIMEOUT / 6)?;
+    assert_eq!(simulation.find_primary(0), Some(c));
+    restart_backups(&mut simulation, [c, a, b], Simulation::stop_server)?;
+    simulation.wait_until(TIMEOUT, "A or B is elected", |simulation| {
+        simulation.find_primary(0).is_some_and(|primary| primary != c)
+    })
+}
+
+/// A known issue: one replica that waits for a proof denies the stop record to its whole shard.
+#[test]
+#[should_panic(expected = "the second volume has a primary")]
+fn resume_after_clean_stop_beside_waiting_volume() {
+    let config = SimulationConfig { server_count: 4, ..SimulationConfig::new(0) };
+    let (mut simulation, _, [a, b, c]) = start_cluster(config).unwrap();
+    simulation.crash_gateway(0, CrashKind::PowerLoss);
+    restart_backups(&mut simulation, [a, b, c], cut_power).unwrap();
+    check_no_election(&mut simulation).unwrap();
+    let request = tervol_api::CreateVolumeRequest {
+        name: "volume-1".into(),
+        size_bytes: 1 << 20,
+        idempotency_token: None,
+        import_token: None,
+    };
+    simulation.submit_admin_request(tervol_controller::AdminRequest::CreateVolume(request));
+    simulation.run_for(TIMEOUT / 6).unwrap();
+    let find_primary =
+        |simulation: &Simulation| simulation.get_cluster_state().find_volume("volume-1").unwrap().config.primary;
+    let first_primary = find_primary(&simulation).expect("the new volume is elected");
+    let d = 6 - a - b - c;
+    restart_backups(&mut simulation, [d, b, c], Simulation::stop_server).unwrap();
+    simulation.run_for(TIMEOUT).unwrap();
+    assert!(
+        find_primary(&simulation).is_some_and(|primary| primary != first_primary),
+        "the second volume has a primary"
+    );
 }
 
 fn resume_with_position_of_gateway(seed: u64) -> Outcome {

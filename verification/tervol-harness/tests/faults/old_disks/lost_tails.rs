@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use rustix::process::{Signal, kill_process};
-use tervol_harness::faults::{EventKind, FaultOptions};
+use tervol_harness::faults::{DiskFault, EventKind, FaultOptions};
 
 use crate::lost_files::recover_volume;
 use crate::power_loss::{elect_without_server, resume_without_servers, start_nodes};
@@ -231,6 +231,35 @@ fn keep_and_report_returning_replica_that_proves_a_loss() -> Result<()> {
     scenario.run_tervol(&["volume", "attach", VOLUME])?;
     assert!(scenario.volume.connect()?.read_at(offset, 4096)?[..] == BLOCK);
     Ok(())
+}
+
+#[test]
+fn prove_clean_stop_despite_disk_stall() -> Result<()> {
+    let cluster = FaultOptions { server_count: 3, has_faulty_disks: true, ..FaultOptions::default() };
+    let mut scenario = Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    let (mut client, offset) = (scenario.volume.connect()?, scenario.volume.size_bytes);
+    client.write_at(offset, &BLOCK)?;
+    scenario.wait_for_health()?;
+    scenario.list_node_names("controller")?.iter().try_for_each(|name| scenario.kill_node(name))?;
+    let disk = scenario.get_disk(&scenario.backups[0]);
+    disk.inject_fault(DiskFault::Hang);
+    // The stop record must queue behind a stalled write.
+    (0..4).try_for_each(|_| client.write_at(offset, &BLOCK))?;
+    for backup in &scenario.backups {
+        scenario.signal_node(backup, Signal::TERM)?;
+    }
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    disk.clear_faults();
+    for backup in &scenario.backups {
+        wait_for_condition("the backup has exited", || Ok(scenario.find_running_pid(backup)?.is_none()))?;
+    }
+    scenario.kill_all_nodes()?;
+    start_nodes(&scenario, "controller")?;
+    scenario.backups.iter().try_for_each(|backup| scenario.start_node(backup))?;
+    wait_for_condition("a backup is elected", || {
+        Ok(scenario.get_status().is_ok_and(|status| status.primary.is_some_and(|primary| primary != scenario.primary)))
+    })
 }
 
 #[test]
