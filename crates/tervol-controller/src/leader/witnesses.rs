@@ -1,5 +1,6 @@
 //! Chooses the witnesses, and makes them store the newest revision. No failover waits for that.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
@@ -54,6 +55,18 @@ pub(super) fn collect_blocking_witnesses(cluster: ClusterView) -> BTreeSet<Serve
     blocked_sets.flatten().copied().filter(|server_id| !is_online(*server_id)).collect()
 }
 
+/// Returns why no change could be acknowledged once `server_id` and the servers that entered maintenance before it have stopped.
+pub(super) fn find_witness_blocker(state: &ClusterState, server_id: ServerId) -> Option<String> {
+    let own = state.get_servers().get(&server_id).filter(|server| server.mode == ServerMode::Maintenance)?;
+    let is_remaining = |id: ServerId| {
+        let other = &state.get_servers()[&id];
+        other.mode != ServerMode::Maintenance || other.mode_revision > own.mode_revision
+    };
+    let mut sets = [state.collect_witness_ids(), state.get_witnesses().previous_ids.clone()].into_iter();
+    sets.any(|witness_ids| witness_ids.contains(&server_id) && !has_write_quorum(state, &witness_ids, is_remaining))
+        .then(|| "too few witnesses would remain to store the controllers' changes".into())
+}
+
 /// Lost witnesses stay in the set below this size. Otherwise the last servers of a gradual shutdown would be the only
 /// witnesses, and the next start would depend on nearly all of them.
 fn compute_min_set_size(state: &ClusterState) -> usize {
@@ -93,9 +106,20 @@ fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> B
         candidates.select_nth_unstable(MAX_WITNESS_COUNT);
         candidates.truncate(MAX_WITNESS_COUNT);
     }
+    // The server that has entered maintenance last is the last one to be safe to stop.
+    let is_in_maintenance = |id: &ServerId| cluster.state.get_servers()[id].mode == ServerMode::Maintenance;
+    lost_ids.sort_by_key(|id| Reverse(is_in_maintenance(id).then(|| cluster.state.get_servers()[id].mode_revision)));
     // With two lost witnesses, the online ones would be no read quorum.
     let lost_count = usize::from(candidates.len() < MIN_WITNESS_COUNT);
     lost_ids.truncate(lost_count.max(compute_min_set_size(cluster.state).saturating_sub(candidates.len())));
+    // Servers in maintenance are expected to stop, which must leave a write quorum.
+    while let Some(index) = lost_ids.iter().rposition(is_in_maintenance)
+        && let set_size = candidates.len() + lost_ids.len()
+        && set_size > REPLICA_COUNT
+        && set_size - lost_ids.iter().filter(|id| is_in_maintenance(id)).count() < compute_write_quorum(set_size)
+    {
+        lost_ids.remove(index);
+    }
     draining_ids.truncate(REPLICA_COUNT.saturating_sub(candidates.len() + lost_ids.len()));
     candidates.into_iter().map(|(_, _, server_id)| server_id).chain(lost_ids).chain(draining_ids).collect()
 }

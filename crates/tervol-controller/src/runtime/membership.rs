@@ -184,8 +184,14 @@ pub(super) async fn add_member(context: &Context, name: &str, request: AddContro
     }
     let condition = format!("controller={name} to catch up, after which it votes");
     wait_for_membership(context, raft, &condition, |membership| membership.voter_ids().any(|id| id == member_id))
-        .await
-        .map(drop)
+        .await?;
+    advance_revision(context).await
+}
+
+/// The witnesses store only revisions, and a membership has none. The response to the request waits for them.
+async fn advance_revision(context: &Context) -> Result<(), ApiError> {
+    let is_supported = context.shared.lock().0.core.get_state().has_corrected_transitions();
+    commit_commands(context, Vec::from_iter(is_supported.then_some(Command::AdvanceRevision))).await
 }
 
 /// Returns the voters other than `removed_id` that have caught up, or the reason why they are too few.
@@ -220,7 +226,11 @@ pub(super) async fn remove_member(context: &Context, name: &str) -> Result<(), A
     let build_refusal = |reason| ApiError::ControllerChangeRefused { name: name.into(), reason };
     let (raft, member_id) = (context.raft.get().ok_or(ApiError::NotLeader)?, compute_member_id(name));
     let membership = wait_for_membership(context, raft, "the previous change of the controllers", |_| true).await?;
-    membership.get_node(&member_id).ok_or_else(|| ApiError::UnknownController { name: name.into() })?;
+    if membership.get_node(&member_id).is_none() {
+        // The retry of a removal takes this error for success.
+        advance_revision(context).await?;
+        return Err(ApiError::UnknownController { name: name.into() });
+    }
     let change = if membership.voter_ids().any(|id| id == member_id) {
         let caught_up_ids = validate_remaining_voters(context, &membership, member_id).await.map_err(build_refusal)?;
         if member_id == context.members.own_id {
@@ -238,7 +248,6 @@ pub(super) async fn remove_member(context: &Context, name: &str) -> Result<(), A
     };
     commit_commands(context, vec![Command::LogControllerChange { name: name.into(), is_added: false }]).await?;
     submit_change(context, raft, &membership, change).await?;
-    wait_for_membership(context, raft, "the removal", |membership| membership.get_node(&member_id).is_none())
-        .await
-        .map(drop)
+    wait_for_membership(context, raft, "the removal", |membership| membership.get_node(&member_id).is_none()).await?;
+    advance_revision(context).await
 }

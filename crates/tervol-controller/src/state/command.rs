@@ -445,6 +445,9 @@ pub enum Command {
         #[n(1)]
         is_added: bool,
     },
+    /// Follows a change of Raft's members, to lock the copies from during that change. Needs cluster version 7.
+    #[n(82)]
+    AdvanceRevision,
     /// Every leader starts with this command, and with a random `timeline_id`.
     #[n(53)]
     StartTimeline {

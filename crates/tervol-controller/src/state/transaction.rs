@@ -42,6 +42,10 @@ impl Transaction<'_> {
                 Some(())
             }
             Command::FinalizeUpgrade { version } => self.finalize_upgrade(*version),
+            Command::AdvanceRevision => {
+                self.allocate_id();
+                Some(())
+            }
             Command::LogControllerChange { name, is_added } => {
                 let kind = if *is_added { EventKind::ControllerAdded } else { EventKind::ControllerRemoved };
                 self.log_event(kind, None, None, format!("controller={name}"));

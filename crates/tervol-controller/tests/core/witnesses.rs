@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use tervol_api::ServerMode;
+
 use crate::fixture::*;
+use crate::operations::{get_details, set_mode};
 
 #[test]
 fn keep_at_most_one_lost_witness() {
@@ -24,6 +27,23 @@ fn tolerate_two_absent_servers_after_gradual_shutdown() {
         }
         assert_eq!(fixture.core.get_state().collect_witness_ids().len(), expected_count);
     }
+}
+
+#[test]
+fn keep_write_quorum_without_the_servers_that_are_safe_to_stop() {
+    let mut fixture = Fixture::new(6);
+    let server_ids = Vec::from_iter(fixture.servers.keys().copied());
+    for server_id in &server_ids[..5] {
+        set_mode(&mut fixture, *server_id, ServerMode::Maintenance).unwrap();
+    }
+    assert!(get_details(&fixture, server_ids[4]).stop_blocker.is_some_and(|blocker| blocker.contains("witnesses")));
+    set_mode(&mut fixture, server_ids[4], ServerMode::Active).unwrap();
+    fixture.run_for(TIMEOUT * 3);
+    for server_id in &server_ids[..4] {
+        assert_eq!(get_details(&fixture, *server_id).stop_blocker, None);
+        fixture.kill_server(*server_id);
+    }
+    assert_eq!(fixture.core.read_status(fixture.now).unwrap().get_cluster_status().witness_problem, None);
 }
 
 #[test]

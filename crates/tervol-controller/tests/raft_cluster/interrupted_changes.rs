@@ -2,7 +2,7 @@
 
 use redb::{ReadableDatabase, ReadableTable};
 use tervol_api::client::{ApiClient, ClientError};
-use tervol_api::{AddControllerRequest, ApiError, FinalizeRequest};
+use tervol_api::{AddControllerRequest, ApiError, EventKind, FinalizeRequest};
 
 use crate::cluster::*;
 use crate::directories::{LOG_TABLE, open_database};
@@ -52,6 +52,28 @@ async fn check_interruption(source: &Cluster, last_index: u64, leader: &str, rem
     let expected = Vec::from_iter(ALL_NAMES.into_iter().filter(|name| *name != removed));
     assert_eq!(Vec::from_iter(voters.map(|member| member.name)), expected, "last_index={last_index}");
     assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
+}
+
+/// Without that revision, a copy of the directories from during the change would unlock.
+#[tokio::test]
+async fn commit_revision_after_each_change_of_the_voters() {
+    let mut cluster = Cluster::start();
+    cluster.add_config(ADDED);
+    cluster.start_controller(ADDED);
+    let client = cluster.build_admin_client();
+    let request =
+        AddControllerRequest { api_address: cluster.configs[ADDED].api_listen_address.to_string(), node_address: None };
+    wait_until(async || client.add_controller(ADDED, &request).await.is_ok()).await;
+    let result = client.remove_controller(ADDED).await;
+    assert!(matches!(result, Ok(()) | Err(ClientError::Api(ApiError::UnknownController { .. }))), "{result:?}");
+    client.add_grant("gateway-2", "*").await.unwrap();
+
+    // An event has the revision before its own.
+    let events = client.list_events(&Default::default()).await.unwrap();
+    for kind in [EventKind::ControllerAdded, EventKind::ControllerRemoved] {
+        let index = events.iter().rposition(|event| event.kind == kind).unwrap();
+        assert!(events[index + 1].revision.0 >= events[index].revision.0 + 2, "events={events:?}");
+    }
 }
 
 #[tokio::test]
