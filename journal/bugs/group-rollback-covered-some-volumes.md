@@ -6,12 +6,12 @@
 
 **Cause.** Each member went from its hidden snapshot to its rollback on its own.
 
-**Fix.** From cluster version 7, the rollback is a pending group until all hidden snapshots are saved. A refusal, a deletion or a forced recovery before that
-aborts all members. The simulator's checker now takes each member's own report for its hidden snapshot.
+**Fix.** From cluster version 7, the rollback is a pending group until all hidden snapshots are saved. A refusal, a deletion, a forced recovery or 5 s without
+an answer aborts all members. The simulator's checker now takes each member's own report for its hidden snapshot.
 
-**Rejected.** The timeout of creations: a started rollback must finish without its command.
+**Rejected.** The first version had no timeout, so one unavailable member kept all others from their clients.
 
-**Cost.** While one member is unavailable, the others admit no client.
+**Cost.** After such a timeout, only the command starts the rollback again.
 
 **Tests.** `roll_back_no_volume_if_one_refuses_its_hidden_snapshot`, `roll_back_no_volume_if_one_is_deleted_before_its_hidden_snapshot`,
-`finish_a_slow_group_rollback_without_its_request`.
+`release_the_other_volumes_of_a_rollback_if_one_does_not_answer`.

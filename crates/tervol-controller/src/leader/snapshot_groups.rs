@@ -307,7 +307,7 @@ impl StatusReader<'_> {
     }
 }
 
-/// Aborts a creation that a volume has not answered, because it blocks the snapshot operations of the other volumes.
+/// Aborts a group that a volume has not answered. It blocks the others' snapshot operations, and a rollback their clients too.
 #[derive(Default)]
 pub(super) struct GroupTimer {
     deadlines: BTreeMap<u64, Timestamp>,

@@ -1,8 +1,8 @@
 //! The steps of snapshot and clone requests, and the listings of snapshots.
 
 use tervol_protocol::{
-    CloneOrigin, ControlCommand, GatewayId, NodeId, REPLICA_COUNT, ReplicaSpace, ServerId, Sharing, SnapshotId,
-    SnapshotListing, SnapshotSummary, Timestamp, VolumeId,
+    CloneOrigin, ControlCommand, GatewayId, NodeId, REPLICA_COUNT, ReplicaSpace, Revision, ServerId, Sharing,
+    SnapshotId, SnapshotListing, SnapshotSummary, Timestamp, VolumeId,
 };
 
 use super::AdminReply;
@@ -25,6 +25,8 @@ pub(super) struct SnapshotGoal {
     detach_deadline: Timestamp,
     /// The snapshot that had the name at the time of the request. A later one is neither deleted nor restored.
     snapshot_id: Option<SnapshotId>,
+    /// The state's revision at that time. A pending snapshot has no higher ID, and one that is requested later has.
+    request_revision: Revision,
     /// Whether that snapshot had the content before the last rollback. The request must not undo any other one.
     is_undo: bool,
 }
@@ -39,11 +41,18 @@ impl SnapshotGoal {
         let is_undo = command.kind != SnapshotCommandKind::Delete
             && snapshot_id.is_some()
             && snapshot_id == record.registry.undo_snapshot_id;
-        Self { volume_id: record.config.volume_id, command, detach_deadline, snapshot_id, is_undo }
+        Self {
+            volume_id: record.config.volume_id,
+            command,
+            detach_deadline,
+            snapshot_id,
+            request_revision: cluster.state.get_revision(),
+            is_undo,
+        }
     }
 
     pub fn choose_step(&self, now: Timestamp, state: &ClusterState, name: &str) -> Result<Step, ApiError> {
-        let Self { volume_id, ref command, detach_deadline, snapshot_id, is_undo } = *self;
+        let Self { volume_id, ref command, detach_deadline, snapshot_id, request_revision, is_undo } = *self;
         let record = state.find_live_volume(volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
         if record.registry.has_completed(command.token) {
             return Ok(Step::Finish(match command.kind {
@@ -59,7 +68,7 @@ impl SnapshotGoal {
         match state.check_snapshot_command(record, command) {
             Ok(true) => {
                 if let Some(snapshot) = record.registry.find_snapshot(&command.snapshot_name)
-                    && snapshot_id.is_some_and(|id| id != snapshot.id)
+                    && snapshot_id.map_or(snapshot.id.0 > request_revision.0, |id| id != snapshot.id)
                 {
                     return Err(ApiError::UnknownSnapshot { volume: name.into(), name: snapshot.name.clone() });
                 }

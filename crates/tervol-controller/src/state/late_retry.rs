@@ -40,6 +40,7 @@ impl RollbackHistory {
 
 impl VolumeRecord {
     /// Refuses a request for a volume or snapshot that is newer than `revision`, and a rollback that may have been executed.
+    /// A snapshot that does not exist can only be that of the pending operation, or of a later one.
     pub fn validate_retry(
         &self,
         kind: SnapshotCommandKind,
@@ -56,13 +57,15 @@ impl VolumeRecord {
         } else if is_newer(self.config.volume_id.get_revision().0) {
             Err(ApiError::UnknownVolume { name: volume })
         } else if kind != SnapshotCommandKind::Create
-            && registry.find_snapshot(snapshot_name).is_some_and(|snapshot| is_newer(snapshot.id.0))
+            && is_newer(
+                registry.find_snapshot(snapshot_name).map_or(registry.last_operation_id.0, |snapshot| snapshot.id.0),
+            )
         {
             Err(ApiError::UnknownSnapshot { volume, name: snapshot_name.into() })
-        } else if forgotten_revision.is_some_and(|forgotten| revision.is_none_or(|revision| revision < forgotten.0)) {
+        } else if forgotten_revision.is_some_and(|forgotten| revision.is_some_and(|revision| revision < forgotten.0)) {
             let reason = format!(
-                "volume {volume:?} has had over {ROLLBACK_CAPACITY} rollbacks, so this idempotency_token may be that of a \
-                 forgotten one: a new request must pass the current `revision` of the volume's /identity"
+                "volume {volume:?} has had over {ROLLBACK_CAPACITY} rollbacks since the request's revision, so its \
+                 idempotency_token may be that of a forgotten one"
             );
             Err(ApiError::MalformedRequest { reason })
         } else {

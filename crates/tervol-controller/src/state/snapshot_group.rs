@@ -87,10 +87,8 @@ impl SnapshotGroups {
 }
 
 impl ClusterState {
-    /// Omits rollbacks, which hold back no writes, and so have no timeout.
     pub(crate) fn iter_pending_group_ids(&self) -> impl Iterator<Item = u64> {
-        let groups = self.snapshot_groups.pending.iter();
-        groups.filter(|(_, members)| !members.values().any(PendingMember::is_rollback)).map(|(group_id, _)| *group_id)
+        self.snapshot_groups.pending.keys().copied()
     }
 
     /// Returns whether the volume's operation is reported, and stays in its config only for the rest of its group.

@@ -137,12 +137,12 @@ fn roll_back_no_volume_if_one_is_deleted_before_its_hidden_snapshot() {
 }
 
 #[test]
-fn finish_a_slow_group_rollback_without_its_request() {
+fn release_the_other_volumes_of_a_rollback_if_one_does_not_answer() {
     let mut fixture = start_group_rollback();
-    fixture.run_for(TIMEOUT * 30);
-    assert!(matches!(fixture.core.poll_admin_reply().unwrap().1, Err(ApiError::Timeout { .. })));
-    assert!(matches!(find_action(&fixture, VOLUMES[0]), Some(SnapshotAction::Create(_))));
-    while VOLUMES.iter().filter_map(|name| report_operation(&mut fixture, name, false)).count() > 0 {}
+    fixture.run_for(TIMEOUT * 6);
+    assert!(matches!(find_action(&fixture, VOLUMES[0]), Some(SnapshotAction::Delete(_))));
+    assert_eq!(fixture.count_events(EventKind::RolledBack), 0);
+    assert_eq!(finish_request(&mut fixture), Ok(AdminReply::Done));
     assert_eq!(fixture.count_events(EventKind::RolledBack), 2);
     assert_eq!(VOLUMES.map(|name| get_record(&fixture, name).registry.snapshots.len()), [2, 2]);
 }

@@ -37,11 +37,11 @@ fn refuse_a_rollback_that_may_have_been_forgotten() {
     roll_back_with_token(&mut fixture, 1);
     let second_revision = Some(fixture.core.get_state().get_revision().0);
     (2..=256).for_each(|token| roll_back_with_token(&mut fixture, token));
-    assert!(is_accepted(&fixture, Some(257), None));
+    assert!(is_accepted(&fixture, Some(257), first_revision));
     roll_back_with_token(&mut fixture, 257);
-    assert!(!is_accepted(&fixture, Some(1), None) && !is_accepted(&fixture, Some(1), first_revision));
-    assert!(is_accepted(&fixture, Some(2), None) && is_accepted(&fixture, Some(258), second_revision));
-    assert!(is_accepted(&fixture, None, None));
+    assert!(!is_accepted(&fixture, Some(1), first_revision));
+    assert!(is_accepted(&fixture, Some(2), first_revision) && is_accepted(&fixture, Some(258), second_revision));
+    assert!(is_accepted(&fixture, Some(258), None));
 }
 
 #[test]
@@ -71,4 +71,17 @@ fn undo_no_earlier_rollback_behind_a_pending_one() {
     assert_eq!(finish_request(&mut fixture), Ok(AdminReply::Done));
     assert!(finish_request(&mut fixture).unwrap_err().to_string().contains("no longer precedes"));
     assert_eq!(fixture.count_events(EventKind::RolledBack), 2);
+}
+
+#[test]
+fn refuse_a_retry_for_a_later_snapshot_that_is_pending_or_waiting() {
+    let (mut fixture, revision) = create_base();
+    submit_change(&mut fixture, VOLUME, Kind::Create, "pending", None);
+    let result = get_record(&fixture, VOLUME).validate_retry(Kind::Delete, "pending", Some(1), revision);
+    assert!(matches!(result, Err(ApiError::UnknownSnapshot { .. })));
+    submit_change(&mut fixture, VOLUME, Kind::Create, "waiting", None);
+    submit_change(&mut fixture, VOLUME, Kind::Delete, "waiting", Some(1));
+    finish_request(&mut fixture).unwrap();
+    assert_eq!(fixture.count_events(EventKind::SnapshotCreated), 3);
+    assert_eq!(fixture.count_events(EventKind::SnapshotDeleted), 0);
 }
