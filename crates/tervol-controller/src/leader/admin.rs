@@ -89,6 +89,7 @@ impl OperationTable {
                 | Command::SetRetention { .. }
                 | Command::CloneVolume(_)
                 | Command::CloneGroup(_)
+                | Command::AbandonClone { .. }
                 | Command::FinishImports(_)
                 | Command::StartGroupOperation(_)
                 | Command::StartSnapshotOperation { .. }

@@ -7,7 +7,7 @@ use tervol_protocol::{ClusterVersion, Timestamp};
 use super::admin::Step;
 use super::context::LeaderContext;
 use super::placement::is_overcommitted;
-use super::snapshots::{CloneGoal, SnapshotGoal, describe_snapshot, place_clone};
+use super::snapshots::{CloneGoal, SnapshotGoal, abandon_stalled_clone, describe_snapshot, place_clone};
 use super::view::ClusterView;
 use super::{AdminReply, StatusReader};
 use crate::state::{
@@ -236,10 +236,15 @@ fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token:
                 reservations.extend(member_reservations);
             }
             Step::FinishWithVolume(_) => {}
+            _ if let Some(command) = abandon_stalled_clone(cluster, goal, name, token) => {
+                return Ok(Step::Propose(command, Vec::new()));
+            }
             _ => is_waiting = true,
         }
     }
-    Ok(if is_waiting {
+    // An abandoned clone must not wait for the primaries of its siblings, because the request may end meanwhile.
+    let has_started = goals.iter().any(|(name, _)| cluster.state.find_volume(name).is_some());
+    Ok(if is_waiting && (commands.is_empty() || !has_started) {
         Step::Wait
     } else if commands.is_empty() {
         Step::Finish(AdminReply::Done)

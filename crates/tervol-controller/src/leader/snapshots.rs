@@ -283,6 +283,19 @@ fn find_origin_snapshot<'a>(
     Some((source, source.registry.snapshots.iter().find(|snapshot| snapshot.id == origin.snapshot_id)?))
 }
 
+/// Below cluster version 7, only the request of a group clone can place it again. Returns the command that abandons the
+/// clone `name`, if that has lost a server and the request could place it now.
+pub(super) fn abandon_stalled_clone(cluster: ClusterView, goal: &CloneGoal, name: &str, token: u64) -> Option<Command> {
+    let record = cluster.state.find_volume(name).filter(|record| record.find_pending_origin().is_some())?;
+    let view = cluster.build_view(record);
+    let is_stalled = !cluster.state.has_corrected_transitions()
+        && cluster.now >= goal.request_time + cluster.timeouts.pending_clone
+        && view.iter_voters().any(|voter| view.get_server(voter).lost_since.is_some())
+        && record.validate_deletion(false).is_ok();
+    (is_stalled && matches!(place_clone(cluster, goal, name, token), Ok(Step::Propose(..))))
+        .then_some(Command::AbandonClone { volume_id: record.config.volume_id })
+}
+
 /// Returns the command that places the pending clone of `view` again, if that is possible now.
 pub(super) fn replace_clone(view: &VolumeView, request_time: Timestamp) -> Option<(Command, Vec<Reservation>)> {
     let (source, snapshot) =

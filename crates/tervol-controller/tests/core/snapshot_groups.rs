@@ -12,8 +12,12 @@ use crate::fixture::*;
 const VOLUMES: [&str; 2] = ["shop.data", "shop.log"];
 
 fn create_fixture(server_count: usize) -> Fixture {
+    create_fixture_at_version(server_count, ClusterVersion::CORRECTED_TRANSITIONS)
+}
+
+fn create_fixture_at_version(server_count: usize, version: ClusterVersion) -> Fixture {
     let mut fixture = Fixture::new(server_count);
-    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
+    fixture.commit(Command::FinalizeUpgrade { version });
     VOLUMES.iter().for_each(|name| drop(fixture.create_volume(name).unwrap()));
     fixture
 }
@@ -218,4 +222,20 @@ fn complete_all_imports_or_none() {
         assert_eq!(fixture.execute(build_request(&imports)), Ok(AdminReply::Done));
         assert_eq!(list_incomplete_flags(&fixture), [false, false]);
     }
+}
+
+#[test]
+fn place_a_stalled_clone_again_through_its_request_before_the_finalization() {
+    let mut fixture = create_fixture_at_version(3, ClusterVersion(6));
+    let group_id = create_group(&mut fixture);
+    fixture.is_seal_automatic = false;
+    submit_group_request(&mut fixture, build_group_clone(group_id), None);
+    let list_ids =
+        |fixture: &Fixture| VOLUMES.map(|name| get_record(fixture, &format!("{name}-copy")).config.volume_id);
+    let stalled_ids = list_ids(&fixture);
+    let primary_ids = VOLUMES.map(|name| get_record(&fixture, name).config.find_primary_location().unwrap().server_id);
+    fixture.kill_server(*fixture.servers.keys().find(|id| !primary_ids.contains(id)).unwrap());
+    fixture.run_for(TIMEOUT * 8);
+    assert!(list_ids(&fixture).iter().all(|id| !stalled_ids.contains(id)));
+    assert_eq!(fixture.count_events(EventKind::VolumeCloned), 4);
 }
