@@ -7,6 +7,9 @@
 **Fix.** From cluster version 7, a `WriterRecord` has a `first_revision`, which changes with each new writer and each rollback. The gateway saves it with each connection that writes under a plain name, in the
 file of its readers. A process that has lost such a connection is read-only if the value has changed, unless the controllers still record it as the writer.
 
+**Failed attempt.** The record of a handoff's destination starts without the value, like the connection of a guest from before version 7. A second model tester readmitted such a guest that way.
+A record that has had no writer now stands for the source's value.
+
 **Rejected.** A list of displaced processes in the controllers needs a bound, a copy for each deleted name, and a message for each exit. It also cannot tell a process that has closed its connections from one that has
 lost them. Refusing every displaced process would stop the guest of a gateway whose identity has changed, which the manual readmits with `volume attach`.
 

@@ -32,9 +32,11 @@ impl ClientHistory {
 
     /// Whether another writer or a rollback has followed the client's writes. The client is not in `record`.
     pub(crate) fn is_superseded(&self, config: &VolumeConfig, record: &WriterRecord) -> bool {
+        // A handoff's destination that has had no writer continues the history of its source.
+        let current_stamp = WriterStamp(record.first_revision.or(config.writer.first_revision));
         let has_other_stamp = |lost: &LostConnection| {
             lost.ids.has_same_volume(config.get_export_ids())
-                && lost.writer_stamp.is_some_and(|stamp| stamp != WriterStamp(record.first_revision))
+                && lost.writer_stamp.is_some_and(|stamp| stamp != current_stamp)
         };
         let has_unrecorded_writes = config.lineage_id == LineageId::MIGRATED
             && self.written_volume_ids.as_ref().is_some_and(|volume_ids| !volume_ids.contains(&config.volume_id));

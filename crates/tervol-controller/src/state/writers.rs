@@ -52,6 +52,9 @@ impl VolumeRecord {
         }
         if is_rollback {
             config.writer.first_revision = Some(config.revision);
+        } else if !config.writer.has_writer() {
+            // A handoff may have promoted a record that has had no writer.
+            config.writer.first_revision = config.writer.first_revision.or(previous.writer.first_revision);
         }
     }
 

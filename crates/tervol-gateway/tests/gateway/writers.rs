@@ -311,6 +311,22 @@ fn readmit_process_with_lost_connection_only_if_no_writer_has_followed() {
 }
 
 #[test]
+fn compare_lost_connection_with_source_while_destination_has_had_no_writer() {
+    for (stamp, expected) in [(None, false), (Some(Revision(1)), true)] {
+        let mut scenario = Scenario::new();
+        let request = ExportRequest { name: "db".parse().unwrap(), peer: build_peer(1, None), is_forced: false };
+        let ClientId(request_id) =
+            scenario.gateway.reopen_export(scenario.now, request, build_history(1, Some(WriterStamp(stamp))));
+        scenario.cluster.attach_gateway("gateway");
+        let mut config = scenario.cluster.config.clone();
+        (config.standby, config.writer.first_revision) = (config.attachment.take(), Some(Revision(1)));
+        scenario.deliver_command(ControlCommand::AttachResult { boot_id: BootId(7), request_id, result: Ok(config) });
+        let is_claim = |(_, message): &Envelope| matches!(message, Message::ControlRequest(request) if matches!(**request, ControlRequest::UpdateWriter { .. }));
+        assert_eq!(scenario.take_requests().iter().any(is_claim), expected);
+    }
+}
+
+#[test]
 fn refuse_client_of_replaced_volume_before_it_becomes_the_writer() {
     for writer_stamp in [None, Some(WriterStamp(None))] {
         let mut scenario = Scenario::new();

@@ -16,7 +16,10 @@ impl LocalCluster {
     pub fn connect_export(&self, export: &str) -> Result<NbdClient> {
         let uri = match export.split_once('@') {
             Some((volume, snapshot)) => self.run_tervol(&["snapshot", "uri", volume, snapshot])?,
-            None => self.run_tervol(&["volume", "uri", export])?,
+            None => {
+                let volume = export.split_once('+').map_or(export, |(volume, _mode)| volume);
+                self.run_tervol(&["volume", "uri", volume])?.replacen(&format!("/{volume}?"), &format!("/{export}?"), 1)
+            }
         };
         let client = NbdClient::connect(uri.trim())?;
         client.get_socket().set_timeout(Some(TIMEOUT))?;

@@ -558,14 +558,16 @@ fn change_first_revision_only_for_another_writer_or_a_rollback() {
     finalize_upgrade(fixture);
     change_snapshots(fixture, SnapshotCommandKind::Create, "base").unwrap();
     type Step = fn(&mut Fixture);
-    let steps: [(Step, bool); 7] = [
+    let steps: [(Step, bool); 9] = [
         (|fixture| _ = attach_process(fixture, 1), false),
         (|fixture| update_volume(fixture, VolumeUpdate::Detach { is_forced: true }).unwrap(), false),
         (|fixture| reserve_volume(fixture, 2, false), false),
         (|fixture| _ = attach_process(fixture, 2), true),
         (detach_holder, false),
         (|fixture| _ = change_snapshots(fixture, SnapshotCommandKind::Rollback, "base").unwrap(), true),
-        (|fixture| update_volume(fixture, build_attach(2, false)).unwrap(), true),
+        (|fixture| set_handoff(fixture, Some(3)).unwrap(), false),
+        (|fixture| update_volume(fixture, VolumeUpdate::CompleteHandoff).unwrap(), false),
+        (|fixture| update_volume(fixture, build_attach(3, false)).unwrap(), true),
     ];
     for (index, (run_step, expected)) in steps.into_iter().enumerate() {
         let previous_revision = fixture.get_config().writer.first_revision;
