@@ -6,8 +6,12 @@
 
 **Cause.** The deltas of a region with a lost page cannot be merged. The merge requested no repair, and nothing else reads a backup's pages before the scrub. At the limit of the deltas the WAL stopped, and so did the repairs.
 
-**Fix.** A merge that needs a lost page has its region rescanned, which starts the repair. Repairs do not wait for the limit of the deltas, and [that limit holds back only this replica](trims-stalled-other-volumes.md).
+**Fix.** A merge that needs a lost page has its region rescanned, which starts one repair for the whole region. The deltas that a merge has left in such regions count toward no limit, unless a region has
+4,096 dead ones. Groups are evicted, so they need no more memory. Repairs do not wait for the limit of the deltas.
 
-**Cost.** A guest that reaches lost regions faster than they are repaired still slows down to that rate, because their deltas must stay bounded.
+**Failed attempt.** The deltas first stayed within the limit, which [held back only this replica](trims-stalled-other-volumes.md). The guest still fell to about 100 writes/s. A repair's reply is merged only once
+the replica has applied as much as its peer, so holding back the log holds back the repairs. With the exemption, the slowest interval of one run had 1,963 writes/s.
 
-**Test.** `request_the_repair_of_a_lost_page_that_a_merge_needs`.
+**Cost.** The index of a replica grows until its lost pages are repaired.
+
+**Tests.** `request_the_repair_of_a_lost_page_that_a_merge_needs` and `accept_writes_although_the_deltas_of_lost_pages_exceed_their_limit`.

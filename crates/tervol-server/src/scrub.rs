@@ -244,7 +244,9 @@ impl Scrubber {
                         self.save_position(set, ScrubPosition { volume_id: scan.volume_id, region });
                     }
                     let first_block = next_block.max(region * BLOCKS_PER_REGION);
-                    let blocks = first_block..(first_block + 1).next_multiple_of(BLOCKS_PER_READ);
+                    // The data of a read is bounded either way, and a lost table page then needs only one repair.
+                    let block_count = if scan.damaged_regions.is_some() { BLOCKS_PER_REGION } else { BLOCKS_PER_READ };
+                    let blocks = first_block..(first_block + 1).next_multiple_of(block_count);
                     let stamps = Lsn(0)..=Lsn(u64::MAX);
                     store.read_version_prefix(replica_id, blocks, stamps, BLOCKS_PER_READ as usize).right_future()
                 }

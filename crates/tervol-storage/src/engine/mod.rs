@@ -127,7 +127,13 @@ fn create_context(runtime: Rc<Runtime>, disk: DiskQueue, options: StoreOptions, 
         let wal = wal.clone();
         let map_budget = map_budget.clone();
         let space = space.clone();
-        move || wal.is_round_late() || map_budget.is_rewrite_late() || space.get_budget().is_reuse_late()
+        let runtime = runtime.clone();
+        move || {
+            wal.is_round_late()
+                || wal.is_ahead_of_round(runtime.get_time())
+                || map_budget.is_rewrite_late()
+                || space.get_budget().is_reuse_late()
+        }
     };
     let throttle = Rc::new(Throttle::new(runtime.clone(), disk.clone(), is_writeback_urgent));
     let open_files = Rc::new(OpenFiles::default());

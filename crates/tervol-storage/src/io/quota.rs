@@ -21,6 +21,12 @@ const MIN_BULK_SHARE: f64 = 0.1;
 const BURST_DURATION: Duration = Duration::from_millis(10);
 /// After a burst of the guests, bulk transfers keep to their minimum share for at most this long.
 const MAX_DEBT_DURATION: Duration = Duration::from_millis(200);
+/// A bulk transfer that has waited this long precedes all later ones. Otherwise the first to ask starts.
+const PRECEDENCE_DELAY: Duration = Duration::from_millis(100);
+/// A transfer that waits asks again within this time, because it may no longer be paced.
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Applies while an earlier transfer may start but has not asked yet.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum QuotaUnit {
@@ -43,19 +49,40 @@ impl DiskQuota {
     }
 }
 
+/// The claim of the bulk transfer that has waited longest. It expires if that transfer no longer asks.
+#[derive(Clone, Copy)]
+struct Precedence {
+    arrival_time: Timestamp,
+    expiry_time: Timestamp,
+}
+
 struct QuotaPacer {
     quota: DiskQuota,
     all_transfers: Pacer,
     bulk_transfers: Pacer,
+    precedence: Option<Precedence>,
 }
 
 impl QuotaPacer {
     fn new(quota: DiskQuota) -> Self {
-        Self { quota, all_transfers: Pacer::new(BURST_DURATION), bulk_transfers: Pacer::new(Duration::ZERO) }
+        Self {
+            quota,
+            all_transfers: Pacer::new(BURST_DURATION),
+            bulk_transfers: Pacer::new(Duration::ZERO),
+            precedence: None,
+        }
     }
 
-    fn get_bulk_start_time(&self) -> Timestamp {
-        self.all_transfers.get_ready_time().min(self.bulk_transfers.get_ready_time())
+    /// Returns when a bulk transfer that has waited since `arrival_time` may start.
+    fn request_start_time(&mut self, now: Timestamp, arrival_time: Timestamp) -> Timestamp {
+        let ready_time = self.all_transfers.get_ready_time().min(self.bulk_transfers.get_ready_time());
+        if self.precedence.is_some_and(|other| other.arrival_time < arrival_time && now < other.expiry_time) {
+            return ready_time.max(now + MIN_RETRY_DELAY);
+        }
+        if now - arrival_time >= PRECEDENCE_DELAY {
+            self.precedence = Some(Precedence { arrival_time, expiry_time: now + 2 * MAX_RETRY_DELAY });
+        }
+        ready_time
     }
 
     fn charge_transfer(&mut self, now: Timestamp, transfer: Transfer, is_bulk: bool) {
@@ -64,6 +91,7 @@ impl QuotaPacer {
         self.all_transfers.limit_ready_time(now + MAX_DEBT_DURATION);
         self.all_transfers.charge_cost(now, cost, TOTAL_SHARE * self.quota.rate as f64);
         if is_bulk {
+            self.precedence = None;
             self.bulk_transfers.limit_ready_time(now);
             self.bulk_transfers.charge_cost(now, cost, MIN_BULK_SHARE * self.quota.rate as f64);
         }
@@ -116,12 +144,18 @@ impl DiskQuotas {
         self.lock_state().charge_transfer(now, transfer, false);
     }
 
-    /// Counts `transfer` if it may start. Otherwise returns when to ask again.
-    pub(super) fn request_bulk_transfer(&self, now: Timestamp, transfer: Transfer) -> Result<(), Timestamp> {
+    /// Counts `transfer`, which first asked at `arrival_time`, if it may start. Otherwise returns when to ask again.
+    pub(super) fn request_bulk_transfer(
+        &self,
+        now: Timestamp,
+        arrival_time: Timestamp,
+        transfer: Transfer,
+    ) -> Result<(), Timestamp> {
         let mut state = self.lock_state();
-        let start_time = state.iter_pacers(now, transfer.direction).map(|pacer| pacer.get_bulk_start_time()).max();
+        let start_time =
+            state.iter_pacers(now, transfer.direction).map(|pacer| pacer.request_start_time(now, arrival_time)).max();
         if let Some(start_time) = start_time.filter(|start_time| *start_time > now) {
-            return Err(start_time);
+            return Err(start_time.min(now + MAX_RETRY_DELAY));
         }
         state.charge_transfer(now, transfer, true);
         Ok(())
@@ -156,7 +190,7 @@ mod tests {
         let mut period_bytes = [0; 602];
         let mut stall_duration = Duration::ZERO;
         while now.0.as_secs() < 60 {
-            while let Err(retry_time) = quotas.request_bulk_transfer(now, BULK_READ) {
+            while let Err(retry_time) = quotas.request_bulk_transfer(now, now, BULK_READ) {
                 now = retry_time;
             }
             let start_time = now;
@@ -210,10 +244,26 @@ mod tests {
                 if milliseconds.is_multiple_of(write_interval_ms) {
                     quotas.record_transfer(now, Transfer { direction: Direction::Write, ..BULK_READ });
                 }
-                quotas.request_bulk_transfer(now, BULK_READ).is_ok()
+                quotas.request_bulk_transfer(now, now, BULK_READ).is_ok()
             };
             let rate = (0..10_000).filter(is_read_started).count() / 10;
             assert!(rate.abs_diff(expected_rate) <= 2, "rate={rate} expected_rate={expected_rate}");
+        }
+    }
+
+    #[test]
+    fn alternate_between_bulk_transfers_although_one_always_asks_first() {
+        let quotas = DiskQuotas::default();
+        quotas.set_known_quotas(&[DiskQuota { direction: None, unit: QuotaUnit::Bytes, rate: 4_000_000 }]);
+        let mut arrival_times = [Timestamp::default(); 2];
+        for now in (0..10_000).map(|milliseconds| Timestamp(Duration::from_millis(milliseconds))) {
+            for arrival_time in &mut arrival_times {
+                let wait_duration = now - *arrival_time;
+                assert!(wait_duration < Duration::from_millis(300), "wait_duration={wait_duration:?}");
+                if quotas.request_bulk_transfer(now, *arrival_time, BULK_READ).is_ok() {
+                    *arrival_time = now;
+                }
+            }
         }
     }
 
@@ -226,7 +276,7 @@ mod tests {
             now = now + latency;
             quotas.record_bulk_latency(now, Direction::Read, latency);
         }
-        let is_paced = |now| (0..10).any(|_| quotas.request_bulk_transfer(now, BULK_READ).is_err());
+        let is_paced = |now| (0..10).any(|_| quotas.request_bulk_transfer(now, now, BULK_READ).is_err());
         assert!(is_paced(now));
         assert!(!is_paced(now + Duration::from_secs(1)));
     }

@@ -15,8 +15,6 @@ use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT};
 use crate::runtime::{Runtime, Signal};
 
 const FOREGROUND_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
-/// A bulk transfer that waits for a quota checks at this interval whether it is still paced.
-const MAX_BULK_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Throttle {
     runtime: Rc<Runtime>,
@@ -169,13 +167,14 @@ impl Throttle {
             .await;
         let transfer = Transfer { direction, byte_count: transfer_bytes, request_count };
         if class == IoClass::Bulk {
+            let arrival_time = self.runtime.get_time();
             let request_transfer = |now| {
                 let quotas = self.quotas.borrow();
                 if !self.is_bulk_paced() {
                     quotas.record_transfer(now, transfer);
                     return None;
                 }
-                quotas.request_bulk_transfer(now, transfer).err().map(|time| time.min(now + MAX_BULK_RETRY_DELAY))
+                quotas.request_bulk_transfer(now, arrival_time, transfer).err()
             };
             self.wait_for_pacer(request_transfer).await;
             return permit;

@@ -1,6 +1,6 @@
 //! Merges deltas into new table pages. That bounds their number, and is the only step that frees dead versions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -17,7 +17,9 @@ use crate::frame::{FrameChecksum, HEADER_SIZE, get_padded_size};
 use crate::geometry::{Extent, MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region};
 use crate::index::GroupCache;
 use crate::io::{Io, IoClass};
-use crate::map::{END_GROUP, Group, GroupIndex, MapBudget, MapChange, REGIONS_PER_GROUP, get_group, intersect_group};
+use crate::map::{
+    DeltaCounts, END_GROUP, Group, GroupIndex, MapBudget, MapChange, REGIONS_PER_GROUP, get_group, intersect_group,
+};
 use crate::memory::{MemoryBudget, MemoryKind};
 use crate::options::StoreOptions;
 use crate::read::BlockReader;
@@ -137,9 +139,17 @@ impl ReplicaState {
     fn is_at_dead_delta_limit(&self, content: &StoredRegion) -> bool {
         content.deltas.as_deref().is_some_and(|deltas| {
             let catalog = &self.metadata.volume_state.catalog;
-            let live_count = content.list_live_versions(catalog, Vec::new(), &ALL_INDEXES).len();
-            deltas.data_versions.len() + deltas.tombstones.len() >= live_count + MAX_DEAD_DELTA_COUNT
+            let count_live_versions = || content.list_live_versions(catalog, Vec::new(), &ALL_INDEXES).len();
+            let delta_count = deltas.data_versions.len() + deltas.tombstones.len();
+            delta_count >= MAX_DEAD_DELTA_COUNT && delta_count >= count_live_versions() + MAX_DEAD_DELTA_COUNT
         })
+    }
+
+    /// Returns what `content`, whose page is lost, adds to `lost_delta_cost`.
+    fn get_exempt_cost(&self, content: &StoredRegion) -> usize {
+        let Some(deltas) = content.deltas.as_ref().filter(|_| !self.is_at_dead_delta_limit(content)) else { return 0 };
+        let (version_count, tombstone_count) = (deltas.data_versions.len() as u32, deltas.tombstones.len() as u32);
+        DeltaCounts { region_count: 1, version_count, tombstone_count }.get_cost()
     }
 
     fn queue_postponed_merges(&mut self, now: Timestamp) {
@@ -257,7 +267,7 @@ impl TableMerger {
     }
 
     pub fn start_table_merges(self: &Rc<Self>) {
-        let get_cost = |replica: &DiskReplica| replica.read_state(|state| state.map.get_totals().delta_cost);
+        let get_cost = |replica: &DiskReplica| replica.read_state(ReplicaState::get_mergeable_delta_cost);
         let is_idle = |replica: &Rc<DiskReplica>| replica.read_state(ReplicaState::can_start_merge);
         // A slow merge must not hold up the merges of other replicas.
         let mut idle_replicas = self.replicas.list_all();
@@ -354,7 +364,8 @@ impl TableMerger {
     }
 
     async fn merge_table(self: Rc<Self>, replica: Rc<DiskReplica>, mut scope: MergeScope) {
-        let mut next_region = 0;
+        let (mut next_region, mut lost_delta_cost) = (0, 0);
+        let is_complete = scope == MergeScope::AllDeltas;
         while !replica.is_deleted() {
             let delta_limit = self.memory.get_limit(MemoryKind::DeltaCost);
             let is_urgent = self.replicas.get_total_delta_cost() > delta_limit.saturating_add(delta_limit / 4);
@@ -373,11 +384,15 @@ impl TableMerger {
             });
             let Some(&last_region) = regions.last() else { break };
             let class = if is_urgent { IoClass::Writeback } else { self.io.get_reclamation_class() };
-            self.merge_regions(&replica, regions, Vec::new(), class).await;
+            lost_delta_cost += self.merge_regions(&replica, regions, Vec::new(), class).await;
             replica.modify_state(|state| state.map.finish_merge_step());
             next_region = last_region + 1;
         }
-        replica.update_state(|state| state.is_merging_table = false);
+        replica.update_state(|state| {
+            let max_cost = if is_complete { lost_delta_cost } else { state.lost_delta_cost };
+            state.lost_delta_cost = max_cost.min(state.map.get_totals().delta_cost);
+            state.is_merging_table = false;
+        });
     }
 
     /// Loads the groups that the next step of a merge may reach.
@@ -407,14 +422,14 @@ impl TableMerger {
         is_needed
     }
 
-    /// `converted_versions` is empty unless there is only one region.
+    /// `converted_versions` is empty unless there is only one region. Returns its part of `ReplicaState::lost_delta_cost`.
     async fn merge_regions(
         &self,
         replica: &Rc<DiskReplica>,
         regions: Vec<Region>,
         converted_versions: Vec<BlockEntry>,
         class: IoClass,
-    ) {
+    ) -> usize {
         let loss_count = replica.read_state(|state| state.map.get_loss_count());
         let retention = replica.get_retention();
         let contents = self.reader.load_own_regions(replica, &regions, class).await;
@@ -423,8 +438,12 @@ impl TableMerger {
         for content in &contents {
             postponed_regions.extend(self.postpone_merge(replica, content).await.then_some(content.region));
         }
-        let lost_contents = contents.iter().filter(|content| content.is_page_lost() && !replica.is_gone());
-        let lost_regions = &lost_contents.map(|content| content.region).collect::<BTreeSet<_>>() - &postponed_regions;
+        let is_lost = |content: &&StoredRegion| {
+            content.is_page_lost() && !replica.is_gone() && !postponed_regions.contains(&content.region)
+        };
+        let get_cost =
+            |content: &StoredRegion| (content.region, replica.read_state(|state| state.get_exempt_cost(content)));
+        let lost_costs: BTreeMap<_, _> = contents.iter().filter(is_lost).map(get_cost).collect();
         let merge_region = move |(region, content)| match postponed_regions.contains(&region) {
             true => (region, (None, false)),
             false => {
@@ -432,10 +451,11 @@ impl TableMerger {
             }
         };
         let results: Vec<_> = self.io.compute(|| regions.into_iter().zip(contents).map(merge_region).collect()).await;
-        let mut merged_regions = Vec::new();
+        let (mut merged_regions, mut lost_delta_cost) = (Vec::new(), 0);
         for (region, (merged, is_exact)) in results {
             // Nothing else reads the pages of a backup before the scrub, and their deltas would grow until then.
-            if merged.is_none() && lost_regions.contains(&region) {
+            if let Some(cost) = lost_costs.get(&region).filter(|_| merged.is_none()) {
+                lost_delta_cost += cost;
                 let volume_id = replica.read_state(|state| state.metadata.header.volume_id);
                 self.replicas.repair_requests.borrow_mut().insert((volume_id, region));
             }
@@ -482,6 +502,7 @@ impl TableMerger {
         drop(pins);
         // The deltas of a step take long to free.
         self.io.compute(move || drop(merged_regions)).await;
+        lost_delta_cost
     }
 
     /// The pages of `regions` are consecutive.

@@ -181,10 +181,11 @@ impl VersionMerger {
         assert!(is_pinned || replica.is_deleted(), "the group of region={region} is not pinned");
         loop {
             let view = View::capture(&self.reader, replica, get_blocks(region), false);
-            let mut content = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+            // As bulk I/O, the read would queue behind all reads of the proof, for longer than the lane's timeout if they are paced.
+            let mut content = view.load_region(region, IoClass::TableWriteback, CachePolicy::Use).await;
             if content.is_any_page_lost() {
                 // A transient error must not cost the region's proof.
-                content = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+                content = view.load_region(region, IoClass::TableWriteback, CachePolicy::Use).await;
             }
             let (entry, deltas) = replica.read_state(|state| {
                 let (entry, deltas) = state.map.find_region(region).unwrap_or_default();

@@ -107,6 +107,9 @@ pub(crate) struct ReplicaState {
     summary_bytes: Option<usize>,
     pub is_recovering_frames: bool,
     pub is_merging_table: bool,
+    /// The deltas that the last merge of all deltas has left in regions with lost pages. They count toward no limit, because
+    /// their repair needs this replica to keep up with the log. Those of a region with too many dead deltas count again.
+    pub lost_delta_cost: usize,
     pub kept_pages: KeptPages,
     /// The proof since the last reset has started the digests of the regions before this one.
     pub first_undigested_region: u64,
@@ -298,7 +301,7 @@ impl ReplicaState {
 
     /// Counts only the deltas that a merge can remove.
     pub fn get_mergeable_delta_cost(&self) -> usize {
-        if self.is_quarantined() { 0 } else { self.map.get_totals().delta_cost }
+        if self.is_quarantined() { 0 } else { self.map.get_totals().delta_cost.saturating_sub(self.lost_delta_cost) }
     }
 
     pub fn get_referenced_bytes(&self) -> u64 {

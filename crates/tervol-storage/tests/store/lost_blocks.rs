@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use tervol_protocol::*;
 use tervol_storage::*;
 
-use crate::driver::Driver;
+use crate::driver::{Driver, Fault};
 use crate::model::*;
 use crate::scenarios::*;
 
@@ -102,4 +102,37 @@ fn request_the_repair_of_a_lost_page_that_a_merge_needs() {
     driver.store.take_repair_requests().for_each(drop);
     driver.run_for(SECOND);
     assert_eq!(driver.store.take_repair_requests().count(), 0);
+}
+
+/// The repair of those regions needs a replica that keeps up with the log.
+#[test]
+fn accept_writes_although_the_deltas_of_lost_pages_exceed_their_limit() {
+    let options =
+        StoreOptions { tail_change_limit: 64, replica_delta_limit: 0, cache_bytes: 0, ..StoreOptions::new_tiny() };
+    let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
+    create_complete_replica(&driver.store, REPLICA);
+    let write_regions = |driver: &mut Driver, first_lsn: u64| {
+        (0..60).for_each(|region| {
+            commit_record(driver, &create_write(first_lsn + region, region * 256..region * 256 + 1))
+        });
+        driver.run_for(SECOND);
+    };
+    write_regions(&mut driver, 1);
+    damage_table(&mut driver);
+    write_regions(&mut driver, 61);
+
+    driver.select_fault = |operation| match operation {
+        DiskOperation::Read { file: TABLE_FILE, .. } => Fault::Hang,
+        _ => Fault::None,
+    };
+    commit_record_within_second(&mut driver, 121);
+    commit_record_within_second(&mut driver, 122);
+}
+
+fn commit_record_within_second(driver: &mut Driver, lsn: u64) {
+    let ticket = driver.store.append(REPLICA, create_write(lsn, 0..1));
+    driver.run_for(SECOND);
+    assert!(driver.store.get_durable_ticket() >= ticket, "lsn={lsn} is not durable");
+    driver.store.apply_through(REPLICA, Lsn(lsn));
+    driver.run_for(SECOND);
 }
