@@ -22,10 +22,13 @@ carry stamps, so a concurrent write is no contradiction. A retirement now compar
 
 **Mistake.** The simulator's checker took every repair request for damage, and reported five of 100 migrated seeds. It now ignores the requests of a conversion.
 
+A model tester then showed that a snapshot read skipped the check if its region became held while it was on the disk: only guest reads looked for a hold again. The check itself now refuses held blocks.
+A model's review also found the simulator too lenient, because any wrong block ended a run once a write had been misdirected. It now records the blocks that the write has hit, and excuses only those.
+
 **Cost.** During the conversion, a read of old data takes a round trip to both other members and a read on each, and is not hedged. It waits while no other member responds, which also applies to
 snapshots on a sole member. A move of an unconverted volume reads all four members once more.
 
 **Remains.** A rebuild compares its learner only with the primary. If it copies a wrong primary, and the last right member is then lost or silent, the two wrong copies confirm each other.
 
-**Tests.** In the simulator, `refuse_stale_block_before_its_conversion`, `refuse_stale_block_that_only_the_primary_has_converted`, `refuse_stale_block_of_snapshot` and
+**Tests.** In the simulator, `refuse_stale_block_before_its_conversion`, `refuse_stale_block_that_only_the_primary_has_converted`, `refuse_stale_block_of_snapshot`, `refuse_snapshot_read_whose_region_becomes_held` and
 `keep_drained_member_that_differs_before_its_conversion`. The migrated seeds inject misdirected writes before the conversion again.

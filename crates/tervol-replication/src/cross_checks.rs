@@ -74,13 +74,18 @@ impl CrossCheck {
     fn into_result(self, local: &LocalState, server: &ServerState) -> (JobTag, JobOutput) {
         let is_confirmed = self.versions.values().all(|version| version.is_confirmed)
             && iter_responsive_peers(local, server).all(|peer| self.find_next_blocks(peer).is_none());
-        let output = match self.differing_block {
+        // A peer that knows of the hold contradicts nothing, because it refuses the request.
+        let output = match self.differing_block.or_else(|| find_held_block(local, self.versions.keys().copied())) {
             Some(block) => JobOutput::Damaged(block..block + 1),
             None if is_confirmed => JobOutput::Blocks(self.payload),
             None => JobOutput::Unconfirmed,
         };
         (self.tag, output)
     }
+}
+
+fn find_held_block(local: &LocalState, mut blocks: impl Iterator<Item = u64>) -> Option<u64> {
+    blocks.find(|&block| local.has_held_blocks(&(block..block + 1)))
 }
 
 fn iter_responsive_peers(local: &LocalState, server: &ServerState) -> impl Iterator<Item = ServerId> {
@@ -119,7 +124,11 @@ impl CrossChecks {
         stamps: Vec<(u64, Lsn)>,
     ) -> Option<(JobTag, JobOutput)> {
         let checked_stamps = Lsn(1)..=self.get_last_checked_stamp(local);
-        // A held block is either refused, or read from the replica that the operator has chosen.
+        // The hold may have started during the read.
+        if let Some(block) = find_held_block(local, stamps.iter().map(|(block, _)| *block)) {
+            return Some((tag, JobOutput::Damaged(block..block + 1)));
+        }
+        // Any other block that may differ is read from the replica that the operator has chosen.
         let versions: BTreeMap<_, _> = stamps
             .into_iter()
             .zip(payload.checksums.iter().copied())

@@ -112,6 +112,26 @@ impl Audit {
         Ok(stored)
     }
 
+    /// Returns the lineage and the index of each block that has a live version in `bytes` of `file`.
+    pub fn list_blocks_in_range(
+        &mut self,
+        file: FileName,
+        bytes: &std::ops::Range<u64>,
+    ) -> Vec<(tervol_protocol::LineageId, u64)> {
+        let is_hit = |dependency: &BlockDependency| matches!(dependency, BlockDependency::Bytes(other, range) if *other == file && bytes.contains(&range.start));
+        let mut blocks = Vec::new();
+        for StoredReplica { replica_id, state, .. } in &self.recovery.replicas {
+            let find_region = |first_region| self.store.find_allocated_region(*replica_id, first_region);
+            let regions = std::iter::successors(find_region(0), |region| find_region(region + 1));
+            for block in regions.flat_map(|region| get_region_blocks(region..region + 1)) {
+                let dependencies =
+                    self.disk.run_until(&self.queue, self.store.list_block_dependencies(*replica_id, block));
+                blocks.extend(dependencies.iter().any(is_hit).then_some((state.lineage_id, block)));
+            }
+        }
+        blocks
+    }
+
     /// Reads the blocks of `stored` as a guest would.
     fn compare_reads(
         &mut self,

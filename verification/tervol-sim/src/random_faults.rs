@@ -59,10 +59,6 @@ pub(crate) struct FaultInjector<'a> {
     snapshots: Vec<(usize, DiskSnapshot)>,
     /// The one server whose disk may lack data.
     damaged_server: Option<usize>,
-    /// Whether the cluster has started with blocks that have only a CRC32C.
-    pub is_migrated: bool,
-    /// A misdirected write may have replaced an unconverted block. All generated blocks have one CRC32C.
-    pub may_have_crc_collision: bool,
     failure_timeout: Duration,
     /// The longest that a fault lasts.
     max_duration: Duration,
@@ -85,13 +81,11 @@ impl<'a> FaultInjector<'a> {
             repeated_clones: Vec::new(),
             snapshots: Vec::new(),
             damaged_server: None,
-            is_migrated: false,
-            may_have_crc_collision: false,
             failure_timeout,
         }
     }
 
-    pub fn run(&mut self) -> Result<(), Violation> {
+    pub fn run(mut self) -> Result<(), Violation> {
         let duration = self.failure_timeout * choose(&mut self.random, &[10, 20, 40]);
         let end_time = self.simulation.get_time() + duration;
         let intensity = choose(&mut self.random, &[1, 1, 1, 4]);

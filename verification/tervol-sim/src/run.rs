@@ -29,13 +29,10 @@ fn run_with_faults(config: SimulationConfig, conversion_bytes_per_second: Option
         let mut simulation = Simulation::start(config)?;
         conversion_bytes_per_second.map(|rate| simulation.migrate_cluster(rate)).transpose()?;
         simulation.start_workload();
-        let mut injector = FaultInjector::new(&mut simulation);
-        injector.is_migrated = conversion_bytes_per_second.is_some();
-        let outcome = injector.run();
-        let may_have_crc_collision = injector.may_have_crc_collision;
+        let outcome = FaultInjector::new(&mut simulation).run();
         let statistics = match outcome.and_then(|()| simulation.finish()) {
             // Only an operator can end a divergence, so the run ends with it. No guest may have read the wrong block until then.
-            Err(violation) if may_have_crc_collision && is_wrong_block(&violation) => {
+            Err(violation) if simulation.is_crc_collision(&violation) => {
                 simulation.clear_violation();
                 simulation.check_history()?;
                 let mut statistics = simulation.collect_statistics();
@@ -50,13 +47,4 @@ fn run_with_faults(config: SimulationConfig, conversion_bytes_per_second: Option
         let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
         Err(Violation::Panic { message: message.unwrap_or("unknown").to_owned() })
     })
-}
-
-/// Returns whether the members or an audit have found a block with wrong data that passes its checksum.
-fn is_wrong_block(violation: &Violation) -> bool {
-    match violation {
-        Violation::FalseDifference { .. } => true,
-        Violation::ReplicaDiffers { difference, .. } => difference.contains("wrong"),
-        _ => false,
-    }
 }

@@ -35,6 +35,10 @@ pub(super) struct Checker {
     /// A disk was replaced or corrupted at some time.
     has_seen_damage: bool,
     pub has_injected_divergence: bool,
+    /// The cluster has started with blocks that have only a CRC32C.
+    pub is_migrated: bool,
+    /// The blocks that a write fault may have replaced undetectably.
+    pub collision_blocks: BTreeSet<(tervol_protocol::LineageId, u64)>,
     max_write_bytes: u64,
 }
 
@@ -214,7 +218,7 @@ impl Simulation {
             let is_damaged = server.is_corrupted || server.replacement_time.is_some();
             let is_holder = match audit.and_then(|mut audit| audit.compare_replica(replica_id, ledger)) {
                 Ok(last) if ledger.is_in_log(position, last) => true,
-                Err(Difference::Silent(difference)) => {
+                Err(Difference::Silent(difference)) if !self.is_collision_difference(volume_id, &difference) => {
                     return Err(Violation::ReplicaDiffers { occasion: "at an acknowledgment", replica_id, difference });
                 }
                 // An injected fault may have destroyed the copy after its holder acknowledged it.

@@ -1,12 +1,17 @@
 //! Changes and inspects the checksums in the store of a running server.
 
+use std::ops::Range;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use tervol_protocol::{BLOCK_SIZE, BlockVersions, Lsn, Message, Payload, Record, RecordBody, RepairMessage, ReplicaId};
-use tervol_storage::Store;
+use tervol_protocol::{
+    BLOCK_SIZE, BlockVersions, Lsn, Message, Payload, Record, RecordBody, RepairMessage, ReplicaId, VolumeConfig,
+    VolumeId, get_region_blocks,
+};
+use tervol_storage::{FileName, Store};
 
 use super::Simulation;
+use crate::audit::Audit;
 use crate::{Address, CrashKind, Envelope, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -84,6 +89,7 @@ impl Simulation {
         for volume in 0..self.config.volume_count {
             self.list_members(volume).into_iter().try_for_each(|server| self.truncate_checksums(server, volume))?;
         }
+        self.checker.is_migrated = true;
         self.config.scrub.conversion_bytes_per_second = conversion_bytes_per_second;
         (0..self.servers.len()).for_each(|server| self.restart_server(server, CrashKind::Process));
         Ok(())
@@ -104,13 +110,47 @@ impl Simulation {
             })
     }
 
-    /// Such an audit would end the run at a block with the wrong data and the right CRC32C, before a guest has read it.
-    pub(crate) fn disable_acknowledgment_audits(&mut self) {
-        self.config.audit_probability = 0.0;
+    /// Records the blocks whose data a write fault has hit before the conversion. All generated blocks have one CRC32C.
+    pub(super) fn record_crc_collisions(&mut self, server: usize, shard: usize, file: FileName, bytes: &Range<u64>) {
+        if !self.checker.is_migrated || !matches!(file, FileName::Data { .. }) || self.is_server_converted(server) {
+            return;
+        }
+        if let Ok(mut audit) = Audit::open(self.servers[server].disks[shard].content.clone(), &self.config.store) {
+            self.checker.collision_blocks.extend(audit.list_blocks_in_range(file, bytes));
+        }
+    }
+
+    /// Returns whether an audit's `difference` names a block of [`Self::record_crc_collisions`].
+    pub(super) fn is_collision_difference(&self, volume_id: VolumeId, difference: &str) -> bool {
+        let lineage_id = self.get_cluster_state().get_volumes().get(&volume_id).map(|record| record.config.lineage_id);
+        let mut blocks = self.checker.collision_blocks.iter().filter(|(other_id, _)| Some(*other_id) == lineage_id);
+        blocks.any(|(_, block)| difference.starts_with(&format!("block={block} ")))
+    }
+
+    /// Returns whether `violation` only says that the members or an audit have found blocks of [`Self::record_crc_collisions`].
+    pub(crate) fn is_crc_collision(&self, violation: &Violation) -> bool {
+        match violation {
+            Violation::ReplicaDiffers { replica_id, difference, .. } => {
+                let volume_id = self.checker.volume_ids.get(replica_id);
+                volume_id.is_some_and(|volume_id| self.is_collision_difference(*volume_id, difference))
+            }
+            Violation::FalseDifference { volume_id, .. } => {
+                let Some(record) = self.get_cluster_state().get_volumes().get(volume_id) else { return false };
+                let VolumeConfig { lineage_id, held_regions, .. } = &record.config;
+                let has_collision = |region: u64| {
+                    let blocks = get_region_blocks(region..region + 1);
+                    let keys = (*lineage_id, blocks.start)..(*lineage_id, blocks.end);
+                    self.checker.collision_blocks.range(keys).next().is_some()
+                };
+                !held_regions.is_empty()
+                    && held_regions.iter_ranges().flat_map(|range| range.regions.clone()).all(has_collision)
+            }
+            _ => false,
+        }
     }
 
     /// Returns false while a store of the server is not open.
-    pub(crate) fn is_server_converted(&self, server: usize) -> bool {
+    fn is_server_converted(&self, server: usize) -> bool {
         self.iter_configs().all(|config| {
             let store = self.servers[server].find_store(config.volume_id);
             let mut locations = config.iter_locations().filter(|location| self.find_server(location) == server);

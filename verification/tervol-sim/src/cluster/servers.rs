@@ -312,6 +312,7 @@ impl Simulation {
             if file == FileName::Wal {
                 self.servers[server].disks[shard].last_wal_damage_time = Some(self.now);
             }
+            self.record_crc_collisions(server, shard, file, &byte_range);
             self.servers[server].disks[shard].damage_log.record_damage(self.now, file, byte_range);
             self.servers[server].is_corrupted = true;
         }

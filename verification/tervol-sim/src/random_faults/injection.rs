@@ -197,11 +197,6 @@ impl FaultInjector<'_> {
                 (0..choose(&mut self.random, &[1, 3, 10])).for_each(|_| self.simulation.corrupt_random_page(server))
             }
             Fault::LostWrite | Fault::MisdirectedWrite => {
-                if fault == Fault::MisdirectedWrite && self.is_migrated && !self.simulation.is_server_converted(server)
-                {
-                    self.may_have_crc_collision = true;
-                    self.simulation.disable_acknowledgment_audits();
-                }
                 let kind = if fault == Fault::LostWrite { WriteFaultKind::Lost } else { WriteFaultKind::Misdirected };
                 let any_file_kind = choose(&mut self.random, <FileKind as strum::VariantArray>::VARIANTS);
                 let file_kind = choose(&mut self.random, &[FileKind::Data, any_file_kind, any_file_kind]);

@@ -3,7 +3,8 @@
 use tervol_api::{BaseSource, ServerMode};
 use tervol_controller::SnapshotCommandKind;
 use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion, REGION_BYTES};
-use tervol_sim::{Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, Violation};
+use tervol_sim::{Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, SnapshotQuery, Violation};
+use tervol_storage::{DiskOperation, FileName};
 
 use crate::divergence::resolution::resolve_divergence;
 use crate::divergence::{
@@ -21,6 +22,8 @@ define_tests!(
     refuse_stale_block_before_its_conversion,
     refuse_stale_block_that_only_the_primary_has_converted,
     refuse_stale_block_of_snapshot,
+    refuse_snapshot_read_whose_region_becomes_held,
+    read_unconverted_snapshot_once_a_second_member_returns,
     keep_drained_member_that_differs_before_its_conversion,
     drain_member_before_its_conversion,
     read_unconverted_blocks_after_loss_of_requests_to_peers,
@@ -204,12 +207,42 @@ fn refuse_stale_block_of_snapshot(seed: u64) -> Outcome {
     let (mut simulation, _, [a, ..]) = start_without_conversion(seed)?;
     simulation.read_back_snapshots(0)?;
     simulation.inject_crc_collision(a, 0, 0);
+    assert_snapshot_refused(simulation.read_back_snapshots(0));
+    Ok(())
+}
+
+fn assert_snapshot_refused(outcome: Outcome) {
     let expected = tervol_gateway::IoError::Unreadable.to_string();
-    let outcome = simulation.read_back_snapshots(0);
     let is_refused =
         matches!(&outcome, Err(Violation::SnapshotDiffers { difference, .. }) if difference.ends_with(&expected));
     assert!(is_refused, "outcome={outcome:?}");
+}
+
+fn refuse_snapshot_read_whose_region_becomes_held(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, ..]) = start_without_conversion(seed)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    simulation.stall_disk(a, |operation| matches!(operation, DiskOperation::Read { file: FileName::Data { .. }, .. }));
+    simulation.start_reader(0, 0, "base", vec![SnapshotQuery::Read(0..1)]);
+    simulation.wait_until(TIMEOUT, "A reads", |simulation| simulation.get_server_counters(a).snapshot_reads > 0)?;
+    simulation.run_for(SETTLE_DURATION / 30)?;
+    // Later reads pass, and the stalled one stays.
+    simulation.stall_disk(a, |_| false);
+    assert!(simulation.request_verification(0));
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    simulation.resume_disk(a);
+    assert_snapshot_refused(simulation.run_for(TIMEOUT));
     Ok(())
+}
+
+/// Nothing can confirm the blocks of a sole member.
+fn read_unconverted_snapshot_once_a_second_member_returns(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, _]) = start_without_conversion(seed)?;
+    (0..4).filter(|server| *server != a).for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.start_reader(0, 0, "base", vec![SnapshotQuery::Read(0..1)]);
+    simulation.run_for(TIMEOUT / 30)?;
+    assert_eq!(simulation.get_count("compared_snapshot_reads"), 0);
+    simulation.start_server(b);
+    simulation.wait_until(TIMEOUT, "the read ends", |simulation| simulation.get_count("compared_snapshot_reads") == 1)
 }
 
 /// The new member is a copy of the wrong primary, so B has one of the two right copies.
