@@ -35,8 +35,7 @@ impl ClientHistory {
         // A handoff's destination that has had no writer continues the history of its source.
         let current_stamp = WriterStamp(record.first_revision.or(config.writer.first_revision));
         let has_other_stamp = |lost: &LostConnection| {
-            lost.ids.has_same_volume(config.get_export_ids())
-                && lost.writer_stamp.is_some_and(|stamp| stamp != current_stamp)
+            lost.ids.has_same_volume(config.into()) && lost.writer_stamp.is_some_and(|stamp| stamp != current_stamp)
         };
         let has_unrecorded_writes = config.lineage_id == LineageId::MIGRATED
             && self.written_volume_ids.as_ref().is_some_and(|volume_ids| !volume_ids.contains(&config.volume_id));

@@ -770,7 +770,7 @@ pub struct VolumeSummary {
 
 impl From<&VolumeConfig> for VolumeSummary {
     fn from(config: &VolumeConfig) -> Self {
-        let (ids, revision) = (Some(config.get_export_ids()), Some(config.revision));
+        let (ids, revision) = (Some(config.into()), Some(config.revision));
         Self { name: config.name.to_string(), size_bytes: config.size_bytes, ids, revision }
     }
 }

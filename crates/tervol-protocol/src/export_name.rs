@@ -52,9 +52,9 @@ impl ExportIds {
     }
 }
 
-impl VolumeConfig {
-    pub fn get_export_ids(&self) -> ExportIds {
-        ExportIds { cluster_id: self.cluster_id, volume_id: self.volume_id, instance_id: None }
+impl From<&VolumeConfig> for ExportIds {
+    fn from(config: &VolumeConfig) -> Self {
+        Self { cluster_id: config.cluster_id, volume_id: config.volume_id, instance_id: None }
     }
 }
 
@@ -106,9 +106,8 @@ impl ExportName {
 
     /// Returns true if the name has no IDs.
     pub fn matches_ids(&self, config: &VolumeConfig, instance_id: u64) -> bool {
-        self.ids.is_none_or(|ids| {
-            ids.has_same_volume(config.get_export_ids()) && ids.instance_id.is_none_or(|id| id == instance_id)
-        })
+        self.ids
+            .is_none_or(|ids| ids.has_same_volume(config.into()) && ids.instance_id.is_none_or(|id| id == instance_id))
     }
 }
 

@@ -89,8 +89,8 @@ impl AttachedVolume {
         if !request.name.matches_ids(config, token.map_or(self.get_generation().0, |token| token.revision.0)) {
             return Err(ControlError::OtherIds { name: request.name.clone() });
         }
-        if client.history.is_volume_replaced(config.get_export_ids()) {
-            return Err(ControlError::from_replacement(&request.name, config.get_export_ids(), request.peer));
+        if client.history.is_volume_replaced(config.into()) {
+            return Err(ControlError::from_replacement(&request.name, config.into(), request.peer));
         }
         if token.is_some_and(|token| token.revision > config.revision) {
             return Ok(Decision::Wait);
