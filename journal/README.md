@@ -113,41 +113,68 @@ its time; the [manual](../docs/README.md) describes the present one.
 
 One file per bug: who found it, how it showed, its cause, its fix and its test.
 
+- [An abandoned direct write overwrote a newer block](bugs/abandoned-direct-write-overwrote-newer-block.md)
+- [An abandoned unpublish ended the next pod's token](bugs/abandoned-unpublish-ended-later-token.md)
 - [A purged volume gets the name of one whose servers are absent (open)](bugs/absent-servers-gave-name-to-purged-volume.md)
 - [A guest continued on older data after `recovery accept`](bugs/accepted-volume-kept-its-holder.md)
+- [`volume attach` kept the token of a pending handoff](bugs/attach-kept-token-of-handoff.md)
 - [A reload leaked an attachment](bugs/attachment-leaked-by-reload.md)
 - [Attachments fill the WAL of an exhausted disk](bugs/attachments-fill-the-wal.md)
 - [Dropping the old authority failed the I/O of NBD clients over TLS](bugs/authority-rotation-closes-nbd-connections.md)
+- [`TervolBackupOld` stayed silent](bugs/backup-alert-stayed-silent.md)
+- [A confirmed backup inherited a missing or damaged pack](bugs/backup-inherited-damage.md)
+- [A backup was written under an unmounted directory](bugs/backup-written-under-an-unmounted-directory.md)
 - [A base chunk hid the versions in a learner's unreadable table page](bugs/base-chunk-hid-unreadable-versions.md)
 - [A file system that buffers `O_DIRECT` writes could hide a writeback error](bugs/buffered-direct-writes.md)
 - [A busy disk counted as stalled or slow](bugs/busy-disk-counted-as-failed.md)
+- [A busy group never got its snapshot](bugs/busy-group-never-got-a-snapshot.md)
 - [A handoff's cancellation ignored the fence of the source](bugs/cancellation-ignores-fence-of-source.md)
+- [`volume handoff --cancel` was refused for a healthy source](bugs/cancellation-refused-for-source-with-token.md)
 - [A handoff's cancellation succeeded although the source was fenced](bugs/cancellation-succeeded-after-forced-attach.md)
 - [A cancelled handoff did not fence a destination that had not connected](bugs/cancelled-handoff-leaves-destination-unfenced.md)
 - [After a rolling restart, two intact members could not outvote a third](bugs/catch-up-counted-as-unconfirmed-copy.md)
 - [A catch-up promoted a damaged replica](bugs/catch-up-promoted-damaged-replica.md)
 - [A catch-up used a full server's whole reserve](bugs/catch-up-used-whole-reserve.md)
+- [The checker expected no snapshots after a forced recovery](bugs/checker-expected-no-snapshots.md)
+- [The client configuration accepted paths that need a shell](bugs/client-accepted-unexpanded-paths.md)
 - [A client was refused during a long rollback](bugs/client-refused-during-long-rollback.md)
 - [A new leader served a client without recording it](bugs/client-served-before-its-record.md)
+- [A long chain of clones blocked its servers](bugs/clone-chain-blocked-shard.md)
 - [A clone was charged for all data of its source](bugs/clone-charged-for-its-source.md)
 - [A clone counted an inherited copy as a second source](bugs/clone-counted-inherited-copy-as-source.md)
+- [Overwriting a held region did not end the hold of a clone](bugs/clone-image-kept-hold.md)
 - [A clone lost readable blocks with its source's table page](bugs/clone-inherits-lost-page.md)
 - [A clone served a block that was disputed in its origin](bugs/clone-served-disputed-block.md)
+- [Many clones of different snapshots blocked their shard](bugs/cloned-snapshots-blocked-shard.md)
 - [A TLS writer that closed its socket under backpressure reconnected read-only](bugs/closed-tls-socket-counted-as-alive.md)
 - [Overlapping writes exceeded the I/O limits](bugs/coalesced-writes-exceeded-limits.md)
+- [`volume handoff --complete` succeeded although a third gateway had the volume](bugs/completion-succeeded-for-third-gateway.md)
+- [Concurrent backups of one volume failed](bugs/concurrent-backups-failed.md)
 - [Concurrent changes of different limits lost one change](bugs/concurrent-limit-change-is-lost.md)
 - [Concurrent resizes exceeded the limit on over-commit](bugs/concurrent-resizes-overcommitted.md)
+- [A conditional detach of a handoff's source ended the destination's token](bugs/conditional-detach-ended-token-of-handoff.md)
 - [A container's boot ID or clock counted as the exit of a running writer](bugs/container-restart-counted-as-reboot.md)
 - [A controller that was killed in its first start never started again](bugs/controller-killed-at-first-start.md)
+- [`recovery accept` changed a snapshot under its `content_id`](bugs/controller-recovery-changed-base-snapshot.md)
+- [A controller recovery ended the token of a disconnected guest, and admitted plain names](bugs/controller-recovery-ended-idle-token.md)
+- [A controller recovery ended every open snapshot reader](bugs/controller-recovery-failed-reader-without-grant.md)
+- [A controller recovery readmitted revoked credentials](bugs/controller-recovery-forgot-revocation.md)
+- [A controller recovery lost the tenants of its kept directory](bugs/controller-recovery-lost-tenants.md)
+- [A controller recovery restored an ended token and a fenced attachment](bugs/controller-recovery-restored-ended-writer.md)
+- [A controller recovery took an incomplete survivor for a complete replica](bugs/controller-recovery-trusted-unelected-survivor.md)
 - [A learner's crash lost more than 5% of its copy](bugs/copy-ahead-of-checkpoint.md)
+- [Copies from during a change of the controllers unlocked by themselves](bugs/copy-during-controller-change-unlocked.md)
 - [A new copy of a dispute's minority served the wrong block](bugs/copy-of-minority-was-served.md)
 - [A wrong primary and its copy overwrote the only intact replica](bugs/copy-outvoted-intact-replica.md)
 - [Retained clones got a new clone refused](bugs/creation-refused-during-purge.md)
 - [Each damaged block ended a rebuild session](bugs/damage-ended-rebuild-sessions.md)
+- [A damaged block hid a divergent one](bugs/damage-hid-divergence.md)
 - [Other damage in a disputed region kept it undecided](bugs/damage-kept-dispute-undecided.md)
 - [Damage in a disputed region overwrote the former member that was right](bugs/damage-overwrote-disputing-member.md)
+- [One damaged catalog object lost or hid the last backup](bugs/damaged-catalog-object-lost-a-backup.md)
 - [A controller led with a damaged or foreign log](bugs/damaged-controller-log.md)
 - [A damaged primary became the only member, and could not use the intact replicas](bugs/damaged-member-evicted-intact-replicas.md)
+- [Two damaged versions of a block blocked each other's repair](bugs/damaged-versions-blocked-each-others-repair.md)
 - [A damaged election winner could not repair itself from an intact former member](bugs/damaged-winner-could-not-use-former-member.md)
 - [A dead standby took the volume from its source](bugs/dead-standby-takes-volume.md)
 - [A killed guest's write changed a block that its successor had read](bugs/dead-writer-changes-read-block.md)
@@ -155,84 +182,142 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [An open export read a deleted snapshot from a partitioned replica](bugs/deleted-snapshot-stays-readable.md)
 - [The grant of a deleted volume could not be removed](bugs/deleted-volume-kept-its-grant.md)
 - [A deleted volume took its successor's name in a controller recovery](bugs/deleted-volume-took-name-after-restore.md)
+- [A deleted volume waited for an absent server, and no command showed it](bugs/deleted-volume-waited-invisibly.md)
+- [A purge made servers ignore other volumes' configs](bugs/deletion-made-servers-ignore-configs.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
 - [The guest of a discarded volume continued on its successor](bugs/discarded-volume-left-no-fence.md)
+- [Three short disk stalls throttled a server's rebuilds for 15 s](bugs/disk-stalls-throttled-rebuilds.md)
 - [A dispute ended while a learner still had the wrong block](bugs/dispute-ended-before-learner-was-compared.md)
 - [`status` said "Safe" during a dispute, and the runbook's drain did not end it](bugs/dispute-reported-as-safe.md)
 - [A block was served although two replicas were known to differ in it](bugs/disputed-block-was-served.md)
 - [`server drain` and `server remove` ignored replicas that cannot move](bugs/drain-ignored-replicas-that-cannot-move.md)
 - [`server drain` waited for an offline server without naming it](bugs/drain-named-no-offline-server.md)
 - [Drains that never ended](bugs/drains-that-never-end.md)
-- [An election omitted a write that a guest had read](bugs/election-omitted-write-that-was-read.md)
 - [A start without the disk ended an election's wait, and old data was served](bugs/election-ignored-an-absent-disk.md)
+- [An election omitted a write that a guest had read](bugs/election-omitted-write-that-was-read.md)
 - [After 3 s, an election trusted a restarted replica that had lost saved writes](bugs/election-trusted-a-restarted-replica.md)
 - [The status did not say how to end an election's wait](bugs/election-wait-not-explained.md)
+- [An emptied founder started a second cluster](bugs/emptied-founder-started-second-cluster.md)
 - [A volume stayed attached after a controller recovery](bugs/empty-controllers-answered-a-detach.md)
 - [Writes failed with ENOSPC although retained items could be purged](bugs/enospc-before-purge.md)
 - [A gap in the history hid a former member's saved write](bugs/eviction-in-history-gap.md)
 - [An eviction that was sent to paused controllers blocked I/O later](bugs/eviction-with-paused-controllers-blocked-writes.md)
 - [An eviction that no controller could commit blocked writes later](bugs/eviction-without-controllers-blocked-writes.md)
+- [`replica export` accepted a damaged WAL](bugs/export-accepted-damaged-log.md)
 - [`NBD_OPT_INFO` disagreed with `NBD_OPT_GO`](bugs/export-info-disagrees-with-go.md)
 - [`replica export` of a diverged replica wrote another replica's content](bugs/export-selects-other-replica.md)
 - [Concurrent snapshot exports took all connections of a gateway](bugs/exports-exhaust-connections.md)
+- [A backup that could not finish blocked all later ones](bugs/failed-backup-blocked-later-ones.md)
 - [An installation succeeded although the gateway's reload had failed](bugs/failed-reload-goes-unnoticed-in-upgrade.md)
 - [A failover forgot a dispute that had been reported](bugs/failover-forgot-dispute.md)
 - [A fence was reported before the servers enforced it](bugs/fence-reported-before-enforcement.md)
+- [A fenced destination hung while it could not reach the controllers](bugs/fenced-destination-hung.md)
+- [A fenced pod and a reused device number](bugs/fenced-pod-and-reused-device-number.md)
 - [Old servers wrote into a new cluster's files](bugs/files-opened-by-path.md)
+- [With `force_attach`, `nbdinfo` ended another gateway's token](bugs/forced-connection-ended-token.md)
+- [A forced recovery changed the content of a snapshot](bugs/forced-recovery-changed-snapshot.md)
+- [A forced recovery ended a hold without saying so](bugs/forced-recovery-released-held-region.md)
+- [A forced recovery served a half-imported volume as complete](bugs/forced-recovery-served-partial-import.md)
+- [`volume unmap --force` waited for an earlier `unmap`](bugs/forced-unmap-waited-for-flush.md)
 - [A controller accepted another cluster's snapshot](bugs/foreign-controller-snapshot.md)
+- [A fenced guest could reach a later volume once its fence was forgotten](bugs/forgotten-fence-readmitted-old-guest.md)
 - [Small writes and trims put all servers into an endless loop](bugs/free-slot-loop.md)
+- [A full import purged a retained rollback](bugs/full-import-purged-a-retained-rollback.md)
+- [The gateway closed a superseded TLS connection, and QEMU overwrote its successor](bugs/gateway-closed-superseded-tls-connection.md)
 - [A gateway read from a server whose revocation it had stored](bugs/gateway-discards-stored-revocations.md)
 - [A gateway kept a volume after losing its credentials or its grant](bugs/gateway-keeps-volume-without-access.md)
+- [A gateway without controllers missed the only redirect](bugs/gateway-missed-only-redirect.md)
 - [A gateway refused a client that had the right to its volume](bugs/gateway-refuses-entitled-client.md)
+- [A restarted gateway released the attachment that it had just requested](bugs/gateway-released-own-attachment.md)
+- [`grant remove` ended a reconnecting guest's token without `--force`](bugs/grant-removal-ignored-disconnected-token.md)
 - [`grant remove` succeeded while the gateway kept writing](bugs/grant-removal-not-enforced.md)
 - [`grant remove` left the remaining grants after a timeout](bugs/grant-removal-stops-at-timeout.md)
 - [The grants of a discarded volume passed to a later one](bugs/grants-outlived-a-discarded-volume.md)
+- [A group clone stayed partial](bugs/group-clone-stayed-partial.md)
+- [A group rollback covered only some volumes](bugs/group-rollback-covered-some-volumes.md)
 - [A guest reconnected to an accepted volume](bugs/guest-reconnected-to-accepted-volume.md)
+- [The guests of a revoked gateway hung instead of getting EIO](bugs/guests-of-revoked-gateway-hung.md)
+- [A handoff from a plain name ended the token that it had printed](bugs/handoff-ended-its-own-token.md)
 - [Overlapping handshakes prevented a reload](bugs/handshakes-prevented-reload.md)
 - [A closed connection with a full queue counted as open](bugs/hangup-unnoticed-under-backpressure.md)
 - [A volume was healthy before its restarted backup was confirmed](bugs/healthy-before-confirmation.md)
 - [Reads of a held region blocked the other regions](bugs/held-reads-filled-the-window.md)
 - [A server of an earlier cluster wrote into new volumes](bugs/ids-shared-between-clusters.md)
 - [An import's steps and cleanup affected later volumes, imports and guests](bugs/import-cleanup-destroys-later-data.md)
+- [An import mixed two versions of its input](bugs/import-mixed-two-versions-of-its-input.md)
 - [`NBD_OPT_INFO` reported a volume name with IDs as unknown](bugs/info-option-refuses-name-with-ids.md)
 - [A sequential writer took twice `memory_limit`](bugs/inline-piece-pins-payload.md)
+- [An interrupted format left a volume unmountable](bugs/interrupted-format-left-a-block.md)
+- [A kill during `cryptsetup open` blocked a volume](bugs/interrupted-luks-open-blocked-volume.md)
+- [An interrupted restore admitted clients to some volumes](bugs/interrupted-restore-admitted-clients.md)
 - [An interrupted transfer left a volume behind, or could not be repeated](bugs/interrupted-transfer-leaves-remains.md)
+- [A controller recovery restored an ended token from a primary that had missed its end](bugs/isolated-primary-restored-ended-token.md)
+- [A killed CSI driver could not restart](bugs/killed-driver-could-not-restart.md)
 - [A killed guest kept the right to write](bugs/killed-guest-keeps-write-access.md)
 - [A killed client over TLS holds its volume](bugs/killed-tls-client-holds-volume.md)
+- [A controller recovery listed the last copy of acknowledged data as `obsolete`](bugs/last-copy-listed-as-obsolete.md)
+- [A late conditional detach fenced a later guest with a plain name](bugs/late-detach-fenced-plain-guest.md)
+- [A late retry repeated a rollback](bugs/late-retry-repeated-a-rollback.md)
+- [A leader's crash lost a rotation](bugs/leader-crash-lost-rotation.md)
 - [A leader that servers or a gateway could not reach kept leading](bugs/leader-that-nodes-cannot-reach.md)
 - [The leader started a transfer to both followers at once](bugs/leader-transfers-to-both-followers.md)
 - [A learner's crash damaged blocks that it had held intact](bugs/learner-crash-damages-old-blocks.md)
+- [A learner was promoted with damage that it had found](bugs/learner-promoted-with-found-damage.md)
+- [A learner's table pages were not read back](bugs/learner-table-pages-not-read-back.md)
+- [`volume attach` readmitted an old guest, which overwrote its successor](bugs/lifted-fence-readmitted-old-guest.md)
 - [Long read errors made a sole member discard its metadata](bugs/long-read-errors-discarded-metadata.md)
+- [A sole member could not repair a damaged index frame from an evicted replica](bugs/lost-index-frame-needed-current-peer.md)
+- [Lost table pages on a backup throttled its whole shard](bugs/lost-table-pages-throttled-the-wal.md)
+- [Servers that were safe to stop took the witnesses' quorum with them](bugs/maintenance-stopped-witness-quorum.md)
 - ["Safe to stop" while the remaining replicas could not reach each other](bugs/maintenance-with-a-cut-link.md)
 - [A growing manifest blocked deletions on a full disk](bugs/manifest-growth-blocks-deletions.md)
 - [Many elections removed the epoch that a former member needed](bugs/many-elections-lost-epoch-history.md)
+- [`volume map` returned a snapshot's device that had failed](bugs/map-returned-failed-snapshot-device.md)
+- [`volume map` took the volume of an idle guest](bugs/map-took-volume-of-idle-guest.md)
 - [A migrated guest that had only read did not hold its volume](bugs/migrated-guest-without-holder.md)
 - [Every digest mismatch was blamed on the learner](bugs/mismatch-blamed-on-learner.md)
 - [Units and a misplaced key were misread without a message](bugs/misread-units-and-keys.md)
 - [A mistyped grant removal was reported as stored](bugs/mistyped-grant-removal-reported-as-stored.md)
 - [Throttled volumes with mixed request sizes stalled another volume](bugs/mixed-request-sizes-bypass-throttled-share.md)
 - [The procedure that keeps a server's name made the new server exit](bugs/name-reuse-procedure.md)
+- [An unforced `volume attach --token-only` fenced its own gateway](bugs/new-token-fenced-its-own-gateway.md)
+- [The creation of a volume made the status say "unavailable"](bugs/new-volume-made-cluster-unavailable.md)
 - [A returning backup was never readmitted on full disks](bugs/no-catch-up-on-full-disks.md)
+- [After a recovery, `controller add` made nodes and clients forget the controllers](bugs/nodes-forgot-recovered-controllers.md)
+- [After a controller recovery, a server answered no inspection](bugs/old-inspection-blocked-recovery-plan.md)
 - [An older learner misread a gap in the history](bugs/old-learner-misread-history-gap.md)
 - [A connection got the old size from another client's attach](bugs/old-size-from-pending-attach.md)
+- [An open, unconnected device blocked every mapping](bugs/open-unused-device-blocked-mapping.md)
 - [A volume without running members kept its rebuild slot](bugs/orphaned-session-held-slot.md)
 - [Two overlapping connections cleared an absent writer](bugs/overlapping-probes-clear-absent-writer.md)
 - [A repair left overwritten blocks with lost stamps](bugs/overwritten-blocks-left-unrepaired.md)
 - [An admin's revocation of its own credentials reported a failure](bugs/own-revocation-reports-failure.md)
+- [Rebuilds that were paced for a disk quota blocked the WAL](bugs/paced-merges-blocked-the-wal.md)
 - [An interrupted `replica export` left a truncated image under its final name](bugs/partial-replica-export.md)
 - [Trims of 512 bytes used up the reserve of a full disk](bugs/partial-trims-fill-reserve.md)
 - [The partial trims of many volumes could use up the reserve of a full disk](bugs/partial-trims-of-many-volumes.md)
 - [A gateway and a replica in one partition read a deleted snapshot](bugs/partitioned-gateway-reads-deleted-snapshot.md)
+- [A pod got a volume that an operator had mapped on its node](bugs/pod-shared-token-of-operator.md)
+- [An unrelated pod kept a volume on its node](bugs/private-mount-blocked-unstage.md)
 - [A short connection released the volume of a guest that had yet to reconnect](bugs/probe-releases-absent-writer.md)
 - [A migrated guest's reads hung without the controllers](bugs/promoted-standby-hung.md)
+- [A promoted replica had unreadable blocks in its flushed state](bugs/promotion-with-unreadable-blocks.md)
+- [`prune` could not free a full bucket](bugs/prune-could-not-free-a-full-bucket.md)
+- [`prune` kept only a backup that could not be restored](bugs/prune-counted-an-unrestorable-backup.md)
+- [`prune --keep-last` kept the older of two overlapping backups](bugs/prune-kept-the-older-backup.md)
+- [One cluster's timer pruned another cluster's backups](bugs/prune-removed-backups-of-another-cluster.md)
 - [After a restore, a purged volume took the name of a live one](bugs/purged-volume-kept-name-after-restore.md)
 - [The test of priority queues depended on one placement](bugs/queue-test-depended-on-placement.md)
+- [Groups and imports exceeded quotas, and a quota blocked an undo](bugs/quotas-missed-pending-and-hidden-snapshots.md)
 - [Rate-limited volumes filled the gateway's memory](bugs/rate-limited-volumes-fill-gateway-memory.md)
 - [Reads failed although their blocks had intact copies](bugs/read-errors-despite-intact-copies.md)
+- [A read-only publication was writable outside the driver's container](bugs/read-only-publication-was-writable.md)
 - [After a reload, a read overtook a closed connection's write](bugs/read-overtakes-write-after-reload.md)
+- [A reader continued on another snapshot after the upgrade from 5c46859](bugs/reader-crossed-snapshots-after-upgrade.md)
 - [Snapshot reads of a healthy volume hung without the controllers](bugs/reader-missed-new-members.md)
 - [A reader reconnected to a later volume or bitmap base of the same name](bugs/reader-reconnects-to-later-object.md)
 - [A reader whose identity had changed reconnected to a later snapshot](bugs/reader-with-changed-identity.md)
+- [The reads of closed connections blocked a throttled volume](bugs/reads-of-closed-connections-blocked-volume.md)
 - [A probe with another lock token released an absent writer](bugs/reattachment-forgets-absent-writer.md)
 - [An interrupted rebuild sent its unproved copy again](bugs/rebuild-resent-more-under-overload.md)
 - [A rebuild saturated the link of a busy primary](bugs/rebuild-saturates-primary-link.md)
@@ -254,14 +339,23 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A recovery plan omitted a block whose repair was being written](bugs/recovery-plan-omitted-block-under-repair.md)
 - [A recovery plan omitted most blocks of an unreadable disk](bugs/recovery-plan-omitted-unreadable-blocks.md)
 - [A controller recovery swapped names and fenced a running guest](bugs/recovery-trusted-one-source.md)
+- [A controller recovery waited forever for a revoked server](bugs/recovery-waited-for-revoked-server.md)
+- [A refused CSI clone left a snapshot or a volume](bugs/refused-csi-clone-left-state.md)
 - [A refused import purged a retained rollback](bugs/refused-import-purged-rollback.md)
+- [A refused client with a lock token left an attachment recorded](bugs/refused-lock-left-attachment.md)
 - [A refused export fenced the running guest](bugs/refused-pinned-export-fences-guest.md)
+- [A reader that was refused a replaced volume first took it from its guest](bugs/refused-reader-took-volume.md)
+- [A refused transfer of the leadership was repeated only after a minute](bugs/refused-transfer-waited-a-minute.md)
+- [A rejoin discarded the copy of a move](bugs/rejoin-discarded-copy-of-move.md)
 - [The controllers could not read the Raft log of the release](bugs/released-raft-log-unreadable.md)
+- [A reload adopted a credentials file that the gateway had rejected](bugs/reload-adopted-revoked-credentials.md)
 - [A reload counted a returned connection as lost](bugs/reload-counted-returned-connection-as-lost.md)
 - [Each reload beside stopped readers added memory](bugs/reload-exceeds-gateway-memory.md)
 - [A reload asked for `reload_closes_tls` although it was set](bugs/reload-ignores-reload-closes-tls.md)
+- [A reload took a closed reader for a lost one](bugs/reload-marked-closed-reader-as-lost.md)
 - [A reload ran the old target of a symbolic link](bugs/reload-ran-old-link-target.md)
 - [A reload that removed the TLS listener closed its connections](bugs/reload-without-listener-closed-tls.md)
+- [A command that removes access succeeded while a former holder could still write](bugs/removal-of-access-skipped-former-holder.md)
 - [`server remove` waited forever for a deleted volume](bugs/removal-waits-for-deleted-volume.md)
 - [A renamed volume lost its name to one stale replica](bugs/renamed-volume-lost-name-in-recovery.md)
 - [A block repair copied a disputed block from the excluded replica](bugs/repair-copied-disputed-block.md)
@@ -272,88 +366,130 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A repeated removal of several grants waited only for the first](bugs/repeated-grant-removal-skips-patterns.md)
 - [After a controller recovery, a returning disk made its server refuse the controllers](bugs/repeated-inventory-sealed-later-volumes.md)
 - [A replaced controller was trusted before it had caught up](bugs/replaced-controller-trusted-early.md)
+- [`credentials issue --replace` could lose against older credentials](bugs/replacement-ordered-by-clock.md)
 - [Replicas of a lost server were never replaced](bugs/replacements-that-never-start.md)
 - [`replica export` ignored an unfinished import](bugs/replica-export-ignored-unfinished-import.md)
 - [Servers obeyed controllers that had lost changes](bugs/replicas-deleted-by-omission.md)
 - [A `volume attach` that raced a `grant remove` left a reservation](bugs/reservation-outlives-grant-removal.md)
 - [A reserved clone never got a primary](bugs/reserved-clone-without-primary.md)
 - [A catch-up dropped a saved write that preceded the primary's history](bugs/reset-dropped-write-before-history.md)
+- [`volume resolve` changed a snapshot under its `content_id`](bugs/resolution-changed-base-snapshot.md)
 - [A restart lost the epochs that showed a former member's write to be committed](bugs/restart-lost-epoch-history.md)
 - [A server's restart purged deleted volumes](bugs/restart-purged-retained-items.md)
+- [A connection reset left a restore unprotected, or its backup protected forever](bugs/restore-protection-lost-with-a-connection.md)
+- [A finished restore protected its backup forever](bugs/restore-protection-outlasted-its-restore.md)
 - [Restored controllers were accepted after all servers had restarted](bugs/restored-controllers-accepted.md)
 - [Restored controllers that lacked a volume reported `Safe`](bugs/restored-controllers-reported-safety.md)
 - [Restored controllers reused the IDs of volumes and snapshots](bugs/restored-controllers-reused-ids.md)
 - [Restored controllers revived a removed grant](bugs/restored-controllers-revived-grant.md)
+- [`recovery resume --confirm` executed a plan that nobody had read](bugs/resume-executed-unread-plan.md)
+- [A server with a retained replica logged no clean stop](bugs/retained-replica-prevented-stop-record.md)
 - [Protection and retention did not keep what they promised](bugs/retention-and-protection-gaps.md)
+- [A retried attach with `keeps_token` returned another guest's token](bugs/retried-attach-returned-later-token.md)
+- [A retried grant removal failed, and kept the other grants](bugs/retried-grant-removal-failed.md)
+- [A retried group creation made a group of one later volume](bugs/retried-group-covered-a-later-volume.md)
 - [A recovery command reported a refusal after it had taken effect](bugs/retried-recovery-reports-refusal.md)
+- [A retried revocation covered the replacement credentials](bugs/retried-revocation-covered-later-credentials.md)
 - [A retried update changed a later volume of the same name](bugs/retried-update-reaches-later-volume.md)
 - [A retry recreated a deleted volume, or returned a later snapshot](bugs/retry-reaches-later-object.md)
 - [A retried request undid a later change](bugs/retry-undoes-later-change.md)
 - [After a controller recovery, a replaced replica returned as `diverged`](bugs/returning-disk-listed-as-diverged.md)
+- [A returning replica was declared in sync with a damaged block](bugs/returning-replica-kept-old-damage.md)
 - [A returning replica that held lost writes was overwritten](bugs/returning-replica-with-lost-writes-was-overwritten.md)
+- [A node acknowledged a revocation that a crash would lose](bugs/revocation-acknowledged-before-flush.md)
 - [A node acknowledged a revocation that it had not received](bugs/revocation-acknowledged-but-not-received.md)
 - [A revocation covered too many or too few serials](bugs/revocation-covers-wrong-serials.md)
 - [A revocation succeeded although a node had not received it](bugs/revocation-not-acknowledged.md)
 - [Revoking only the older credentials of a gateway fenced it](bugs/revocation-of-older-credentials-fences-gateway.md)
+- [The revocation of an NBD client skipped a gateway with replacement credentials](bugs/revocation-skipped-reader-with-replacement.md)
 - [The command line did not store the revocations of a new cluster](bugs/revocation-version-repeats-in-new-cluster.md)
 - [A revoked gateway made every revocation of an NBD client fail](bugs/revocation-waits-for-revoked-gateway.md)
 - [A restarted server or gateway accepted revoked credentials](bugs/revocations-lost-at-restart.md)
+- [Unforced revocations took the last replicas of a volume, or the quorum](bugs/revocations-took-replicas-or-quorum.md)
 - [Controllers accepted revoked credentials](bugs/revoked-credentials-accepted.md)
 - [A revocation succeeded while the gateway still read snapshots](bugs/revoked-gateway-reads-snapshots.md)
+- [A rollback ran while the client of a handoff's token was reconnecting](bugs/rollback-under-token-of-handoff.md)
 - [A restarted gateway gave away the volume of a running writer](bugs/running-writer-released.md)
 - [The scrub started at a random position after each restart](bugs/scrub-position-was-random.md)
 - [The scrub started at the first block after each restart](bugs/scrub-restarted-at-first-block.md)
 - [A second client of 0.1.0 overwrote the first one's write](bugs/second-client-of-first-release.md)
+- [A second TLS client is refused beside a throttled writer (open)](bugs/second-tls-client-refused-beside-throttled-writer.md)
 - [A second process wrote on the source of a finished migration](bugs/second-writer-on-migration-source.md)
+- [`server restart` reported a false success, and changed a mode](bugs/server-restart-reported-false-success.md)
 - [A session's first difference hid all further ones](bugs/session-found-only-first-difference.md)
-- [A damaged block hid a divergent one](bugs/damage-hid-divergence.md)
 - [Many shards exceeded the memory limit](bugs/shards-exceed-memory-limit.md)
 - [Full servers kept replicas that share their data with a clone](bugs/shared-data-stayed-on-full-servers.md)
+- [A shutdown stopped the gateway before it unmounted its devices](bugs/shutdown-lost-cached-data.md)
+- [A change of the leader locked volumes, which then did not fail over](bugs/silent-peer-locked-volumes.md)
 - [The simulator accepted three kinds of failure](bugs/simulator-excuses.md)
-- [The checker expected no snapshots after a forced recovery](bugs/checker-expected-no-snapshots.md)
+- [Four false alarms of the simulator](bugs/simulator-false-alarms-of-faulty-disks.md)
 - [The simulator did not recognize a disk that had lost its ID](bugs/simulator-missed-a-lost-disk-id.md)
 - [A slow backup without a spare server throttles its guest (open)](bugs/slow-backup-without-spare-throttles-guest.md)
+- [A disk stall at SIGTERM lost the stop record](bugs/slow-disk-lost-stop-record.md)
 - [A slow name lookup made every dial fail](bugs/slow-name-lookup.md)
+- [A small ext4 volume lost synced files](bugs/small-ext4-volume-had-no-journal.md)
 - [One unapplied snapshot operation blocked all snapshot reads of a lone replica](bugs/snapshot-operation-blocked-lone-replica.md)
 - [The only running replica served no snapshot after its restart](bugs/snapshot-read-on-restarted-replica.md)
 - [One damaged WAL batch cost a sole member its recent writes](bugs/sole-member-depended-on-its-wal.md)
 - [A restart just after the last clone's deletion leaked its shared blocks](bugs/space-leak-after-clone-deletion.md)
+- [A stale block was read, and could replace the right copies, during the checksum conversion](bugs/stale-block-read-during-conversion.md)
+- [A gateway that had missed `multi-writer on` fenced the source of a migration](bugs/stale-gateway-superseded-second-writer.md)
 - [A stale table page made saved blocks read as zeros](bugs/stale-metadata-frames.md)
 - [A gateway kept an old size and old limits](bugs/stale-size-at-gateway.md)
 - [A stalled computation caused no failover](bugs/stalled-computation-caused-no-failover.md)
+- [A TLS client that had stopped reading stayed connected for minutes after its machine failed](bugs/stalled-tls-client-outlived-its-machine.md)
+- [A standby's position proved an election that lost a saved write](bugs/standby-position-proved-election.md)
 - [A migrated guest lost its right to write in a gateway restart](bugs/standby-writer-not-recorded.md)
 - [A server panicked if its disk stalled during its start](bugs/start-panicked-on-disk-stall.md)
+- [`tervol status` and the web page made false or incomplete statements](bugs/status-made-false-statements.md)
 - [Stopped read-only clients blocked a guest](bugs/stopped-readers-block-guest.md)
 - [Stopped readers of one snapshot blocked the export of another](bugs/stopped-readers-block-other-snapshots.md)
 - [Stopped readers blocked every other reader of their export](bugs/stopped-readers-block-same-export.md)
 - [Stopped readers filled the gateway's memory](bugs/stopped-readers-fill-gateway-memory.md)
 - [A gateway's stored revocations stalled its guests in a new cluster](bugs/stored-revocations-stall-new-cluster.md)
+- [The survivor of a forced recovery served a snapshot that the plan had declared damaged](bugs/survivor-served-damaged-snapshot.md)
+- [A tenant's client trusted a revoked controller](bugs/tenant-trusted-revoked-controller.md)
+- [The test guest sometimes hung at boot](bugs/test-guest-hung-at-boot.md)
 - [Throttled guests prevented a reload](bugs/throttled-guests-prevented-reload.md)
+- [After a revocation that timed out, new credentials were revoked too](bugs/timed-out-revocation-lost-generation.md)
 - [A gateway did not expect or recognize a returning TLS client](bugs/tls-client-not-recognized.md)
 - [A guest over TLS could not follow the documented resize](bugs/tls-guest-cannot-follow-resize.md)
+- [A TLS guest gets EIO if its gateway restarts during a migration (open)](bugs/tls-guest-refused-on-migration-source.md)
 - [A reboot or an abandoned handshake lost a reader's IDs](bugs/tls-reader-forgotten-after-reboot.md)
 - [An unaligned write within the atomic size was torn](bugs/torn-unaligned-write.md)
 - [A backup or restore exited with 0 and was wrong](bugs/transfer-succeeds-with-wrong-content.md)
 - [Queued trims exceeded the gateway's memory limit](bugs/trims-exceed-gateway-memory.md)
 - [Trims filled the WAL of an exhausted disk, and all reads hung after a restart](bugs/trims-filled-the-wal.md)
+- [Discarding one volume stalled the writes of the others](bugs/trims-stalled-other-volumes.md)
 - [Trims on a full disk had no bound on memory](bugs/trims-without-backpressure.md)
 - [Two replicas stayed on one host, reported as safe](bugs/two-replicas-on-one-host.md)
+- [Reads of unavailable snapshots blocked the writer of a healthy volume](bugs/unavailable-snapshots-blocked-writer.md)
 - [Repairs flooded the intact replicas](bugs/unbounded-repairs.md)
 - [Suspected bugs without a test](bugs/unconfirmed.md)
 - [A new command line repeated its requests to old controllers](bugs/undecodable-response-is-retried.md)
+- [`undo-rollback` undid an earlier rollback](bugs/undo-overtook-a-pending-rollback.md)
+- [A lock client outside the gateway's PID namespace counted as no writer](bugs/unidentified-lock-client-was-no-writer.md)
+- [`volume unmap` removed a device that was in use](bugs/unmap-removed-open-device.md)
 - [One manifest copy that could not be opened stopped the start](bugs/unopenable-manifest-copy.md)
 - [One replica file that cannot be opened stops the server's start (kept)](bugs/unopenable-replica-file.md)
 - [A gateway assumed a writer's exit or identity across PID namespaces](bugs/unproved-writer-identity.md)
 - [Space that nothing reads stays allocated (open)](bugs/unread-space-stays-allocated.md)
+- [An unreadable object stopped `verify`, `prune` and every later backup](bugs/unreadable-backup-object-stopped-commands.md)
 - [Two space leaks and the limit on rollbacks stay](bugs/unreclaimed-space-and-rollback-limit.md)
 - [`cluster down` left a node running](bugs/unrecorded-local-node.md)
 - [An unsaved write blocked the repair of a sole member's table page](bugs/unsaved-write-blocked-repair-of-sole-member.md)
+- [An unwritable stderr aborted backups and restores](bugs/unwritable-stderr-aborted-commands.md)
+- [One absent server at the upgrade from ca7fcc2 makes its volumes wait](bugs/upgrade-waits-for-absent-server.md)
 - [An upgraded follower reconstructed other volumes than its leader](bugs/upgraded-follower-lost-timeline-ends.md)
+- [A guest from 5c46859 overwrote its successor after the upgrade](bugs/upgraded-guest-overwrote-successor.md)
 - [`volume verify` succeeded during an undecided dispute](bugs/verification-passed-during-dispute.md)
 - [vhost-user-blk repeated and reordered writes](bugs/vhost-user-reordered-writes.md)
 - [A partitioned gateway read the snapshots of a deleted volume](bugs/volume-deletion-acknowledged-before-enforcement.md)
+- [A retry could not confirm a volume's deletion](bugs/volume-deletion-cannot-be-confirmed-by-retry.md)
 - [Replay joined the WAL batches of two boots](bugs/wal-of-two-boots-was-joined.md)
+- [The write of a closed connection landed after later requests](bugs/write-of-closed-connection-landed-late.md)
 - [A dead connection's write overwrote its successor's](bugs/write-of-dead-connection.md)
+- [A token's guest could not reconnect while the controllers were silent](bugs/writer-locked-out-beside-silent-controllers.md)
 - [A gateway's crash lost a writer that the controllers had not recorded](bugs/writer-lost-in-gateway-crash.md)
 - [A gateway that restarted in its own PID namespace released running writers](bugs/writer-released-after-pid-namespace-change.md)
 - [One returning connection ended the claim of a process with two](bugs/writer-released-with-second-connection-lost.md)

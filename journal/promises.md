@@ -8,7 +8,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | **Weaker** | The manual promises less. The earlier promise follows the mark |
 | **Unstated** | The manual no longer states what follows the mark. The code may still do it |
 | *New* | Added since |
-| † | A [known issue](../docs/known-issues.md) with an expected-failure test breaks it |
+| † | A [known issue](../README.md#known-issues) with an expected-failure test breaks it |
 
 ## The brief
 
@@ -16,7 +16,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 |---|---|---|
 | P1 | Two members store a write durably before it counts as saved; one server's crash, pause or partition loses none | guarantees |
 | P2 | No read yields a value older than the block's last saved write | guarantees |
-| P3 | A learner answers no read and adds no durability; at its promotion it equals the primary at the target position: each block has the same stamp and checksum, and all that was copied is read back. **Weaker:** a member that returned on its current disk, without known damage, also read the blocks that it had not missed ([why not](catch-up.md)); and one that has missed less than 1 MiB now rejoins from the log, without a proof | guarantees |
+| P3 | A learner answers no read and adds no durability; at its promotion it equals the primary at the target position: each block has the same stamp and checksum, and all that was copied is read back. A returning replica reads all its blocks too, unless its process has kept running and it rejoins from the log, or `catch_up_skips_old_blocks` is set | guarantees |
 | P4 | An outdated epoch or session can neither write nor acknowledge | guarantees |
 | P5 | Pressure may delay or fail a write, but loses no acknowledged one | guarantees |
 | B1 | A dead server's replicas are recreated exactly on other servers while guests write | The brief |
@@ -363,6 +363,27 @@ All are new.
 | H10 | *New.* The web page turns gray after 4 s without data, and `status` warns 30 days before credentials expire | monitoring |
 | H11 | *New.* `status` names the server that an election waits for | failures |
 
+## Corrections in 0.3.1
+
+These replace the rows above where they differ.
+
+| Subject | Promise | Page |
+|---|---|---|
+| Rejoin (D32, R12) | Only a backup whose process has kept running rejoins from the log, from cluster version 7. R12 applies only with `catch_up_skips_old_blocks` | guarantees |
+| Resumption (D34, X53) | `--confirm` executes only the plan whose ID it names, and succeeds once the listed volumes serve I/O | failures |
+| Witnesses (D16) | If fewer than three remain, none may be absent | controller-recovery |
+| Restart (O14) | `server restart` also waits for the replacement of lost replicas, and keeps an earlier maintenance | operations |
+| Conversion | An old block is served only if another member has the same data. **Weaker:** its snapshot reads then need a second member | snapshots |
+| Snapshot identity | A snapshot's content changes only by the end of a hold, and then gets a new `content_id` | snapshots |
+| Writers | A required token and a handoff's destination count as guests, connected or not. Lifting a fence readmits an old guest only if no writer or rollback has followed | guests |
+| Closed connections | An unanswered write takes effect before other connections' later requests, or never | guests |
+| TLS clients | **Weaker:** a superseded client without structured replies may wait instead of getting EIO | guests |
+| Controller recovery | It loses no revocation that a reporting server has. **Weaker:** without a current directory, a guest keeps its volume only if the primary has kept running | controller-recovery |
+| Backups | A confirmed backup has all its objects. An unreadable object deletes nothing, and one damaged catalog object has no effect. Retention is per volume ID | backups |
+| Groups | **Weaker:** a repeated attempt holds writes for up to 4 s | snapshot-groups |
+| Access | A removal of access also waits for that of earlier commands. A revoked gateway's link closes up to 3 s later, and nothing is accepted from it | security |
+| Devices | `unmap` refuses every open device. A shutdown writes the cached data before the gateway stops | block-devices |
+
 ## Stated exceptions
 
 | ID | Exception | Affects | Page |
@@ -420,7 +441,6 @@ All are new.
 | X56 | *New.* A server that starts while no controller leads writes nothing and serves nothing until one does | D14 | upgrade |
 | X57 | *New.* If the evicted data of a stopped client cannot be read again, its connection is closed | N4, L18 | flow-control |
 | X58 | *New.* A tenant sees the names of servers and of its gateways. Its role covers only the API, so gateways must confine access to the data | T1 | tenants |
-| X59 | *New.* Another NBD client on a Kubernetes node can reuse the number of a fenced pod's raw device, and that pod can then write to the new device | CS1, BD4 | kubernetes |
 | X60 | *New.* A publish that has timed out can commit after its unpublish. The volume then stays reserved for the old node until `volume detach` | CS2 | kubernetes |
 | X61 | *New.* The CSI sidecars, their permissions and the `Containerfile` are untested | CS1 to CS6 | kubernetes |
 | X62 | *New.* A device of `nbd-client` does not survive a gateway's restart. A mapped device whose token has ended then waits until `unmap --force` | BD1 | guests, block-devices |

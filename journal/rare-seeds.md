@@ -95,16 +95,10 @@ accepts an acknowledgment of a record that never arrived. The first guess, that 
 
 ## Left open
 
-227,500 seeds from 100000000 on ran with the cores of 7eea42ae, and 17 had a violation. These still fail:
-
-| Seed | Report | State |
-|---|---|---|
-| 100161671 | not durable: volume_id=52 Position { epoch: Epoch(5), lsn: Lsn(40) } was acknowledged while flushed only on [ReplicaId(55)] | Not analysed |
-| 100166390 | replica differs at its promotion: replica_id=8: block=75865088 is unreadable, but no fault has hit dependencies=[Bytes(Data { replica_id: ReplicaId(8), segment: 0 }, 5242880..5246976), Bytes(Data { replica_id: ReplicaId(8), segment: 0 }, 14680064..14684160), Bytes(Data { replica_id: ReplicaId(8), segment: 0 }, 7340032..7344128)] since its proof | Not analysed |
-| 100176607 | replica differs at its promotion: replica_id=62: block=36608 is unreadable, but no fault has hit dependencies=[Bytes(Table { replica_id: ReplicaId(62) }, 0..4096)] since its proof | Not analysed |
-| 100217813 | replica differs at its promotion: replica_id=321: block=501504 is unreadable, but no fault has hit dependencies=[Bytes(Table { replica_id: ReplicaId(321) }, 0..4096)] since its proof | Not analysed |
-| 100022680 | A snapshot query returns an error | The only member's index log is damaged, which needs a forced recovery |
-| 100067613 | The volumes do not heal | After a disk replacement and repeated losses of the controllers' quorum, no server can register. The cause is unknown |
+227,500 seeds from 100000000 on ran with the cores of 7eea42ae, and 17 had a violation. A model tester has analysed the six that the table above lacks.
+Seeds 100161671, 100166390 and 100067613 were errors of the checker, and passed after its correction. Seeds 100176607 and 100217813 showed that the proof did not read back
+late table pages, and 100022680 that a sole member's index frame was never repaired. Both bugs are fixed, but those three seeds were not replayed, because
+the fixes change every trace. No large run of new seeds has followed the corrections of 0.3.1.
 
 1,300,000 seeds at 9146f83 had four violations, and 1,000,000 at 23510e7 had three. All seven have a fix and a test now.
 After those, 166,800 seeds had none, 100,800 of them at 07cabc6. A million without one has not been run.

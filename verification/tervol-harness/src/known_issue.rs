@@ -1,4 +1,4 @@
-//! Expected failures: the tests of the bugs in `docs/known-issues.md`.
+//! Expected failures: the tests of the known issues in `README.md`.
 
 use std::panic::{self, AssertUnwindSafe};
 

@@ -207,9 +207,10 @@ fn map_volume_with_token_only_if_this_machine_had_it() -> Result<()> {
 #[test]
 fn force_unmap_while_socket_is_full() -> Result<()> {
     let Machine { mut guest, _relays, cluster } = start_cluster()?;
-    guest.run_command("tervol volume create db --size 16MiB; tervol volume map db; pkill -STOP socat")?;
-    guest.run_command("dd if=/dev/zero of=/dev/nbd0 bs=1M count=8 conv=fsync 2>/dev/null &")?;
-    guest.run_command("sleep 5; tervol volume unmap db --force >/tmp/unmap.log 2>&1 & sleep 10")?;
+    guest.run_command("tervol volume create db --size 64MiB; head -c 1 $(tervol volume map db) >/dev/null")?;
+    cluster.pause_node("gateway-1")?;
+    guest.run_command("dd if=/dev/zero of=/dev/nbd0 bs=32M count=1 oflag=direct 2>/dev/null &")?;
+    guest.run_command("sleep 10; tervol volume unmap db --force >/tmp/unmap.log 2>&1 & sleep 10")?;
     expect_intermittent_failure("the command waits", || {
         ensure!(guest.run_command("cat /tmp/unmap.log")?.contains("Unmapped"), "the command waits");
         Ok(())

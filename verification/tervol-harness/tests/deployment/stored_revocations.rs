@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use tervol_harness::known_issue::expect_known_failure;
+use anyhow::{Context, Result, ensure};
+use tervol_harness::known_issue::{expect_intermittent_failure, expect_known_failure};
 use tervol_harness::process::run_command;
 use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
 use tervol_protocol::Revocation;
@@ -264,6 +264,27 @@ fn issue_next_generation_after_revocation_that_timed_out() -> Result<()> {
     let revocations: serde_json::Value = run_line(&cluster, "credentials list-revoked --json")?.parse()?;
     let serial = load_credentials(&cluster, "next")?.get_certificate().serial;
     assert!(revocations[0]["min_serial"].as_u64().is_some_and(|min_serial| min_serial <= serial), "{revocations}");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn fail_guest_of_gateway_that_was_revoked_while_cut_off() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut client = cluster.create_volume("db", MIB)?.connect()?;
+    client.write_at(0, &[1; 4096])?;
+    cluster.isolate_node("gateway-1")?;
+    run_line(&cluster, "credentials revoke gateway-1 --role gateway --force")?;
+    // The leader then gives up the delivery of the fence.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    cluster.heal_partitions()?;
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(client.write_at(0, &[2; 4096])));
+    expect_intermittent_failure("the write has no reply", || {
+        let result = receiver.recv_timeout(std::time::Duration::from_secs(10)).context("the write has no reply")?;
+        ensure!(result.is_err(), "the revoked gateway has written");
+        Ok(())
+    })?;
     cluster.close();
     Ok(())
 }
