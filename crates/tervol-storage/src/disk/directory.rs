@@ -238,6 +238,9 @@ impl Directory {
                     result => Ok(DiskOutput::Offset(Some(result?))),
                 };
             }
+            DiskOperation::FindEnd { file } => {
+                return Ok(DiskOutput::Offset(Some(self.get_file(file)?.metadata()?.len())));
+            }
             DiskOperation::Remove { file } => {
                 let _handle = self.lock_files().remove(&file);
                 self.root.remove_file(self.shard, file)?;

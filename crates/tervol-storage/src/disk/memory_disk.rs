@@ -216,6 +216,10 @@ impl MemoryDisk {
                 let page = self.get_file(file)?.pages.range(offset / PAGE_BYTES..).next();
                 return Ok(DiskOutput::Offset(page.map(|(page, _)| page * PAGE_BYTES)));
             }
+            DiskOperation::FindEnd { file } => {
+                let last_page = self.get_file(file)?.pages.keys().next_back();
+                return Ok(DiskOutput::Offset(last_page.map(|page| (page + 1) * PAGE_BYTES)));
+            }
             DiskOperation::Remove { file } => {
                 let old_file = self.files.remove(&file).ok_or(io::ErrorKind::NotFound)?;
                 self.unsynced_names.entry(file).or_insert(Some(old_file));

@@ -83,6 +83,10 @@ pub enum DiskOperation {
         file: FileName,
         offset: u64,
     },
+    /// Finds the offset of the end of `file`.
+    FindEnd {
+        file: FileName,
+    },
     Remove {
         file: FileName,
     },
@@ -107,6 +111,7 @@ impl DiskOperation {
             | Self::Flush { file }
             | Self::PunchHole { file, .. }
             | Self::FindData { file, .. }
+            | Self::FindEnd { file }
             | Self::Remove { file } => Some(*file),
             Self::List | Self::SyncDirectory | Self::GetSpace { .. } | Self::Compute(_) => None,
         }
@@ -119,7 +124,7 @@ impl DiskOperation {
             Self::Write { .. } => "write",
             Self::Flush { .. } => "flush",
             Self::PunchHole { .. } => "hole punching",
-            Self::FindData { .. } => "seek",
+            Self::FindData { .. } | Self::FindEnd { .. } => "seek",
             Self::Remove { .. } => "removal",
             Self::List => "directory listing",
             Self::SyncDirectory => "directory sync",

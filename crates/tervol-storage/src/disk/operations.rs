@@ -104,10 +104,10 @@ impl DiskQueue {
     }
 
     /// Allocates `length` bytes by writing them, so that later writes change no file system metadata.
-    pub(crate) async fn fill_file(&self, file: FileName, length: u64) -> Result<(), StoreError> {
-        let zeros = super::allocate_zeroed_buffer(CHUNK_SIZE.min(length as usize)).freeze();
-        for offset in (0..length).step_by(CHUNK_SIZE) {
-            let data = zeros.slice(..CHUNK_SIZE.min((length - offset) as usize));
+    pub(crate) async fn fill_file(&self, file: FileName, bytes: std::ops::Range<u64>) -> Result<(), StoreError> {
+        let zeros = super::allocate_zeroed_buffer(CHUNK_SIZE.min(bytes.end as usize)).freeze();
+        for offset in bytes.clone().step_by(CHUNK_SIZE) {
+            let data = zeros.slice(..CHUNK_SIZE.min((bytes.end - offset) as usize));
             self.execute(DiskOperation::Write { file, offset, data, is_durable: false }).await?;
         }
         self.execute(DiskOperation::Flush { file }).await.map(drop)
@@ -116,6 +116,13 @@ impl DiskQueue {
     pub(crate) async fn find_data(&self, file: FileName, offset: u64) -> Result<Option<u64>, StoreError> {
         match self.execute(DiskOperation::FindData { file, offset }).await? {
             DiskOutput::Offset(offset) => Ok(offset),
+            _ => unreachable!("a seek returns an offset"),
+        }
+    }
+
+    pub(crate) async fn get_file_length(&self, file: FileName) -> Result<u64, StoreError> {
+        match self.execute(DiskOperation::FindEnd { file }).await? {
+            DiskOutput::Offset(offset) => Ok(offset.unwrap_or(0)),
             _ => unreachable!("a seek returns an offset"),
         }
     }

@@ -46,7 +46,7 @@ pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: D
     let manifest_bytes = (frame.len() + SLACK_SIZE) as u64;
     for (file, length) in [(FileName::Wal, wal_bytes), (COPIES[0], manifest_bytes), (COPIES[1], manifest_bytes)] {
         disk.create_file(file).await?;
-        disk.fill_file(file, length).await?;
+        disk.fill_file(file, 0..length).await?;
     }
     disk.write_durably(COPIES[0], 0, frame).await
 }
@@ -94,13 +94,16 @@ impl LoadedStore {
         Ok(Self { engine, task_receiver, damage, copies })
     }
 
-    /// Makes the recovered state and the new boot generation durable. Allocates no space.
+    /// Makes the recovered state and the new boot generation durable. Needs no free space.
     pub async fn start_boot(&self, boot_id: BootId) -> Result<(), StoreError> {
         let StoreContext { io, open_files, puncher, replicas, space, .. } = &self.engine.context;
         let disk = io.get_disk();
         // After a process crash, what was just read may be only in a volatile cache.
         disk.execute(DiskOperation::Flush { file: FileName::Wal }).await?;
         self.engine.manifest.commit_boot(boot_id, self.copies).await?;
+        if !self.damage.is_empty() {
+            self.restore_wal_length().await?;
+        }
 
         for file in open_files.list_files() {
             if matches!(file, FileName::Manifest { .. }) && !self.copies.contains(&file) {
@@ -127,5 +130,21 @@ impl LoadedStore {
         }
         replicas.list_all().iter().for_each(|replica| space.mark_changed(replica.id));
         self.engine.space_meter.measure_space().await
+    }
+
+    /// Fills a truncated WAL, once the manifest has recorded the damage. On a full disk, the next start reports it again.
+    async fn restore_wal_length(&self) -> Result<(), StoreError> {
+        let StoreContext { io, wal, .. } = &self.engine.context;
+        let (length, capacity_bytes) =
+            (io.get_disk().get_file_length(FileName::Wal).await?, wal.get_status().capacity_bytes);
+        if length >= capacity_bytes {
+            return Ok(());
+        }
+        // The last page is written even if a part of it is left.
+        let start = length.next_multiple_of(PAGE_BYTES).min(capacity_bytes - PAGE_BYTES);
+        match io.get_disk().fill_file(FileName::Wal, start..capacity_bytes).await {
+            Err(error) if error.is_out_of_space() => Ok(()),
+            result => result,
+        }
     }
 }

@@ -169,7 +169,8 @@ impl Replay<'_> {
         if let Some(format_version) = reader.unsupported_version {
             return Err(StoreError::UnsupportedVersion { file: FileName::Wal, format_version });
         }
-        is_damaged |= reader.has_read_error;
+        // The missing end of a file reads as zeros, and takes the witnesses of its batches with it.
+        is_damaged |= reader.has_read_error || self.disk.get_file_length(FileName::Wal).await? < manifest.wal_bytes;
         let boot_generation = self.wal.get_status().boot_generation;
         if is_damaged {
             self.damage.push(Damage::Wal { position });

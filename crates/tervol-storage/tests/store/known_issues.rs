@@ -1,8 +1,7 @@
-//! Expected failures.
+//! Expected failures: space that nothing reads, and that stays allocated.
 
 use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::*;
-use tervol_storage::{DiskOperation, DiskRequest, FileName};
 
 use crate::crash_property::verify_content;
 use crate::driver::Driver;
@@ -45,20 +44,4 @@ fn free_the_slots_of_a_damaged_table_page_after_its_repair() {
     let content = Content::from_records(&records);
     driver.resolve_future(driver.store.merge_versions(REPLICA, content.read_versions(0..256, ALL_STAMPS))).unwrap();
     expect_unread_pages(driver, &content, 2);
-}
-
-/// Reads beyond the end of a file return zeros, like these holes.
-#[test]
-fn mark_replicas_suspect_if_the_wal_file_is_truncated() {
-    let records: Vec<_> = (1..=8).map(|lsn| create_write(lsn, lsn..lsn + 1)).collect();
-    let mut disk = start_with_records(&records).kill_process();
-    let operation = DiskOperation::PunchHole { file: FileName::Wal, offset: 16 << 10, length: 1 << 30 };
-    disk.execute(DiskRequest { id: 0, operation }).result.unwrap();
-    let replica = Driver::open(disk, 2).unwrap().recovery.replicas.remove(0);
-    assert!(replica.unapplied.last().map_or(replica.applied, |record| record.position).lsn < Lsn(8));
-    let check_replica = || {
-        assert!(replica.header.is_suspect, "the missing records count as a torn write");
-        Ok(())
-    };
-    expect_known_failure("the missing records count as a torn write", check_replica).unwrap();
 }

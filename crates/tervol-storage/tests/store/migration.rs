@@ -82,6 +82,7 @@ fn run_conversion(
             DiskOperation::Open { should_create: false, .. }
             | DiskOperation::Read { .. }
             | DiskOperation::FindData { .. }
+            | DiskOperation::FindEnd { .. }
             | DiskOperation::List
             | DiskOperation::GetSpace { .. }
             | DiskOperation::Compute(_) => {}

@@ -95,6 +95,19 @@ fn mark_replicas_suspect_until_cleared_when_the_last_acknowledged_batch_is_damag
 }
 
 #[test]
+fn mark_replicas_suspect_until_cleared_when_the_wal_file_is_truncated() {
+    let mut disk = start_with_records(&create_block_writes(8)).kill_process();
+    let operation = DiskOperation::PunchHole { file: FileName::Wal, offset: 16 << 10, length: 1 << 30 };
+    disk.execute(DiskRequest { id: 0, operation }).result.unwrap();
+
+    let mut driver = restart_driver(Driver::open(disk, 2).unwrap());
+    assert!(driver.recovery.replicas[0].header.is_suspect);
+    let ticket = driver.store.write_header(REPLICA, create_header(5));
+    driver.wait_for_ticket(ticket);
+    assert_eq!(restart_driver(driver).recovery.replicas[0].header, create_header(5));
+}
+
+#[test]
 fn quarantine_a_replica_with_a_damaged_index_log() {
     let mut driver = start_with_records(&create_block_writes(2));
     write_checkpoint(&mut driver);
