@@ -188,7 +188,9 @@ fn answer_open_that_precedes_config(seed: u64) -> Outcome {
             && matches!(&envelope.message, Message::ControlCommand(command)
                 if matches!(&**command, ControlCommand::Volume(config) if config.primary.is_some()))
     });
-    let open_rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::GuestOpen);
+    let open_rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.destination == Address::Server(b) && envelope.get_kind() == MessageKind::GuestOpen
+    });
     simulation.move_primary(b)?;
     simulation.wait_for_held_message(open_rule)?;
     let open = simulation.take_held_messages(open_rule).remove(0);
