@@ -106,7 +106,7 @@ impl Follower {
         if self.learner.is_some() {
             let region = first_block / BLOCKS_PER_REGION;
             self.first_damaged_region = Some(self.first_damaged_region.map_or(region, |first| first.min(region)));
-            self.has_unrepaired_damage |= !has_repair;
+            self.has_unrepaired_damage |= !has_repair && !mutation::is_enabled(Mutation::SkipLearnerRepair);
         }
     }
 
