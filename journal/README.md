@@ -106,6 +106,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Removing the transfer threads and the own TLS record layer](transport-simplification.md)
 - [Transport](transport.md)
 - [Runs of the simulator and the other checks](verification-runs.md)
+- [What the corrections after 0.3.0 cost](correction-costs.md)
 - [vhost-user-blk](vhost-user.md)
 - [Write path](write-path.md)
 
@@ -462,6 +463,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Trims filled the WAL of an exhausted disk, and all reads hung after a restart](bugs/trims-filled-the-wal.md)
 - [Discarding one volume stalled the writes of the others](bugs/trims-stalled-other-volumes.md)
 - [Trims on a full disk had no bound on memory](bugs/trims-without-backpressure.md)
+- [A truncated WAL file counted as a torn write](bugs/truncated-wal-counted-as-torn-write.md)
 - [Two replicas stayed on one host, reported as safe](bugs/two-replicas-on-one-host.md)
 - [Reads of unavailable snapshots blocked the writer of a healthy volume](bugs/unavailable-snapshots-blocked-writer.md)
 - [Repairs flooded the intact replicas](bugs/unbounded-repairs.md)

@@ -58,3 +58,10 @@ Model testers and fixers noted these, from reading unless stated.
 - With reads of 60 ms on a learner, 18 sessions ended with `RetentionExceeded` in one run of 0.3.0.
 - After a token has ended under a live `VolumeAttachment`, Kubernetes never publishes the volume again. The driver's mapper also disconnects ended devices of `volume map`.
 - Not tried at a shutdown: btrfs, loop devices, and Kubernetes pods. The device tests reach the gateway through a relay, so the kernel never holds the gateway's own socket in them.
+
+A model's review found these gaps in the checks:
+
+- During a conversion, the simulator also excuses a lost write whose old content has the same CRC32C, although only a misdirected one needs that. It then ignores repair requests too, so it does not check `has_known_damage`. No seed of CI reaches such a collision; seed 364 did.
+- The simulator accepts `NotAttached` for a read of any released client, which includes a fenced one.
+- No test covers a learner's `has_unrepaired_damage` on its own.
+- Three tests may race, although none has failed: `keep_maintenance_and_await_replacement_of_replica_lost_in_restart` with a late eviction, `refuse_unforced_revocation_that_takes_the_quorum` with a change of the leader, and `send_to_revoked_gateway_before_closing_but_receive_nothing` with a stall of 2 s.

@@ -39,6 +39,7 @@ fn start_with_five_servers() -> Result<LocalCluster> {
 
 /// The gateways can still write to `db`, because they reach its primary and a backup, which hear of no change.
 fn partition_majority_of_replicas(cluster: &LocalCluster) -> Result<()> {
+    cluster.wait_until_healthy("db", TIMEOUT)?;
     let volume = show_volume(cluster, "db")?;
     let replicas = volume["replicas"].as_array().into_iter().flatten();
     let backup = replicas.map(|replica| &replica["server"]).find(|server| **server != volume["primary"]);

@@ -232,18 +232,15 @@ fn fail_revocation_of_server_that_an_ungranted_holder_has_not_received() -> Resu
 #[test]
 fn store_only_revoked_controllers_in_client_of_tenant() -> Result<()> {
     let cluster = start_cluster()?;
-    let follower = if find_leader(&cluster)? == "controller-1" { "controller-2" } else { "controller-1" };
     let directory = cluster.get_scratch_directory().join("tenant");
     std::fs::create_dir(&directory)?;
     let path = directory.join("shop.pem");
     issue_credentials(&cluster, "shop", Role::Tenant)?.save(&path)?;
-    for line in [
-        "tenant set shop",
-        "credentials revoke secret --role admin --force",
-        &format!("credentials revoke {follower} --role controller"),
-    ] {
-        run_line(&cluster, line)?;
-    }
+    run_line(&cluster, "tenant set shop")?;
+    run_line(&cluster, "credentials revoke secret --role admin --force")?;
+    wait_for_controllers(&cluster)?;
+    let follower = if find_leader(&cluster)? == "controller-1" { "controller-2" } else { "controller-1" };
+    run_line(&cluster, &format!("credentials revoke {follower} --role controller"))?;
     run_with_credentials(&cluster, &path, "volume list")?;
 
     let store = RevocationStore::open(tervol_transport::Credentials::load(&path)?, directory);

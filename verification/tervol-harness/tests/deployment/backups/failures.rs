@@ -48,7 +48,9 @@ fn end_the_protection_of_a_restore_from_another_host_or_after_its_completion() -
     let count_restores = || anyhow::Ok(read_json(&cluster, "backup list")?[0]["restore_count"].take());
     let command = spawn_line(&cluster, "backup restore first copy --max-rate 1kB")?;
     wait_for_json(&cluster, "backup list", |backups| backups[0]["restore_count"] == 1)?;
+    wait_for_json(&cluster, "volume show copy", |volume| !volume["attachment"].is_null())?;
     drop(command);
+    wait_for_json(&cluster, "volume show copy", |volume| volume["attachment"].is_null())?;
     run_script(&cluster, "cp -a \"$TERVOL_BACKUP_REPOSITORY\" protected")?;
     run_script(&cluster, "unshare --uts sh -ec 'hostname other; \"$BINARY\" backup restore first copy'")?;
     assert_eq!(count_restores()?, 0);
