@@ -212,12 +212,22 @@ impl BackupJob<'_> {
             result.or_else(|error| {
                 let is_deleted =
                     |(volume, snapshot): &(&VolumeBackup, _)| matches!(self.has_snapshot(volume, snapshot), Ok(false));
-                let has_lost_snapshot = used_snapshots.iter().any(is_deleted);
+                let lost_snapshots = Vec::from_iter(used_snapshots.into_iter().filter(is_deleted));
                 let catalog = self.repository.load_catalog();
+                // A forced recovery deletes snapshots too. A new attempt would then store other content under this name.
+                let is_replaced = |(volume, snapshot): &(&VolumeBackup, SnapshotIdentity)| {
+                    let backups = catalog.iter().flat_map(|catalog| &catalog.backups).filter(|other| other.is_complete);
+                    *snapshot != volume.snapshot
+                        || backups.flat_map(|other| &other.volumes).any(|other| {
+                            (other.cluster_id, other.volume_id) == (volume.cluster_id, volume.volume_id)
+                                && other.snapshot.snapshot_id > snapshot.snapshot_id
+                        })
+                };
+                let has_replaced_snapshot = !lost_snapshots.is_empty() && lost_snapshots.iter().all(is_replaced);
                 match catalog.map(|catalog| catalog.backups.into_iter().find(|other| other.id == backup.id)) {
                     // Another command has finished it, and may then have deleted its snapshots.
                     Ok(Some(entry)) if entry.is_complete => Ok(entry),
-                    Ok(entry) if entry.is_none() || has_lost_snapshot => Err(error.context(Superseded)),
+                    Ok(entry) if entry.is_none() || has_replaced_snapshot => Err(error.context(Superseded)),
                     _ => Err(error
                         .context(format!("backup {:?} is incomplete; repeat the command to resume it", backup.name))),
                 }

@@ -130,6 +130,23 @@ fn start_again_after_another_command_has_superseded_the_backup() -> Result<()> {
     Ok(())
 }
 
+/// A forced recovery deletes a damaged snapshot, and the volume then has other content.
+#[test]
+fn take_no_new_snapshot_after_the_loss_of_the_own_one() -> Result<()> {
+    let repository = TestRepository::new(false)?;
+    let cluster = repository.start_cluster(3)?;
+    cluster.create_volume("db", 64 * MIB)?.fill()?;
+    run_line(&cluster, "backup init")?;
+    let mut command = spawn_line(&cluster, "backup create db --name slow --max-rate 1MB")?;
+    wait_for_json(&cluster, "backup list", |backups| backups[0]["name"] == "slow")?;
+    let snapshots = read_json(&cluster, "snapshot list db")?;
+    run_line(&cluster, &format!("snapshot delete db {}", snapshots[0]["name"].as_str().context("no snapshot")?))?;
+    assert!(!command.wait()?.success(), "the command has stored a later snapshot");
+    assert_eq!(read_json(&cluster, "snapshot list db")?, serde_json::json!([]));
+    cluster.close();
+    Ok(())
+}
+
 /// Without its reserve file, a directory is like a bucket.
 #[test]
 fn prune_a_store_that_takes_no_new_catalog() -> Result<()> {
