@@ -437,3 +437,12 @@ Of 155 reproductions of earlier bugs and regression scenarios, 137 passed unchan
 from the replica's first session. Both still require the recorded acknowledgment, and the first also the flush, so they were accepted.
 
 Not checked: separate machines; groups, backups, tenants, block devices and CSI under faults; rolling upgrades; and every promise about rates or latency.
+
+## After the corrections of 0.3.1
+
+A model tester's recorder ran five histories on a release build of b9528e59, with 411,735 reads and writes and 217 faults. No read was wrong, and no write was lost.
+One history ended with an unavailable volume. Its primary's disk was wiped, and the next primary's server was lost 0.5 s after its election, so the next election waited for the
+wiped replica or `recovery resume`. That matches the documented wait after a restart plus a failure, but the same sequence was not run on 0.3.0.
+
+The rolling upgrade from 7eea42ae, with its rollback, answered 37,230 requests without an error. Not independently tested: the second fixes of the shutdown, of late group retries,
+of closed TLS connections, of held snapshot reads and of a backup that loses its snapshot, and the waits for ended attachments and the exclusive tokens.
