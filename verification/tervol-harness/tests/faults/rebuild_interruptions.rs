@@ -77,6 +77,8 @@ fn check_resumption(interruption: Interruption) -> Result<()> {
                 scenario.start_node(failed_node)?;
             }
             Interruption::LinkCut => {
+                // Sessions that started during the previous cut can end after `mark`.
+                let mark = scenario.mark_events()?;
                 scenario.partition_nodes(&[&scenario.primary, &scenario.backups[0]], &[learner])?;
                 scenario.wait_for_event(mark, EventKind::SessionEnded, learner)?;
                 trace.lock().unwrap().is_interrupted = false;
