@@ -39,9 +39,17 @@ impl Disk {
 
     /// Returns the bytes read and written.
     pub fn read_byte_counts(&self) -> Result<[f64; 2]> {
+        let fields = self.read_statistics()?;
+        Ok([fields[2] * SECTOR_BYTES, fields[6] * SECTOR_BYTES])
+    }
+
+    pub fn has_request_in_flight(&self) -> Result<bool> {
+        Ok(self.read_statistics()?[8] > 0.0)
+    }
+
+    fn read_statistics(&self) -> Result<Vec<f64>> {
         let (major, minor) = self.device;
         let text = fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat"))?;
-        let fields: Vec<f64> = text.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
-        Ok([fields[2] * SECTOR_BYTES, fields[6] * SECTOR_BYTES])
+        Ok(text.split_whitespace().map(str::parse).collect::<Result<_, _>>()?)
     }
 }

@@ -12,6 +12,7 @@ mod report;
 mod run;
 mod testbed;
 mod time_limit;
+mod time_table;
 mod trace;
 
 use std::fs::File;

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::Serialize;
-use tervol_harness::bench::matrix::client::{Client, ClusterSummary};
+use tervol_harness::bench::matrix::client::{Client, ClusterSummary, RebuildSummary};
 
+use crate::disk::Disk;
 use crate::testbed::{Node, Testbed};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -21,6 +22,26 @@ pub struct Usage {
     pub read_rate: f64,
     pub written_rate: f64,
     pub busy_core_count: f64,
+}
+
+/// A server's state at one poll. All numbers are cumulative.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ServerSample {
+    pub sent_bytes: f64,
+    pub received_bytes: f64,
+    pub cpu_seconds: f64,
+    pub shard_running_seconds: f64,
+    pub shard_runnable_seconds: f64,
+    pub is_disk_busy: bool,
+}
+
+#[derive(Debug)]
+pub struct Poll {
+    pub time: Instant,
+    /// By server name.
+    pub servers: BTreeMap<String, ServerSample>,
+    /// By the name of each degraded volume: its admitted rebuild, if any.
+    pub rebuilds: BTreeMap<String, Option<RebuildSummary>>,
 }
 
 #[derive(Debug, Serialize)]
@@ -38,12 +59,28 @@ pub struct Phase {
     pub peak_retained_log_bytes: u64,
     /// How often `tervol status` named each bottleneck.
     pub bottleneck_counts: BTreeMap<String, usize>,
+    #[serde(skip)]
+    pub polls: Vec<Poll>,
 }
 
 fn read_counters(node: &Node) -> Result<[f64; 5]> {
     let [sent, received] = node.link.read_byte_counts()?;
     let [read, written] = node.disk.as_ref().map_or(Ok([0.0; 2]), |disk| disk.read_byte_counts())?;
     Ok([sent, received, read, written, node.read_cpu_seconds()?])
+}
+
+fn sample_server(server: &Node) -> Result<(String, ServerSample)> {
+    let [sent_bytes, received_bytes] = server.link.read_byte_counts()?;
+    let [shard_running_seconds, shard_runnable_seconds] = server.read_shard_seconds()?;
+    let sample = ServerSample {
+        sent_bytes,
+        received_bytes,
+        cpu_seconds: server.read_cpu_seconds()?,
+        shard_running_seconds,
+        shard_runnable_seconds,
+        is_disk_busy: server.disk.as_ref().map_or(Ok(false), Disk::has_request_in_flight)?,
+    };
+    Ok((server.name.clone(), sample))
 }
 
 /// Ends after `timeout`, or when `is_finished` holds. All phases poll alike, so polling cannot bias a ratio.
@@ -62,9 +99,16 @@ pub fn record_phase(
         || testbed.servers.iter().map(|server| Ok(server.link.read_byte_counts()?[1])).sum::<Result<f64>>();
     let mut last_sample = (start_time, count_received_bytes()?);
     let mut received_mb_by_second = Vec::new();
+    let mut polls = Vec::new();
     while let Some(remaining_time) = timeout.checked_sub(start_time.elapsed()) {
         thread::sleep(POLL_INTERVAL.min(remaining_time));
         let summary = client.get_summary()?;
+        let rebuilds = summary.iter_degraded_volumes().map(|it| (it.name.clone(), it.rebuilds.first().cloned()));
+        polls.push(Poll {
+            time: Instant::now(),
+            servers: testbed.servers.iter().map(sample_server).collect::<Result<_>>()?,
+            rebuilds: rebuilds.collect(),
+        });
         for rebuild in summary.iter_degraded_volumes().flat_map(|volume| &volume.rebuilds) {
             peak_retained_log_bytes = rebuild.peak_retained_log_bytes.max(peak_retained_log_bytes);
             *bottleneck_counts.entry(rebuild.bottleneck.clone()).or_default() += 1;
@@ -95,6 +139,7 @@ pub fn record_phase(
         received_mb_by_second,
         peak_retained_log_bytes,
         bottleneck_counts,
+        polls,
     })
 }
 

@@ -25,6 +25,8 @@ pub struct Report {
     pub unsupported_settings: Vec<String>,
     pub targets: Targets,
     pub has_dedicated_cores: bool,
+    /// `None` in a control case.
+    pub failed_server: Option<String>,
     pub phases: Phases<Phase>,
     pub groups: Vec<LatencyGroup>,
     pub all_writes: LatencyGroup,

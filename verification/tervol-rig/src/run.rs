@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use tervol_harness::bench::matrix::client::{Client, ClusterSummary, Placements};
@@ -22,6 +22,7 @@ use crate::periodic_load::run_beside_periodic_load;
 use crate::phase::{Phase, Phases, record_phase};
 use crate::report::Report;
 use crate::testbed::{Node, Testbed};
+use crate::time_table::TimeTable;
 use crate::trace::Trace;
 
 mod evaluation;
@@ -55,6 +56,9 @@ pub struct RunOptions {
     /// Let idle cores halt. That saves CPU time, but adds a hypervisor's wake-up delays to the latencies
     #[arg(long)]
     allow_halt: bool,
+    /// Write a Markdown table of where the rebuild's time went to this file. The case needs a link limit for each server
+    #[arg(long, value_name = "FILE")]
+    time_table: Option<PathBuf>,
 }
 
 /// What happened in a run, apart from the guests' samples.
@@ -66,6 +70,7 @@ struct Incident {
     degraded: Placements,
     /// `None` in a control case.
     failed_server: Option<String>,
+    fault_time: Instant,
     /// By volume, at the end of the floor phase.
     stored_bytes: BTreeMap<String, u64>,
 }
@@ -87,6 +92,9 @@ struct Run<'a> {
 pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     let start_time = Instant::now();
     let log_step = |step| eprintln!("{:3.0} s: {step}", start_time.elapsed().as_secs_f64());
+    let is_table_supported =
+        matches!(case.link_limit, LinkLimit::PerServer(_)) && case.disturbance == Disturbance::KillPrimary;
+    ensure!(options.time_table.is_none() || is_table_supported, "--time-table does not support case={}", case.name);
     let binary = options.binary.clone().map_or_else(locate_binary, Ok)?;
     let binary = binary.canonicalize().with_context(|| format!("cannot resolve --binary={}", binary.display()))?;
     let drain_duration = if case.has_write_burst { BURST_DRAIN_DURATION } else { Duration::ZERO };
@@ -132,7 +140,13 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     log_step("verifying");
     testbed.cores.all.pin_current_thread()?;
     let evaluation = evaluation::Evaluation { run: &run, samples: &samples, load_start_time, is_finished };
+    let fault_time = incident.fault_time;
     let report = evaluation.build_report(incident)?;
+    let time_table = options.time_table.as_ref().map(|path| {
+        let table = TimeTable::new(case, &report, client.list_events()?, fault_time)?;
+        anyhow::Ok((path, table.format_markdown(&samples, load_start_time)))
+    });
+    let time_table = time_table.transpose()?;
     if !is_finished {
         // Replicas are compared only once all are in sync. Without guests and limits, that is soon.
         client.run_tervol(&["rebuild", "limits", "--max-rate=unlimited"])?;
@@ -144,6 +158,9 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
         })?;
     }
     log_step("verified");
+    if let Some((path, text)) = time_table {
+        fs::write(path, text).with_context(|| format!("cannot write --time-table={}", path.display()))?;
+    }
     Ok(report)
 }
 
@@ -216,6 +233,7 @@ impl Run<'_> {
         let no_fault = [self.record_for(case.window)?, self.record_for(case.window)?];
         let initial = client.list_placements()?;
         let victim = self.find_victim(&initial)?;
+        let fault_time = Instant::now();
         victim.map(Node::kill_process).transpose()?;
         let failed_server = victim.map(|server| server.name.clone());
         self.record_for(FAILOVER_DURATION)?;
@@ -245,7 +263,8 @@ impl Run<'_> {
             };
             run_concurrently(run_burst, record_rebuild)?.1
         };
-        Ok(Incident { phases: Phases { no_fault, floor, rebuild }, initial, degraded, failed_server, stored_bytes })
+        let phases = Phases { no_fault, floor, rebuild };
+        Ok(Incident { phases, initial, degraded, failed_server, fault_time, stored_bytes })
     }
 }
 

@@ -1,7 +1,7 @@
 //! A cluster whose servers each have their own namespace, cores and disk, configured as on separate machines.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -49,6 +49,19 @@ impl Node {
         let fields = text.rsplit_once(')').context("/proc/PID/stat has no command name")?.1.split_whitespace();
         let tick_count: f64 = fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<_, _>>()?;
         Ok(tick_count / rustix::param::clock_ticks_per_second() as f64)
+    }
+
+    /// Returns the seconds in which the first shard's thread ran, and in which it waited for a core.
+    /// Without such a thread, as after a kill, they are those of the main thread.
+    pub fn read_shard_seconds(&self) -> Result<[f64; 2]> {
+        let process_directory = PathBuf::from(format!("/proc/{}", self.process.id()));
+        let mut threads = fs::read_dir(process_directory.join("task"))?.flatten().map(|entry| entry.path());
+        let is_shard = |path: &PathBuf| fs::read(path.join("comm")).is_ok_and(|name| name == b"tervol-shard-0\n");
+        let read_statistics = |path: PathBuf| fs::read_to_string(path.join("schedstat"));
+        let text = threads.find(is_shard).and_then(|path| read_statistics(path).ok());
+        let text = text.map_or_else(|| read_statistics(process_directory), Ok)?;
+        let nanoseconds: Vec<f64> = text.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
+        Ok([nanoseconds[0] / 1e9, nanoseconds[1] / 1e9])
     }
 
     /// Limits reads, and separately writes, until the result is dropped.

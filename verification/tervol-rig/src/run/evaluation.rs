@@ -57,6 +57,7 @@ impl Evaluation<'_> {
             traces: traces.into_iter().collect(),
             p99_ms_by_second: self.compute_p99_by_second(),
             verified_bytes: dataset.list_volumes().iter().map(|volume| volume.size_bytes).sum(),
+            failed_server: incident.failed_server,
             phases: incident.phases,
             verdict: Verdict::default(),
         };

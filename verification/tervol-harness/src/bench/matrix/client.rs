@@ -35,9 +35,10 @@ pub struct Placement {
     pub rebuilds: Vec<RebuildSummary>,
 }
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
 pub struct RebuildSummary {
+    pub phase: String,
     pub peak_retained_log_bytes: u64,
     pub bottleneck: String,
 }
@@ -122,6 +123,20 @@ impl<'a> Client<'a> {
     pub fn list_evictions_and_elections(&self) -> Result<Vec<Event>> {
         let text = self.run_tervol(&["events", "--json", "--kind=eviction,election_started"])?;
         serde_json::from_str(&text).context("cannot parse the output of events")
+    }
+
+    /// Returns all events that the controllers have kept, the oldest first.
+    pub fn list_events(&self) -> Result<Vec<Event>> {
+        let mut events: Vec<Event> = Vec::new();
+        loop {
+            let after_sequence = events.last().map_or(0, |event| event.sequence).to_string();
+            let text = self.run_tervol(&["events", "--json", "--after", &after_sequence])?;
+            let page: Vec<Event> = serde_json::from_str(&text).context("cannot parse the output of events")?;
+            if page.is_empty() {
+                return Ok(events);
+            }
+            events.extend(page);
+        }
     }
 
     /// Repeats a comparison that a planned move has interrupted. Any other failure is final.
