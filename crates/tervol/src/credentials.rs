@@ -72,7 +72,7 @@ pub enum CredentialsCommand {
         #[arg(long, value_name = "DIRECTORY", value_parser = parse_output_path)]
         output_directory: PathBuf,
     },
-    /// Revoke all credentials of a name and role that were issued until now, and close their connections
+    /// Revoke all existing credentials of a name and role, whatever their date, and close their connections
     Revoke {
         name: String,
         #[arg(long, help = ROLE_HELP)]
@@ -84,7 +84,7 @@ pub enum CredentialsCommand {
         #[arg(long, value_name = "FILE", conflicts_with = "older_than")]
         authority: Option<PathBuf>,
         /// Accept a name that the controllers do not know, such as that of an nbd-client or of unused credentials,
-        /// and a gateway or server that running guests depend on
+        /// a gateway or server that running guests depend on, and a controller without which no majority runs
         #[arg(long)]
         force: bool,
     },
