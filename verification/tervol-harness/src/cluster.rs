@@ -65,6 +65,7 @@ impl LocalCluster {
     }
 
     pub fn start_binary(binary: &Path, options: ClusterOptions) -> Result<Self> {
+        crate::panic_message::record_panics();
         // /tmp is often a tmpfs, where flushes cost nothing.
         let parent_directory = env::var_os("TMPDIR").unwrap_or("/var/tmp".into());
         let temporary_directory = tempfile::Builder::new().prefix("tervol-").tempdir_in(parent_directory)?;
@@ -400,6 +401,7 @@ impl Drop for LocalCluster {
         if let Err(error) = self.report_logs() {
             eprintln!("cannot read the node logs: {error:#}");
         }
+        crate::panic_message::repeat_panic_message();
     }
 }
 

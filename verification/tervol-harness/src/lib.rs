@@ -33,6 +33,7 @@ pub mod known_issue;
 pub mod linux_guest;
 pub mod load;
 pub mod network;
+mod panic_message;
 pub mod process;
 pub mod report;
 pub mod scale_out;

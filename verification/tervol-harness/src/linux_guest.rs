@@ -80,7 +80,9 @@ impl LinuxGuest {
     /// Runs one line of BusyBox shell and returns its output. A non-zero exit status is an error.
     pub fn run_command(&mut self, command: &str) -> Result<String> {
         writeln!(self.console_input, "{command}")?;
-        self.read_output().with_context(|| format!("the guest's command={command:?} failed"))
+        let result = self.read_output().with_context(|| format!("the guest's command={command:?} failed"));
+        // A test prints its error only after the nodes' logs, and a truncated record may have only the start.
+        result.inspect_err(|error| eprintln!("{error:#}"))
     }
 
     fn read_output(&mut self) -> Result<String> {
