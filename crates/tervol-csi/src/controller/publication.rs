@@ -6,6 +6,7 @@ use bpfman_csi::v1::*;
 use tervol_api::{AttachRequest, TokenStatus, VolumeStatus, validate_name};
 use tonic::{Result, Status};
 
+use super::volumes::reserve_journal_space;
 use super::{ControllerService, convert_error, ignore_not_found};
 use crate::names::EXPORT_NAME_KEY;
 use crate::validation::{parse_capability, require_field};
@@ -22,7 +23,7 @@ pub async fn publish_volume(
 ) -> Result<ControllerPublishVolumeResponse> {
     let ControllerPublishVolumeRequest { volume_id, node_id, volume_capability, readonly, .. } = request;
     require_field("node_id", &node_id)?;
-    parse_capability(volume_capability.as_ref())?.map_err(Status::invalid_argument)?;
+    let capability = parse_capability(volume_capability.as_ref())?.map_err(Status::invalid_argument)?;
     if readonly {
         return Err(Status::invalid_argument("readonly=true needs the capability PUBLISH_READONLY"));
     }
@@ -30,6 +31,9 @@ pub async fn publish_volume(
     validate_name(&node_id).map_err(|_| Status::not_found(format!("node_id={node_id:?} is not a gateway's name")))?;
     if let Some(holder) = find_holder(&volume).filter(|holder| *holder != node_id) {
         return Err(Status::failed_precondition(format!("volume_id={volume_id:?} is published to node_id={holder:?}")));
+    }
+    if !capability.is_read_only {
+        reserve_journal_space(&service, &volume, volume_capability.as_slice()).await?;
     }
     let request = AttachRequest { gateway: node_id.clone(), is_forced: false, is_token_only: true, keeps_token: true };
     let token = service.api.attach_volume(&volume_id, &request).await.map_err(convert_error)?.token;

@@ -53,6 +53,19 @@ fn compute_min_size(capabilities: &[VolumeCapability], is_encrypted: bool) -> u6
     if has_ext4 { MIN_EXT4_BYTES + u64::from(is_encrypted) * LUKS_HEADER_BYTES } else { 0 }
 }
 
+/// Release 0.3.0 made ext4 volumes that are too small for a journal. Their node adds one, also if the file system is full.
+pub async fn reserve_journal_space(
+    service: &ControllerService,
+    volume: &VolumeStatus,
+    capabilities: &[VolumeCapability],
+) -> Result<()> {
+    let min_bytes = compute_min_size(capabilities, names::is_encrypted(&volume.name));
+    if volume.size_bytes < min_bytes {
+        grow_volume(service, volume, &(min_bytes + MIN_EXT4_BYTES..=u64::MAX)).await?;
+    }
+    Ok(())
+}
+
 fn parse_source<'a>(service: &ControllerService, source: &'a VolumeContentSource) -> Result<Source<'a>> {
     match source.r#type.as_ref().ok_or_else(|| report_missing_field("volume_content_source.type"))? {
         volume_content_source::Type::Volume(source) => Ok(Source { volume_id: &source.volume_id, snapshot_name: None }),

@@ -10,7 +10,7 @@ use tervol_protocol::{ExportMode, ExportName};
 use tonic::Status;
 
 use super::NodeService;
-use super::file_system_check::check_ext4_without_journal;
+use super::file_system_check::add_missing_ext4_journal;
 use super::formatting::{discard_interrupted_format, format_volume, has_data, remove_marker};
 use super::mounts::{detach_private_copies, find_mount, parse_path, unmount_path};
 use super::programs::run_program;
@@ -91,7 +91,7 @@ fn prepare_volume(
     }
     passphrase.map(|passphrase| volume.open_luks(passphrase)).transpose()?;
     if capability.file_system == Some(FileSystem::Ext4) && !capability.is_read_only && mounts.is_empty() {
-        check_ext4_without_journal(&volume.get_data_path()?)?;
+        add_missing_ext4_journal(&volume.get_data_path()?)?;
     }
     mount_file_system(volume, staging_path, capability)
 }

@@ -32,6 +32,7 @@ pub const DRIVER_PROGRAMS: &[&str] = &[
     "e2fsck",
     "mkfs.ext4",
     "resize2fs",
+    "tune2fs",
     "mkfs.xfs",
     "xfs_growfs",
 ];
@@ -114,10 +115,19 @@ impl Fixture {
     }
 
     pub async fn publish_volume(&mut self, volume_id: &str, node_id: &str) -> tonic::Result<HashMap<String, String>> {
+        self.publish_file_system(volume_id, node_id, RAW).await
+    }
+
+    pub async fn publish_file_system(
+        &mut self,
+        volume_id: &str,
+        node_id: &str,
+        file_system: &str,
+    ) -> tonic::Result<HashMap<String, String>> {
         let request = ControllerPublishVolumeRequest {
             volume_id: volume_id.into(),
             node_id: node_id.into(),
-            volume_capability: Some(build_capability(RAW, Mode::SingleNodeWriter)),
+            volume_capability: Some(build_capability(file_system, Mode::SingleNodeWriter)),
             ..Default::default()
         };
         Ok(call_twice(async || self.controller.controller_publish_volume(request.clone()).await).await?.publish_context)
@@ -189,7 +199,9 @@ async fn retry_transient_errors<T>(call: &mut impl AsyncFnMut() -> tonic::Result
 pub async fn call_twice<T: Debug + PartialEq>(
     mut call: impl AsyncFnMut() -> tonic::Result<tonic::Response<T>>,
 ) -> tonic::Result<T> {
-    let response = retry_transient_errors(&mut call).await?.into_inner();
+    // A test prints its error only after the nodes' logs, and a truncated record may have only the start.
+    let result = retry_transient_errors(&mut call).await;
+    let response = result.inspect_err(|status| eprintln!("a call has returned {status}"))?.into_inner();
     assert_eq!(
         retry_transient_errors(&mut call).await.expect("the repetition of a call has failed").into_inner(),
         response

@@ -60,7 +60,7 @@ impl Node {
         let staging_target_path = format!("/pods/staging-{volume_id}");
         self.guest.run_command(&format!("mkdir {staging_target_path}"))?;
         Ok(NodeVolume {
-            publish_context: self.fixture.publish_volume(&volume_id, "gateway-1").await?,
+            publish_context: self.fixture.publish_file_system(&volume_id, "gateway-1", file_system).await?,
             volume_id,
             staging_target_path,
             volume_capability: Some(build_capability(file_system, Mode::SingleNodeMultiWriter)),
@@ -345,22 +345,74 @@ async fn repeat_interrupted_format_but_never_format_data() -> Result<()> {
     node.finish()
 }
 
-#[tokio::test]
-async fn keep_synced_file_in_snapshot_of_ext4_without_journal() -> Result<()> {
-    let mut node = Node::start().await?;
-    let volume = &node.provision_volume(build_create_request("db", 4 * MIB, "none", None), "ext4").await?;
-    node.mount_volume(volume, "/pods/a").await?;
-    node.guest
-        .run_command("head -c 1048576 /dev/urandom >/tmp/data; dd if=/tmp/data of=/pods/a/file bs=1M conv=fsync")?;
-    node.fixture.create_snapshot(&volume.volume_id, "first").await?;
-    node.unmount_volume(volume, "/pods/a").await?;
+const WRITE_SYNCED_FILE: &str =
+    "head -c 1048576 /dev/urandom >/tmp/data; dd if=/tmp/data of=/pods/a/file bs=1M conv=fsync";
+const CHECK_JOURNAL: &str = "ls /proc/fs/jbd2/nbd0-8";
 
+/// Fills a volume that is restored from `csi.db@first`, which must not overwrite the file of `WRITE_SYNCED_FILE`.
+async fn check_synced_file(mut node: Node) -> Result<()> {
     let request = build_create_request("restored", 4 * MIB, "none", Some("csi.db@first"));
     let restored = &node.provision_volume(request, "ext4").await?;
     node.mount_volume(restored, "/pods/a").await?;
     node.guest.run_command("! dd if=/dev/zero of=/pods/a/filler bs=65536; sync; echo 3 >/proc/sys/vm/drop_caches")?;
     node.guest.run_command("cmp /tmp/data /pods/a/file")?;
+    node.guest.run_command(CHECK_JOURNAL)?;
     node.unmount_volume(restored, "/pods/a").await?;
+    node.finish()
+}
+
+/// Returns an unmounted volume as release 0.3.0 has left it on a lost node: it has the files of `command`, but the superblock,
+/// the group descriptors and the block bitmap from before. A real `fsync` would also lose the inode in some runs.
+async fn provision_ext4_without_journal(node: &mut Node, size_bytes: i64, command: &str) -> Result<NodeVolume> {
+    let volume = node.provision_volume(build_create_request("db", size_bytes, "none", None), RAW).await?;
+    node.mount_volume(&volume, "/pods/raw").await?;
+    node.guest.run_command("mkfs.ext4 -b 4096 -m 0 -O ^has_journal /dev/nbd0; mkdir /pods/a")?;
+    node.guest.run_command("mount /dev/nbd0 /pods/a; sync; dd if=/dev/nbd0 of=/tmp/metadata bs=4096 count=3")?;
+    node.guest.run_command(command)?;
+    node.guest.run_command("umount /pods/a; rmdir /pods/a; dd if=/tmp/metadata of=/dev/nbd0 bs=4096 conv=fsync")?;
+    node.unmount_volume(&volume, "/pods/raw").await?;
+    Ok(replace_capability(&volume, "ext4", Mode::SingleNodeMultiWriter))
+}
+
+#[tokio::test]
+async fn keep_synced_file_in_snapshot_of_small_ext4_during_writeback() -> Result<()> {
+    let mut node = Node::start().await?;
+    let volume = &node.provision_volume(build_create_request("db", 4 * MIB, "none", None), "ext4").await?;
+    node.mount_volume(volume, "/pods/a").await?;
+    // Without a journal, this loses the file in about one of three runs.
+    node.guest.run_command("cd /proc/sys/vm; echo 1 >dirty_expire_centisecs; echo 1 >dirty_writeback_centisecs")?;
+    node.guest.run_command(WRITE_SYNCED_FILE)?;
+    node.fixture.create_snapshot(&volume.volume_id, "first").await?;
+    node.guest.run_command(CHECK_JOURNAL)?;
+    node.unmount_volume(volume, "/pods/a").await?;
+    check_synced_file(node).await
+}
+
+#[tokio::test]
+async fn keep_synced_file_in_snapshot_of_ext4_without_journal() -> Result<()> {
+    let mut node = Node::start().await?;
+    let volume = provision_ext4_without_journal(&mut node, 4 * MIB, WRITE_SYNCED_FILE).await?;
+    node.fixture.create_snapshot(&volume.volume_id, "first").await?;
+    check_synced_file(node).await
+}
+
+#[tokio::test]
+async fn mount_full_ext4_without_journal_for_writing_only_after_expansion() -> Result<()> {
+    let mut node = Node::start().await?;
+    let command = format!("{WRITE_SYNCED_FILE}; ! dd if=/dev/zero of=/pods/a/filler bs=65536");
+    let volume = &provision_ext4_without_journal(&mut node, 8 * MIB, &command).await?;
+    assert_status(node.stage_volume(volume).await, Code::Internal, "expand the volume");
+    node.stage_volume(&replace_capability(volume, "ext4", Mode::SingleNodeReaderOnly)).await?;
+    node.unstage_volume(volume).await?;
+    node.fixture.expand_volume(&volume.volume_id, 64 * MIB).await?;
+    // A gateway that still has the attachment learns the size shortly after the controllers.
+    node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
+    let publish_context = node.fixture.publish_file_system(&volume.volume_id, "gateway-1", "ext4").await?;
+    let volume = &NodeVolume { publish_context, ..volume.clone() };
+    node.mount_volume(volume, "/pods/a").await?;
+    node.guest.run_command(&format!("{CHECK_JOURNAL}; cmp /tmp/data /pods/a/file"))?;
+    assert!(node.get_usage(volume, "/pods/a").await?[0].total > 48 * MIB);
+    node.unmount_volume(volume, "/pods/a").await?;
     node.finish()
 }
 
