@@ -28,7 +28,15 @@ A model's review also found the simulator too lenient, because any wrong block e
 **Cost.** During the conversion, a read of old data takes a round trip to both other members and a read on each, and is not hedged. It waits while no other member responds, which also applies to
 snapshots on a sole member. A move of an unconverted volume reads all four members once more.
 
-**Remains.** A rebuild compares its learner only with the primary. If it copies a wrong primary, and the last right member is then lost or silent, the two wrong copies confirm each other.
+**Second fix**, by a model fixer. A rebuild compared its learner only with the primary. If it copied a wrong primary, and the last right member was then lost or silent at any time during the conversion,
+the two wrong copies confirmed each other. A set of two now compares all its data before a promotion, and the controllers must have stored the resulting holds. The comparison runs beside the copy,
+so a rebuild or catch-up during the conversion reads both members once more.
 
-**Tests.** In the simulator, `refuse_stale_block_before_its_conversion`, `refuse_stale_block_that_only_the_primary_has_converted`, `refuse_stale_block_of_snapshot`, `refuse_snapshot_read_whose_region_becomes_held` and
+Copying from the backup instead would make the proof such a comparison for free. It was rejected without being built: a failed proof, an inherited image and a lane's timeout each change the source.
+
+**Remains.** If both other members are lost or silent before that comparison ends, the rebuild copies the sole member, and its stale block is read. Nothing else has the data then, and the CRC32C cannot
+show that it is stale. The only alternative is to refuse all old blocks of such a volume, possibly forever. `refuse_stale_block_of_sole_member` is the expected failure.
+
+**Tests.** In the simulator, `refuse_stale_block_before_its_conversion`, `refuse_stale_block_that_only_the_primary_has_converted`, `refuse_stale_block_of_snapshot`, `refuse_snapshot_read_whose_region_becomes_held`,
+`hold_stale_block_before_promoting_its_copy`, `keep_session_while_unconverted_members_are_compared` and
 `keep_drained_member_that_differs_before_its_conversion`. The migrated seeds inject misdirected writes before the conversion again.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
     Acknowledgment, Append, BLOCKS_PER_REGION, ControlRequest, DigestAudience, EpochHistory, FollowerMessage, Lsn,
-    MAX_TRANSFER_BYTES, NodeId, PrimaryMessage, ReadBack, Record, RecordBody, RecordFate, SealReport, ServerId,
-    Session, SessionId, Timestamp, mutation,
+    NodeId, PrimaryMessage, ReadBack, Record, RecordBody, RecordFate, SealReport, ServerId, Session, SessionId,
+    Timestamp, mutation,
 };
 
 use crate::hedged_reads::HedgedReads;
@@ -18,9 +18,6 @@ use crate::rebuild::learner::Learner;
 use crate::rebuild::trust;
 use crate::upstream::Upstream;
 use crate::{Context, Job, JobOutput, JobTag};
-
-/// A primary exceeds its limits on the unapplied log and on a backup's lag by at most one record each.
-const WINDOW_EXCESS_BYTES: u64 = 2 * MAX_TRANSFER_BYTES;
 
 /// Lives for one sealed epoch.
 pub(crate) struct Follower {
@@ -294,10 +291,14 @@ impl Follower {
         self.acknowledge(local, context);
         self.apply_records(local, context);
         self.hedged_reads.start_reads(local, context);
-        // A learner's log may lack payloads, so it is never kept for another replica.
+        // An incomplete learner's log may lack payloads, so it is never kept for another replica. A complete one may
+        // already be a member.
         let is_over_budget = is_over_budget(local.log.get_retained_bytes(), context.server);
-        let is_log_useful =
-            local.can_vote() && !is_over_budget && local.config.find_learner(local.replica_id).is_none();
+        let may_be_member = local
+            .config
+            .find_learner(local.replica_id)
+            .is_none_or(|learner| learner.can_rejoin || self.learner.is_some());
+        let is_log_useful = local.can_vote() && !is_over_budget && may_be_member;
         local.log.release_through(if is_log_useful { self.released_lsn } else { Lsn(u64::MAX) });
         self.report_to_controller(local, context);
         if self.learner.is_some() {
@@ -435,8 +436,7 @@ impl Follower {
 fn is_over_budget(retained_bytes: u64, server: &crate::ServerState) -> bool {
     retained_bytes > server.limits.volume_retention_bytes
         || server.memory.get_total().retained_bytes > server.limits.server_retention_bytes
-            && retained_bytes
-                > (server.get_receive_window_bytes() + WINDOW_EXCESS_BYTES).min(server.limits.window_bytes)
+            && retained_bytes > server.limits.compute_guaranteed_retention_bytes(server.get_receive_window_bytes())
 }
 
 /// Makes the log a prefix of the new primary's. Returns false if the primary no longer retains a common record.

@@ -34,7 +34,7 @@ pub(super) struct DivergenceMonitor {
     pub retries: ComparisonRetries,
     next_metadata_time: Timestamp,
     had_failed_proof: bool,
-    /// The members whose metadata was compared since the set has had a retiring member.
+    /// The members whose metadata was compared since a retirement or a promotion has needed that.
     compared_ids: Vec<ReplicaId>,
     queued_ranges: Vec<HeldRange>,
     /// The held regions when `queued_ranges` was last filled.
@@ -72,6 +72,11 @@ impl DivergenceMonitor {
             && !local.has_held_regions()
             && !self.retries.is_waiting_for_repair(server, is_retry_running)
             || mutation::is_enabled(Mutation::RetireWithoutComparison)
+    }
+
+    /// A copy of a member whose unconverted block is stale would confirm the reads of that block.
+    pub fn allows_promotion(&self, local: &LocalState) -> bool {
+        !is_unconverted_pair(local) || self.are_members_compared(local) && local.header.unreported_regions.is_empty()
     }
 
     fn are_members_compared(&self, local: &LocalState) -> bool {
@@ -117,7 +122,8 @@ impl DivergenceMonitor {
         match (&*purpose, outcome) {
             // The data of an unconverted volume may differ in a region that the comparison has not reached.
             (Purpose::Metadata { .. }, Some(VerifyOutcome::Interrupted))
-                if local.config.members.len() > REPLICA_COUNT && has_crc_digests(local) => {}
+                if local.config.members.len() > REPLICA_COUNT && has_crc_digests(local)
+                    || is_unconverted_pair(local) => {}
             // A member that stays healthy without answering has a stalled disk, which must not prevent its retirement.
             (Purpose::Metadata { start_time }, Some(_)) if are_backups_healthy(context, peers) => {
                 context.server.counters.metadata_comparisons += 1;
@@ -148,10 +154,14 @@ impl DivergenceMonitor {
     ) -> Option<(ComparisonScope, Purpose)> {
         let (config, now) = (&local.config, context.server.now);
         let is_retiring = config.members.len() > REPLICA_COUNT;
-        if !is_retiring {
+        if !is_retiring && !is_unconverted_pair(local) {
             self.compared_ids.clear();
         }
+        let has_session = peers.iter().any(|peer| peer.rebuild.is_some());
+        let is_required =
+            (is_retiring || has_session && is_unconverted_pair(local)) && !self.are_members_compared(local);
         let has_work = is_retiring
+            || is_required
             || now >= self.next_metadata_time
             || !config.held_regions.is_empty()
             || !self.retries.is_empty();
@@ -172,9 +182,8 @@ impl DivergenceMonitor {
         if !is_disk_full && let Some(scope) = self.retries.take_due_scope(now) {
             return Some((scope.clone(), Purpose::Retry(scope)));
         }
-        let is_busy = is_disk_full || peers.iter().any(|peer| peer.rebuild.is_some());
-        let is_due = is_retiring && !self.are_members_compared(local) || now >= self.next_metadata_time && !is_busy;
-        let scope = match is_retiring && has_crc_digests(local) {
+        let is_due = is_required || now >= self.next_metadata_time && !is_disk_full && !has_session;
+        let scope = match (is_retiring || is_unconverted_pair(local)) && has_crc_digests(local) {
             true => ComparisonScope::AllData,
             false => ComparisonScope::Metadata { is_table_scanned: false },
         };
@@ -192,6 +201,12 @@ impl Primary {
 /// Returns whether a barrier covers only the CRC32C of some versions. The digests of `AllData` always cover full checksums.
 fn has_crc_digests(local: &LocalState) -> bool {
     local.log.get_applied_state().checksum_phase.get_last_crc_lsn() > Lsn(0)
+}
+
+/// Returns whether the set has two members, which the conversion has not compared yet. A sole member has no peer to compare
+/// with, and a set of three is compared before it loses one to a move.
+fn is_unconverted_pair(local: &LocalState) -> bool {
+    local.config.members.len() == 2 && local.log.get_applied_state().checksum_phase.is_in_progress()
 }
 
 fn are_backups_healthy(context: &Context, peers: &[Peer]) -> bool {

@@ -85,7 +85,13 @@ impl FormerBackups {
         self.peers.iter_mut().filter(|peer| peer.link.acknowledged_lsn < lsn).for_each(|peer| peer.link.detach());
     }
 
-    pub fn send_records(&mut self, local: &LocalState, context: &mut Context, saved_lsn: Lsn, is_heartbeat: bool) {
+    pub fn send_records(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        saved_lsn: Lsn,
+        announcement: Announcement,
+    ) {
         let log = &local.log;
         for Peer { link, .. } in self.peers.iter_mut().filter(|peer| peer.link.state != LinkState::Detached) {
             let server = &*context.server;
@@ -101,8 +107,8 @@ impl FormerBackups {
                 link.detach();
                 continue;
             }
-            if is_heartbeat || !server.is_peer_silent(link.endpoint.server_id) {
-                link.announcement = Announcement { is_heartbeat, ..Announcement::default() };
+            if announcement.is_heartbeat || !server.is_peer_silent(link.endpoint.server_id) {
+                link.announcement = announcement;
                 link.send_to_backup(log, context, BACKLOG_WINDOW_BYTES);
             }
         }

@@ -31,6 +31,7 @@ pub(super) struct Membership {
     was_sole_voter: bool,
     pub former_backups: FormerBackups,
     pub is_retirement_allowed: bool,
+    pub is_promotion_allowed: bool,
 }
 
 /// Returns the greatest value that two of `members` have reached, or the value of a sole member.
@@ -57,6 +58,12 @@ fn get_vote<'a>(
     }
 }
 
+/// Ignores the backups that may be evicted for their lag anyway.
+pub(super) fn has_backup_behind(peers: &[Peer], lsn: Lsn) -> bool {
+    let links = peers.iter().filter(|peer| peer.rebuild.is_none()).map(|peer| &peer.link);
+    links.filter(|link| link.state != LinkState::Detached && !link.is_bypassed).any(|link| link.acknowledged_lsn < lsn)
+}
+
 fn list_evictions(server: &ServerState, peers: &[Peer]) -> Vec<Eviction> {
     let find_eviction = |peer: &Peer| {
         let cause = peer.find_failure(server)?;
@@ -76,6 +83,7 @@ impl Membership {
             was_sole_voter: false,
             former_backups: FormerBackups::default(),
             is_retirement_allowed: false,
+            is_promotion_allowed: false,
         }
     }
 
@@ -196,6 +204,14 @@ impl Membership {
         }));
     }
 
+    /// Returns the proof of a learner whose promotion waits for no follower and for no comparison.
+    pub fn find_due_proof(&self, peers: &[Peer]) -> Option<Proof> {
+        peers.iter().filter(|_| self.is_promotion_allowed).find_map(|Peer { link, rebuild, .. }| {
+            let lsn = rebuild.as_ref()?.get_promotion_lsn()?;
+            rebuild.as_ref()?.get_proof().filter(|_| link.acknowledged_lsn >= lsn && !has_backup_behind(peers, lsn))
+        })
+    }
+
     fn plan_change(
         &self,
         local: &LocalState,
@@ -206,7 +222,7 @@ impl Membership {
         let iter_backups = || peers.iter().filter(|peer| peer.rebuild.is_none());
         let iter_rebuilds = || peers.iter().filter_map(|peer| peer.rebuild.as_ref());
         let has_failed = |peer: &&Peer| peer.find_failure(server).is_some();
-        let rebuild_proof = iter_rebuilds().find_map(|rebuild| rebuild.get_proof());
+        let rebuild_proof = self.find_due_proof(peers);
         // A rejoin needs no commit, so it does not wait for the eviction of a failed backup.
         if self.members.len() < local.config.get_max_member_count()
             && let Some(proof) = rebuild_proof

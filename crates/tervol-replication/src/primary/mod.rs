@@ -72,6 +72,8 @@ pub(crate) struct Primary {
     epoch_start_lsn: Lsn,
     /// Records through this LSN are committed and durable on two members.
     saved_lsn: Lsn,
+    /// A follower that was short of memory may have released the records through this LSN.
+    overflow_lsn: Lsn,
     peers: Vec<Peer>,
     membership: Membership,
     bypass: Option<bypass::Bypass>,
@@ -117,6 +119,7 @@ impl Primary {
         let mut primary = Self {
             epoch_start_lsn,
             saved_lsn: Lsn(0),
+            overflow_lsn: Lsn(0),
             peers: backups
                 .map(|member| Peer { link: create_link(&member.location), has_vote: true, rebuild: None })
                 .collect(),
@@ -249,7 +252,9 @@ impl Primary {
             (FollowerMessage::HedgedBlocks { read_id, applied_lsn, payload }, None) => {
                 self.frontend.reads.handle_hedged_blocks(local, context.server, read_id, applied_lsn, payload);
             }
-            (body, Some(rebuild)) => rebuild.handle_message(context, &mut peer.link, backup, body),
+            (body, Some(rebuild)) => {
+                rebuild.handle_message(context, &mut peer.link, backup, local.log.get_commit_lsn(), body)
+            }
             (FollowerMessage::RebuildRequired, None) if peer.link.state == LinkState::Starting => peer.link.detach(),
             _ => {}
         }
@@ -338,6 +343,7 @@ impl Primary {
         let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
         self.update_bypass(context.server);
         self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local, context.server);
+        self.membership.is_promotion_allowed = self.divergence_monitor.allows_promotion(local);
         self.membership.propose_due_change(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
         self.commit_records(local, context);
         let confirmed_probe_sequence = match self.membership.is_redundant() {
@@ -417,6 +423,8 @@ impl Primary {
                 && peer.is_healthy_backup(server)
                 && peer.link.acknowledged_lsn == local.log.get_last_lsn()
         });
+        // The target could not catch up such a backup, and would evict it.
+        let is_ready = is_ready && !membership::has_backup_behind(&self.peers, self.overflow_lsn);
         if is_ready && local.header.unreported_regions.is_empty() && (!handover.is_reported || is_heartbeat) {
             handover.is_reported = true;
             let volume_id = local.header.volume_id;
@@ -451,6 +459,7 @@ impl Primary {
             is_epoch_committed: self.is_epoch_committed(local),
             can_commit: self.can_commit(local, context.server),
             can_sequence: self.handover.is_none(),
+            is_promotion_due: self.membership.find_due_proof(&self.peers).is_some(),
         };
         let server = &*context.server;
         let prompt_backups = self
@@ -478,6 +487,13 @@ impl Primary {
             .filter_map(|peer| peer.link.get_required_lsn())
             .chain(self.membership.former_backups.iter_required_lsns())
             .fold(log.get_durable_lsn(), Lsn::min);
+        // A receive window halves when a second follower of that server becomes busy.
+        let window_bytes = self.peers.iter().map(|peer| peer.link.get_receive_window_bytes() / 2).min();
+        let guaranteed_bytes =
+            context.server.limits.compute_guaranteed_retention_bytes(window_bytes.unwrap_or(u64::MAX));
+        if log.count_bytes_after(released_lsn) > guaranteed_bytes {
+            self.overflow_lsn = log.get_commit_lsn();
+        }
         let retention_bytes = self.get_retention_bytes(context.server);
         let is_rebuilding = self.peers.iter().any(|peer| peer.rebuild.is_some());
         for Peer { link, rebuild, .. } in &mut self.peers {
@@ -494,7 +510,8 @@ impl Primary {
                 None => link.send_to_backup(log, context, u64::MAX),
             }
         }
-        self.membership.former_backups.send_records(local, context, self.saved_lsn, is_heartbeat);
+        let announcement = Announcement { released_lsn, is_heartbeat, ..Announcement::default() };
+        self.membership.former_backups.send_records(local, context, self.saved_lsn, announcement);
     }
 
     pub fn get_request_bytes(&self) -> u64 {

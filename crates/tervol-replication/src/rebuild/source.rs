@@ -38,7 +38,11 @@ enum Phase {
     Copying(Box<BaseCopy>),
     /// The learner makes its completeness durable.
     Completing(Proof),
-    Proven(Proof),
+    /// Until `commit_lsn`, the backups have kept no record for the learner, and the learner none for them.
+    Proven {
+        proof: Proof,
+        commit_lsn: Lsn,
+    },
     Ended(SessionEndReason),
 }
 
@@ -135,7 +139,12 @@ impl Rebuild {
     }
 
     pub fn get_proof(&self) -> Option<Proof> {
-        if let Phase::Proven(proof) = self.phase { Some(proof) } else { None }
+        if let Phase::Proven { proof, .. } = self.phase { Some(proof) } else { None }
+    }
+
+    /// Returns the LSN that all followers must hold before the promotion, so that each can serve the others after an election.
+    pub fn get_promotion_lsn(&self) -> Option<Lsn> {
+        if let Phase::Proven { commit_lsn, .. } = self.phase { Some(commit_lsn) } else { None }
     }
 
     fn is_copying(&self) -> bool {
@@ -158,6 +167,7 @@ impl Rebuild {
         context: &mut Context,
         link: &mut FollowerLink,
         backup: Option<FollowerEndpoint>,
+        commit_lsn: Lsn,
         message: FollowerMessage,
     ) {
         match (&mut self.phase, message) {
@@ -192,7 +202,9 @@ impl Rebuild {
                 context.server.counters.rollbacks_detected += 1;
                 self.end_session(context, link, SessionEndReason::CommittedRecordLost { position });
             }
-            (Phase::Completing(proof), FollowerMessage::RebuildCompleted) => self.phase = Phase::Proven(*proof),
+            (Phase::Completing(proof), FollowerMessage::RebuildCompleted) => {
+                self.phase = Phase::Proven { proof: *proof, commit_lsn }
+            }
             // Once proven, the learner may already be a backup, which answers a repeated request this way.
             (Phase::Starting(_) | Phase::Copying(_) | Phase::Completing(_), FollowerMessage::SessionUnknown) => {
                 self.end_session(context, link, SessionEndReason::Interrupted);
@@ -242,13 +254,14 @@ impl Rebuild {
         let backups = if self.proof.requires_primary_source() { &[] } else { backups };
         let is_waiting = self.advance_copy(local, context, link, progress, backups);
         self.advance_proof(local, context, link, progress);
-        self.check_progress(context, link, progress.can_commit);
+        let is_promotion_delayed = self.get_proof().is_some() && !progress.is_promotion_due;
+        self.check_progress(context, link, progress.can_commit && !is_promotion_delayed);
         let is_repair_pending = self.copy_wait.is_waiting() || self.proof.is_waiting_for_repair();
         is_waiting || is_repair_pending && matches!(self.phase, Phase::Copying(_))
     }
 
-    /// Ends a session that is stuck for any reason. Without commits it must wait, and a restart would discard its copy.
-    fn check_progress(&mut self, context: &mut Context, link: &mut FollowerLink, can_commit: bool) {
+    /// Ends a session that is stuck for any reason. While it must wait for other replicas, a restart would only discard its copy.
+    fn check_progress(&mut self, context: &mut Context, link: &mut FollowerLink, can_progress: bool) {
         let server = &*context.server;
         let progress = SessionProgress {
             phase: discriminant(&self.phase),
@@ -257,7 +270,7 @@ impl Rebuild {
             proof_progress_count: self.proof.prover.get_progress_count(),
             log_lane_bytes: link.is_congested(server).then_some(link.acknowledged_bytes),
         };
-        self.watchdog.record_progress(server.now, can_commit.then_some(progress));
+        self.watchdog.record_progress(server.now, can_progress.then_some(progress));
         let queue_seconds = server.settings.max_bytes_per_second.map_or(0, |rate| RATE_LIMIT_QUEUE_BYTES / rate.max(1));
         let timeout = server.timeouts.rebuild_progress + Duration::from_secs(queue_seconds);
         if self.watchdog.is_expired(server, timeout) {
@@ -350,7 +363,7 @@ impl Rebuild {
             Phase::AwaitingCommit | Phase::Starting(_) => RebuildPhase::Starting,
             Phase::Copying(_) if self.is_copying() => RebuildPhase::Copying,
             Phase::Copying(_) | Phase::Completing(_) => RebuildPhase::Proving,
-            Phase::Proven(_) => RebuildPhase::Promoting,
+            Phase::Proven { .. } => RebuildPhase::Promoting,
             Phase::Ended(_) => return None,
         };
         Some(RebuildReport {
@@ -382,4 +395,6 @@ pub(crate) struct CommitProgress {
     pub can_commit: bool,
     /// No handover waits for the log to drain.
     pub can_sequence: bool,
+    /// A proven learner waits for no follower and for no comparison.
+    pub is_promotion_due: bool,
 }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{BootId, RebuildSettings, Timestamp};
+use tervol_protocol::{BootId, MAX_TRANSFER_BYTES, RebuildSettings, Timestamp};
 
 use crate::Timeouts;
+
+/// A primary exceeds its limits on the unapplied log and on a backup's lag by at most one record each.
+const WINDOW_EXCESS_BYTES: u64 = 2 * MAX_TRANSFER_BYTES;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicationLimits {
@@ -20,6 +23,13 @@ pub struct ReplicationLimits {
     pub rejoin_bytes: u64,
     /// A catch-up on the replica's current disk reads back only the missed blocks, so older damage can remain.
     pub skips_old_blocks: bool,
+}
+
+impl ReplicationLimits {
+    /// Returns the size of the log that a follower with `receive_window_bytes` keeps even if its server is over its budget.
+    pub(crate) fn compute_guaranteed_retention_bytes(&self, receive_window_bytes: u64) -> u64 {
+        receive_window_bytes.saturating_add(WINDOW_EXCESS_BYTES).min(self.window_bytes)
+    }
 }
 
 impl Default for ReplicationLimits {

@@ -2,8 +2,11 @@
 
 use tervol_api::{BaseSource, ServerMode};
 use tervol_controller::SnapshotCommandKind;
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion, REGION_BYTES};
-use tervol_sim::{Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, SnapshotQuery, Violation};
+use tervol_sim::{
+    Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, SnapshotQuery, Violation,
+};
 use tervol_storage::{DiskOperation, FileName};
 
 use crate::divergence::resolution::resolve_divergence;
@@ -25,6 +28,9 @@ define_tests!(
     refuse_snapshot_read_whose_region_becomes_held,
     read_unconverted_snapshot_once_a_second_member_returns,
     keep_drained_member_that_differs_before_its_conversion,
+    hold_stale_block_before_promoting_its_copy,
+    keep_session_while_unconverted_members_are_compared,
+    refuse_stale_block_of_sole_member,
     drain_member_before_its_conversion,
     read_unconverted_blocks_after_loss_of_requests_to_peers,
 );
@@ -254,6 +260,44 @@ fn keep_drained_member_that_differs_before_its_conversion(seed: u64) -> Outcome 
     simulation.run_for(TIMEOUT)?;
     assert!(simulation.list_members(0).contains(&b));
     wait_for_held_regions(&mut simulation, 0, &[0])
+}
+
+/// The new member is a copy of the wrong primary, and would confirm its reads once B is lost too.
+fn hold_stale_block_before_promoting_its_copy(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    simulation.replace_backup(c)?;
+    wait_for_promotion_of_wrong_copy(&mut simulation);
+    simulation.crash_server(b, CrashKind::PowerLoss);
+    simulation.run_for(TIMEOUT / 20)?;
+    assert_region_held(&mut simulation, client)
+}
+
+/// The comparison takes longer than a session may be without progress.
+fn keep_session_while_unconverted_members_are_compared(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::Digest
+    });
+    let d = simulation.replace_backup(c)?;
+    simulation.run_for(TIMEOUT)?;
+    assert!(!simulation.list_members(0).contains(&d));
+    simulation.disable_rule(rule);
+    simulation.wait_for_promotion(d)?;
+    assert_eq!(simulation.get_server_counters(a).rebuilds_started, 1);
+    simulation.read_block(client, 0).map(drop)
+}
+
+/// A known issue: no member is left to contradict A.
+fn refuse_stale_block_of_sole_member(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    [b, c].into_iter().for_each(|server| simulation.destroy_server(server));
+    wait_for_promotion_of_wrong_copy(&mut simulation);
+    let read = simulation.submit_read(client, 0..512);
+    let outcome = expect_io_error(&mut simulation, read).map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("corrupt read", || outcome).unwrap();
+    Ok(())
 }
 
 fn drain_member_before_its_conversion(seed: u64) -> Outcome {

@@ -83,7 +83,7 @@ impl fmt::Display for OverloadResult {
             self.false_failures.len()
         )?;
         let Some(Recovery { unavailable_duration, rebuild_duration }) = self.recovery else { return Ok(()) };
-        write!(formatter, " unavailable={unavailable_duration:.1?} rebuild={rebuild_duration:.0?}")
+        write!(formatter, " last_unavailable_at={unavailable_duration:.1?} rebuild={rebuild_duration:.0?}")
     }
 }
 
