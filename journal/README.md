@@ -264,6 +264,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A leader that servers or a gateway could not reach kept leading](bugs/leader-that-nodes-cannot-reach.md)
 - [The leader started a transfer to both followers at once](bugs/leader-transfers-to-both-followers.md)
 - [A learner's crash damaged blocks that it had held intact](bugs/learner-crash-damages-old-blocks.md)
+- [A learner inherited a block from a replica with a held region](bugs/learner-inherited-held-region.md)
 - [A learner was promoted with damage that it had found](bugs/learner-promoted-with-found-damage.md)
 - [A learner's table pages were not read back](bugs/learner-table-pages-not-read-back.md)
 - [`volume attach` readmitted an old guest, which overwrote its successor](bugs/lifted-fence-readmitted-old-guest.md)

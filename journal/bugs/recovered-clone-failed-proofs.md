@@ -14,3 +14,7 @@ recovery's command would make controllers of different versions diverge.
 **Cost.** The clone's new replicas share no space with its origin. It also stays flattened if the plan becomes outdated between the two commands.
 
 **Test.** The scenario `heal_clone_that_lacks_blocks_of_its_origin`, which counted three digest mismatches without the fix.
+
+**Second fix**, by a model fixer, after a model tester's reading. The recovered clone kept its `ancestor_ids`, and passed them to its own clones. Their learners then inherited the missing blocks from an
+ancestor. From cluster version 7 on, a clone of a flattened volume has no ancestors, so it shares only its origin's snapshot.
+`rebuild_child_of_clone_that_lacks_blocks_of_its_ancestor` counted three digest mismatches without that.

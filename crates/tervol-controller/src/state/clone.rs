@@ -163,6 +163,10 @@ impl Transaction<'_> {
         let mut ancestor_ids = source.config.ancestor_ids.clone();
         ancestor_ids.extend(source.config.origin.filter(|_| sharing.keeps_image()).map(|origin| origin.snapshot_id));
         ancestor_ids.truncate(MAX_ANCESTOR_COUNT);
+        // A forced recovery flattens a clone that lacks blocks of its ancestors, so no learner may inherit those.
+        if source.config.sharing == Sharing::Flattened && self.state.has_corrected_transitions() {
+            ancestor_ids.clear();
+        }
         // Only replicas in one shard can share files.
         let shard_key = origin.volume_id.get_shard_key();
         let mut record = self.build_volume(name, size_bytes, *token, servers, *revision, shard_key)?;

@@ -32,6 +32,12 @@ impl ReplicaState {
         self.map.get_allocated_regions().is_empty() && self.metadata.source.is_none() && self.clones.is_empty()
     }
 
+    fn has_held_regions(&self) -> bool {
+        let ReplicaHeader { unreported_regions, membership, .. } = &self.metadata.header;
+        !unreported_regions.is_empty()
+            || membership.as_ref().is_some_and(|membership| !membership.held_regions.is_empty())
+    }
+
     fn find_shareable_snapshot(&self, snapshot_id: SnapshotId) -> Option<Snapshot> {
         let snapshot = self.metadata.volume_state.catalog.find_content(snapshot_id)?;
         // The deletion may have been applied before a crash, and the snapshot's data overwritten or punched since.
@@ -118,12 +124,16 @@ impl Cloner {
         Some((snapshot, source))
     }
 
-    /// Links `replica`, if it has no block, to any replica that holds the snapshot. Returns the snapshot's LSN.
+    /// Links `replica`, if it has no block, to any replica that holds the snapshot and no held region. Returns the snapshot's LSN.
     pub fn inherit_snapshot(&self, replica: &DiskReplica, snapshot_id: SnapshotId) -> Option<Lsn> {
         if !replica.read_state(ReplicaState::is_empty) {
             return None;
         }
-        let mut holders = self.replicas.list_public().into_iter().filter(|holder| holder.id != replica.id);
+        let mut holders = self
+            .replicas
+            .list_public()
+            .into_iter()
+            .filter(|holder| holder.id != replica.id && !holder.read_state(ReplicaState::has_held_regions));
         let (snapshot, source) = holders.find_map(|holder| self.share_snapshot(&holder, snapshot_id))?;
         if snapshot.lsn > replica.get_applied_lsn() {
             return None;

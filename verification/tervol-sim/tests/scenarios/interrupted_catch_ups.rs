@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tervol_api::WriteLoss;
 use tervol_controller::SnapshotCommandKind as Kind;
-use tervol_sim::{CrashKind, MessageKind, RuleAction, SimulationConfig};
+use tervol_sim::{CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
 
@@ -13,6 +13,7 @@ define_tests!(
     choose_no_older_replica_by_default,
     discard_no_block_of_former_member_by_default,
     heal_clone_that_lacks_blocks_of_its_origin,
+    rebuild_child_of_clone_that_lacks_blocks_of_its_ancestor,
     heal_origin_that_lacks_blocks_of_its_clone,
     choose_no_member_with_shortened_log_by_default,
     keep_saved_data_despite_damage_to_the_sole_member
@@ -178,20 +179,50 @@ fn discard_no_block_of_former_member_by_default(seed: u64) -> Outcome {
 }
 
 fn heal_clone_that_lacks_blocks_of_its_origin(seed: u64) -> Outcome {
-    recover_incomplete_copy_of_shared_blocks(seed, 1)
+    recover_incomplete_copy_of_shared_blocks(seed, 1, 1)?.0.finish().map(drop)
 }
 
 fn heal_origin_that_lacks_blocks_of_its_clone(seed: u64) -> Outcome {
-    recover_incomplete_copy_of_shared_blocks(seed, 0)
+    recover_incomplete_copy_of_shared_blocks(seed, 1, 0)?.0.finish().map(drop)
 }
 
-/// Volume 1 is a clone of volume 0. `volume` is recovered from C, which lacks shared blocks that the next learners' servers have.
-fn recover_incomplete_copy_of_shared_blocks(seed: u64, volume: usize) -> Outcome {
+/// The child's learner starts while its server has the ancestors' snapshots, but not that of the recovered clone.
+fn rebuild_child_of_clone_that_lacks_blocks_of_its_ancestor(seed: u64) -> Outcome {
+    let (mut simulation, c) = recover_incomplete_copy_of_shared_blocks(seed, 2, 2)?;
+    simulation.change_snapshots(2, Kind::Create, "recovered")?;
+    let child = simulation.clone_volume(2, "recovered")?;
+    simulation.wait_until_healthy(TIMEOUT)?;
+    let rules = [2, child].map(|volume| {
+        let volume_id = simulation.get_volume_config(volume).volume_id;
+        simulation.add_rule(RuleAction::Drop, move |envelope| {
+            envelope.get_kind() == MessageKind::StartRebuild && envelope.message.find_volume_id() == Some(volume_id)
+        })
+    });
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.wait_for_promotion(c)?;
+    simulation.disable_rule(rules[1]);
+    simulation.wait_until(TIMEOUT, "the child is rebuilt", |simulation| simulation.is_healthy(child))?;
+    assert_eq!(simulation.get_count("server.digest_mismatches"), 0);
+    simulation.disable_rule(rules[0]);
+    simulation.finish().map(drop)
+}
+
+/// Each further volume is a clone of the previous one. `volume` is recovered from C, which lacks shared blocks that the next
+/// learners' servers have. Returns C too.
+fn recover_incomplete_copy_of_shared_blocks(
+    seed: u64,
+    clone_count: usize,
+    volume: usize,
+) -> Outcome<(Simulation, usize)> {
     let (mut simulation, client, [a, b, c]) =
         start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
     simulation.release_client(client);
-    simulation.change_snapshots(0, Kind::Create, "origin")?;
-    simulation.clone_volume(0, "origin")?;
+    for source in 0..clone_count {
+        simulation.change_snapshots(source, Kind::Create, "origin")?;
+        simulation.clone_volume(source, "origin")?;
+    }
     simulation.wait_until_healthy(TIMEOUT)?;
     let rule = simulation.add_rule(RuleAction::Drop, is_base_chunk_after_first_region);
     simulation.crash_server(c, CrashKind::Process);
@@ -213,5 +244,5 @@ fn recover_incomplete_copy_of_shared_blocks(seed: u64, volume: usize) -> Outcome
     simulation.wait_until_healthy(TIMEOUT)?;
     assert_eq!(simulation.read_block(client, 1)?, [expected]);
     assert_eq!(simulation.get_count("server.digest_mismatches"), 0);
-    simulation.finish().map(drop)
+    Ok((simulation, c))
 }

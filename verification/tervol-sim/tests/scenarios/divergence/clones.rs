@@ -1,7 +1,7 @@
 //! Snapshots and clones may share the divergent block.
 
 use tervol_protocol::{FollowerMessage, Message};
-use tervol_sim::RuleAction;
+use tervol_sim::{MessageKind, RuleAction};
 
 use super::resolution::resolve_divergence;
 use super::*;
@@ -13,6 +13,7 @@ define_tests!(
     repeat_interrupted_comparison_of_clone,
     serve_region_in_which_members_of_clone_agree,
     resolve_origin_and_clone_separately,
+    inherit_nothing_from_replica_with_held_region,
 );
 
 fn hold_region_of_snapshot_and_refuse_its_clone(seed: u64) -> Outcome {
@@ -117,4 +118,25 @@ fn release_overwritten_region_of_clone(seed: u64) -> Outcome {
     wait_for_held_regions(&mut simulation, clone, &[])?;
     assert_eq!(simulation.read_block(client, 0)?, [expected]);
     Ok(())
+}
+
+/// Only the origin has a replica on D when that diverges, so the clone's hold ends before its session starts.
+fn inherit_nothing_from_replica_with_held_region(seed: u64) -> Outcome {
+    let (mut simulation, _, [.., c]) = start_without_audits(seed, 4)?;
+    let clone = create_clone(&mut simulation, 0)?;
+    let clone_id = simulation.get_volume_config(clone).volume_id;
+    let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.get_kind() == MessageKind::StartRebuild && envelope.message.find_volume_id() == Some(clone_id)
+    });
+    let d = simulation.replace_backup(c)?;
+    simulation.wait_for_promotion(d)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    start_divergence(&mut simulation, d)?;
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    wait_for_held_regions(&mut simulation, clone, &[])?;
+    simulation.disable_rule(rule);
+    simulation.wait_until(TIMEOUT, "the clone is rebuilt", |simulation| {
+        assert!(!simulation.get_volume_config(clone).has_failed_proof);
+        simulation.list_members(clone).contains(&d)
+    })
 }
