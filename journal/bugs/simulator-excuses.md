@@ -40,3 +40,13 @@ and so are a wrong read and damage that is left at the end of a run.
 
 This stays, because [no election rule can avoid it](election-wait-not-explained.md#why-two-of-three-members-still-do-not-resume-unaided). It now also covers
 a server that [runs on another disk](election-ignored-an-absent-disk.md). It excuses only the wait: the winner must still have every saved write.
+
+## Excuses that a model's review found, and that were removed
+
+| The checker accepted | Now |
+|---|---|
+| Any write fault before a conversion as a CRC32C collision | Only the pages that a misdirected write has replaced |
+| Any repair request during a conversion as a cross-check, which hid known damage | Only the requests of a replica without a pending repair |
+| `NotAttached` for a read of a fenced client | Only for a client that has closed its connection |
+
+`complete_no_session_with_damage_beyond_the_repair_queue` covers a learner's damage for which no repair has started.

@@ -44,7 +44,6 @@ Model testers and fixers noted these, from reading unless stated.
 
 - A restarted backup that is never evicted stays in sync with damage that it has not read. Seen once, with the controllers paused.
 - With one region held, other differing regions stayed unheld for 60 s, and held snapshot reads seemed to fail one per 30 s. Seen once.
-- `inherit_snapshot` does not skip holders with held regions; one proof failed in that situation. A clone that is recovered from an incomplete replica keeps `ancestor_ids`, which could fail its children's proofs.
 - An incomplete survivor that crashes just after `--confirm` may need a second recovery.
 - The epoch's jump after a cold start makes `may_have_replaced_records` true without a failover, so a forced recovery may delete an intact snapshot.
 - A late server's inventory can commit revocations at any time after a controller recovery. That recovery may lose a volume's rollback history and `first_revision`, and restores a stale `is_multi_writer`.
@@ -61,7 +60,4 @@ Model testers and fixers noted these, from reading unless stated.
 
 A model's review found these gaps in the checks:
 
-- During a conversion, the simulator also excuses a lost write whose old content has the same CRC32C, although only a misdirected one needs that. It then ignores repair requests too, so it does not check `has_known_damage`. No seed of CI reaches such a collision; seed 364 did.
-- The simulator accepts `NotAttached` for a read of any released client, which includes a fenced one.
-- No test covers a learner's `has_unrepaired_damage` on its own.
 - Three tests may race, although none has failed: `keep_maintenance_and_await_replacement_of_replica_lost_in_restart` with a late eviction, `refuse_unforced_revocation_that_takes_the_quorum` with a change of the leader, and `send_to_revoked_gateway_before_closing_but_receive_nothing` with a stall of 2 s.

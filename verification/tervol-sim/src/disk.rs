@@ -250,11 +250,12 @@ impl SimulatedDisk {
             self.write_fault.as_mut().and_then(|fault| fault.execute_request(&mut self.content, &request))
         {
             self.write_fault.take_if(|fault| fault.remaining_write_count == 0);
-            for DamagedRange { file, byte_range } in ranges.iter().filter(|range| range.file.get_replica_id().is_some())
+            for DamagedRange { file, byte_range, .. } in
+                ranges.iter().filter(|range| range.file.get_replica_id().is_some())
             {
                 self.flipped_offsets.extend(byte_range.clone().step_by(PAGE_SIZE).map(|offset| (*file, offset)));
             }
-            if let Some(DamagedRange { file, byte_range }) = ranges.first().filter(|_| is_redundant) {
+            if let Some(DamagedRange { file, byte_range, .. }) = ranges.first().filter(|_| is_redundant) {
                 self.damage_log.record_hidden_damage(*file, byte_range.clone());
             }
             self.new_damage.extend(ranges);
@@ -279,8 +280,11 @@ impl SimulatedDisk {
             && matches!(file, FileName::Table { .. } | FileName::Data { .. })
         {
             let offsets = self.content.list_pages(file).into_iter().filter(|offset| replaced_bytes.contains(offset));
-            self.overwritten_ranges
-                .extend(offsets.map(|offset| DamagedRange { file, byte_range: offset..offset + PAGE_SIZE as u64 }));
+            self.overwritten_ranges.extend(offsets.map(|offset| DamagedRange {
+                file,
+                byte_range: offset..offset + PAGE_SIZE as u64,
+                is_misdirected: false,
+            }));
         }
         let completion = self.content.execute(request);
         if let Ok(DiskOutput::Done) = completion.result {

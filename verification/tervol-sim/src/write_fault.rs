@@ -46,6 +46,8 @@ pub(crate) struct WriteFault {
 pub(crate) struct DamagedRange {
     pub file: FileName,
     pub byte_range: Range<u64>,
+    /// They hold the data of a write to another location.
+    pub is_misdirected: bool,
 }
 
 impl WriteFault {
@@ -57,7 +59,7 @@ impl WriteFault {
         }
         self.remaining_write_count -= 1;
         let intended_range = offset..offset + data.len() as u64;
-        let mut damaged_ranges = vec![DamagedRange { file, byte_range: intended_range.clone() }];
+        let mut damaged_ranges = vec![DamagedRange { file, byte_range: intended_range.clone(), is_misdirected: false }];
         if self.kind == WriteFaultKind::Misdirected {
             let random_file = disk.list_files().choose(&mut self.random).copied();
             let target_file = random_file.filter(|_| self.random.random_bool(0.3)).unwrap_or(file);
@@ -68,7 +70,11 @@ impl WriteFault {
                 let operation =
                     DiskOperation::Write { file: target_file, offset, data: data.slice_ref(page), is_durable: true };
                 disk.execute(DiskRequest { id: request.id, operation }).result.expect("the page is allocated");
-                damaged_ranges.push(DamagedRange { file: target_file, byte_range: offset..offset + PAGE_SIZE as u64 });
+                damaged_ranges.push(DamagedRange {
+                    file: target_file,
+                    byte_range: offset..offset + PAGE_SIZE as u64,
+                    is_misdirected: true,
+                });
             }
         }
         Some(damaged_ranges)

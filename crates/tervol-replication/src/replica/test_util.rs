@@ -17,6 +17,7 @@ pub struct ReplicaSnapshot {
     pub is_confirmed: bool,
     pub last_position: Position,
     pub retained_bytes: u64,
+    pub has_pending_repair: bool,
     /// Set if the replica is a primary.
     pub primary_report: Option<VolumeReport>,
 }
@@ -34,6 +35,7 @@ impl Replica {
             durable_lsn: log.get_durable_lsn(),
             last_position: log.get_position(log.get_last_lsn()),
             retained_bytes: log.get_retained_bytes(),
+            has_pending_repair: self.repairer.has_pending_repair(),
             primary_report: self.get_primary_report(server),
         }
     }

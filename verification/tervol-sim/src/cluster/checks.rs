@@ -97,7 +97,7 @@ impl Simulation {
 
     /// Sees every message at the instant at which it is sent.
     pub(super) fn observe_message(&mut self, envelope: &Envelope) {
-        if !self.may_be_cross_check_request(envelope) {
+        if !self.is_cross_check_request(envelope) {
             self.observe_rebuild_message(envelope);
         }
         match &envelope.message {

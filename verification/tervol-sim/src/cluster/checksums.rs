@@ -95,22 +95,18 @@ impl Simulation {
         Ok(())
     }
 
-    /// Reads that start during a conversion send repair requests too, so such a request shows no damage.
-    pub(super) fn may_be_cross_check_request(&self, envelope: &Envelope) -> bool {
+    /// Reads that start during a conversion send repair requests too. Only a replica with a pending repair has found damage.
+    pub(super) fn is_cross_check_request(&self, envelope: &Envelope) -> bool {
         let (Address::Server(server), Message::Repair(RepairMessage::Request { volume_id, .. })) =
             (envelope.source, &envelope.message)
         else {
             return false;
         };
-        let (record, store) =
-            (self.get_cluster_state().get_volumes().get(volume_id), self.servers[server].find_store(*volume_id));
-        self.get_server_counters(server).damaged_reads == 0
-            || record.zip(store).is_some_and(|(record, store)| {
-                record.config.iter_locations().any(|location| store.is_conversion_in_progress(location.replica_id))
-            })
+        let mut replicas = self.servers[server].core.iter().flat_map(|core| core.inspect_replicas());
+        !replicas.any(|replica| replica.header.volume_id == *volume_id && replica.has_pending_repair)
     }
 
-    /// Records the blocks whose data a write fault has hit before the conversion. All generated blocks have one CRC32C.
+    /// Records the blocks whose data a misdirected write has replaced before the conversion. All generated blocks have one CRC32C.
     pub(super) fn record_crc_collisions(&mut self, server: usize, shard: usize, file: FileName, bytes: &Range<u64>) {
         if !self.checker.is_migrated || !matches!(file, FileName::Data { .. }) || self.is_server_converted(server) {
             return;

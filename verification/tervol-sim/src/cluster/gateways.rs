@@ -35,6 +35,8 @@ pub(super) struct Gateway {
     boot_id: BootId,
     report_time: Option<Timestamp>,
     clients: BTreeMap<ClientId, ClientState>,
+    /// The clients that have closed their connection before a fence has.
+    released_ids: BTreeSet<ClientId>,
     pending_operations: BTreeSet<OperationId>,
     generations: BTreeMap<ClientId, AttachmentGeneration>,
     pub readers: super::snapshot_reads::Readers,
@@ -124,7 +126,7 @@ impl Simulation {
     pub fn release_client(&mut self, client: Client) {
         let gateway = &mut self.gateways[client.gateway];
         if let Some(core) = gateway.shards.get_mut(client.shard_index).filter(|_| gateway.boot_id == client.boot_id) {
-            gateway.clients.remove(&client.id);
+            gateway.released_ids.extend(gateway.clients.remove(&client.id).map(|_| client.id));
             core.release_client(client.id);
             self.schedule_batch(Address::Gateway(client.gateway));
         }
@@ -261,7 +263,7 @@ impl Simulation {
             IoError::NotAttached => {
                 let is_mutation =
                     matches!(kind, OperationKind::Write | OperationKind::WriteZeros | OperationKind::Trim);
-                let is_released = !self.gateways[client.gateway].clients.contains_key(&client.id);
+                let is_released = self.gateways[client.gateway].released_ids.contains(&client.id);
                 (is_released && !is_mutation, "dropped_reads_of_released_clients")
             }
             _ => (false, ""),

@@ -306,13 +306,17 @@ impl Simulation {
     }
 
     fn record_write_damage(&mut self, server: usize, shard: usize) {
-        while let Some(DamagedRange { file, byte_range }) = self.servers[server].disks[shard].new_damage.pop() {
+        while let Some(DamagedRange { file, byte_range, is_misdirected }) =
+            self.servers[server].disks[shard].new_damage.pop()
+        {
             trace!(self, "FAULT a write damages server-{server} shard={shard} file={file} byte_range={byte_range:?}");
             self.count_state(&format!("write_damage.{:?}", FileKind::from(file)));
             if file == FileName::Wal {
                 self.servers[server].disks[shard].last_wal_damage_time = Some(self.now);
             }
-            self.record_crc_collisions(server, shard, file, &byte_range);
+            if is_misdirected {
+                self.record_crc_collisions(server, shard, file, &byte_range);
+            }
             self.servers[server].disks[shard].damage_log.record_damage(self.now, file, byte_range);
             self.servers[server].is_corrupted = true;
         }
@@ -421,7 +425,7 @@ impl Simulation {
             );
             let disk = &mut state.disks[shard];
             disk.failed_read_files.drain(..).for_each(|file| disk.damage_log.record_read_error(self.now, file));
-            for DamagedRange { file, byte_range } in disk.overwritten_ranges.drain(..) {
+            for DamagedRange { file, byte_range, .. } in disk.overwritten_ranges.drain(..) {
                 disk.damage_log.record_damage(self.now, file, byte_range);
             }
             state.core.as_mut().expect("a crash ends the boot").complete_disk_request(shard, completion);

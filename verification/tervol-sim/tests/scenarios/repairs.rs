@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
 use tervol_gateway::IoError;
-use tervol_protocol::BLOCKS_PER_REGION;
+use tervol_protocol::{BLOCKS_PER_REGION, Lane, Message, RepairMessage};
 use tervol_server::ScrubOptions;
-use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, Violation};
+use tervol_sim::{
+    Address, CrashKind, Envelope, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, Violation,
+};
 use tervol_storage::{DiskOperation, FileName};
 
 use crate::support::*;
@@ -30,6 +32,7 @@ define_tests!(
     repair_unchanged_blocks_before_promotion,
     repair_proved_region_before_promotion,
     read_damaged_region_again_in_resumed_session,
+    complete_no_session_with_damage_beyond_the_repair_queue,
     scrub_end_of_replica_despite_frequent_restarts,
     fail_read_without_intact_copy_while_other_repairs_succeed,
 );
@@ -331,6 +334,41 @@ fn read_damaged_region_again_in_resumed_session(seed: u64) -> Outcome {
     rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
     simulation.wait_for_promotion(b)?;
     assert!(simulation.get_server_counters(b).repairs > 0);
+    simulation.finish().map(drop)
+}
+
+/// B has proved all regions, and then finds one damaged block more than its queue holds. Only a new session finds that again.
+fn complete_no_session_with_damage_beyond_the_repair_queue(seed: u64) -> Outcome {
+    const DAMAGED_BLOCK_COUNT: u64 = 257;
+    let config = SimulationConfig { audit_probability: 0.0, ..configure_one_scrub(seed, TIMEOUT * 10) };
+    let (mut simulation, client, [a, b, _]) = start_cluster(config)?;
+    let blocks = Vec::from_iter(0..DAMAGED_BLOCK_COUNT);
+    simulation.write_blocks(client, blocks.clone())?;
+    let completions = simulation.intercept_kind(RuleAction::Drop, MessageKind::CompleteRebuild);
+    simulation.wipe_disk(b);
+    simulation.start_server(b);
+    corrupt_blocks(&mut simulation, b, &blocks)?;
+    let requests_of_b = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.get_kind() == MessageKind::Repair && envelope.source == Address::Server(b)
+    });
+    let (session, volume_id) = (simulation.get_replica(b).coverage.session, simulation.get_volume_config(0).volume_id);
+    for block in blocks {
+        simulation.deliver_message(Envelope {
+            source: Address::Server(a),
+            destination: Address::Server(b),
+            gateway_shard: Default::default(),
+            lane: Lane::Foreground,
+            message: Message::Repair(RepairMessage::Request { volume_id, blocks: block..block + 1 }),
+        });
+    }
+    simulation.run_for(SETTLE_DURATION)?;
+    assert_eq!(simulation.get_server_counters(b).damaged_reads, DAMAGED_BLOCK_COUNT);
+    simulation.release_messages(requests_of_b);
+    simulation.disable_rule(completions);
+    simulation.wait_for_promotion(b)?;
+    assert!(simulation.get_replica(b).coverage.session > session);
+    assert!(simulation.get_server_counters(b).repairs >= DAMAGED_BLOCK_COUNT);
+    assert_eq!(simulation.get_count("server.rebuilds_stalled"), 0);
     simulation.finish().map(drop)
 }
 
