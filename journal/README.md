@@ -269,6 +269,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A learner's table pages were not read back](bugs/learner-table-pages-not-read-back.md)
 - [`volume attach` readmitted an old guest, which overwrote its successor](bugs/lifted-fence-readmitted-old-guest.md)
 - [The test of link cuts took an earlier cut's event](bugs/link-cut-test-took-earlier-event.md)
+- [A test of the controllers' lock depended on the placement](bugs/lock-test-depended-on-placement.md)
 - [Long read errors made a sole member discard its metadata](bugs/long-read-errors-discarded-metadata.md)
 - [A sole member could not repair a damaged index frame from an evicted replica](bugs/lost-index-frame-needed-current-peer.md)
 - [Lost table pages on a backup throttled its whole shard](bugs/lost-table-pages-throttled-the-wal.md)

@@ -46,8 +46,10 @@ fn resume_without(cluster: &LocalCluster, servers: &[String]) -> Result<()> {
 
 #[test]
 fn lock_restored_controllers_that_lack_a_grant_removal_and_a_purge() -> Result<()> {
-    let (cluster, ..) = create_saved_cluster()?;
-    let (controllers, servers) = (cluster.list_node_names("controller")?, cluster.list_node_names("server")?);
+    let (cluster, members, spares) = create_saved_cluster()?;
+    let controllers = cluster.list_node_names("controller")?;
+    // Two absent members could still serve the gateway, so the removal of its grant would wait for them.
+    let servers = Vec::from_iter(members.into_iter().zip(spares).flat_map(<[String; 2]>::from));
     start_nodes(&cluster, &servers[2..])?;
     run_line(&cluster, "grant remove gateway-1 *")?;
     run_line(&cluster, "volume delete db --purge")?;
