@@ -3,6 +3,7 @@
 //! The state cannot tell: an attachment can end without a fence, and a later command can lift the fence.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tervol_protocol::{GatewayId, ServerId, Timestamp, VolumeId};
 
@@ -13,7 +14,7 @@ use tervol_api::ServerMode;
 const MIN_PRUNING_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum AccessKind {
+pub enum AccessKind {
     /// An attachment whose gateway may still have clients.
     Attachment,
     /// An attachment that its gateway has given up. Only misused credentials can still use it.
@@ -22,13 +23,13 @@ pub(crate) enum AccessKind {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct EndedAccess {
+pub struct EndedAccess {
     pub volume_id: VolumeId,
     pub volume_name: String,
     pub gateway_id: GatewayId,
     pub kind: AccessKind,
     /// The servers of the volume at `end_time`. They count only after a purge.
-    server_ids: Vec<ServerId>,
+    server_ids: Arc<[ServerId]>,
     end_time: Timestamp,
 }
 
@@ -91,7 +92,7 @@ impl super::Leader {
 
 impl StatusReader<'_> {
     /// Returns the ended access that replicas may still permit, to one volume or to all.
-    pub(crate) fn list_unenforced_access(&self, volume_id: Option<VolumeId>) -> Vec<EndedAccess> {
+    pub fn list_unenforced_access(&self, volume_id: Option<VolumeId>) -> Vec<EndedAccess> {
         let is_selected = |other_id| volume_id.is_none_or(|id| id == other_id);
         let recorded = self.leader.ended_access.entries.values().filter(|access| is_selected(access.volume_id));
         let volumes = self.state.get_volumes();
@@ -100,7 +101,34 @@ impl StatusReader<'_> {
             None => volumes.values().collect(),
         };
         let inherited = records.into_iter().flat_map(|record| self.list_inherited_access(record));
-        recorded.cloned().chain(inherited).filter(|access| !self.is_end_enforced(access)).collect()
+        let purged = if volume_id.is_none() { self.list_purged_access() } else { Vec::new() };
+        recorded.cloned().chain(inherited).chain(purged).filter(|access| !self.is_end_enforced(access)).collect()
+    }
+
+    /// Like [`Self::list_inherited_access`] for purged volumes. The state has neither their gateways nor their servers, so any
+    /// two servers that have not reached this leader may still serve one.
+    fn list_purged_access(&self) -> Vec<EndedAccess> {
+        let end_time = Timestamp::default();
+        let server_ids = self.state.get_servers().keys().copied().filter(|id| self.lacks_configs(*id, end_time));
+        let unknown_access = EndedAccess {
+            // No volume has this ID.
+            volume_id: VolumeId(0),
+            volume_name: String::new(),
+            gateway_id: GatewayId(0),
+            kind: AccessKind::Attachment,
+            server_ids: server_ids.collect(),
+            end_time,
+        };
+        if self.is_end_enforced(&unknown_access) {
+            return Vec::new();
+        }
+        let (gateway_ids, mut entries) = (self.state.list_known_gateways(), Vec::new());
+        for name in self.state.list_deleted_names() {
+            let build_entry =
+                |&gateway_id| EndedAccess { volume_name: name.into(), gateway_id, ..unknown_access.clone() };
+            entries.extend(gateway_ids.iter().map(build_entry));
+        }
+        entries
     }
 
     /// Returns the access that an earlier leader may have ended without waiting for the replicas.
@@ -121,7 +149,7 @@ impl StatusReader<'_> {
         let record = self.state.get_volumes().get(&access.volume_id);
         let mut server_ids = match record {
             Some(record) => record.config.iter_locations().map(|location| location.server_id).collect(),
-            None => access.server_ids.clone(),
+            None => access.server_ids.to_vec(),
         };
         server_ids
             .retain(|id| self.state.get_servers().get(id).is_some_and(|server| server.mode != ServerMode::Removed));

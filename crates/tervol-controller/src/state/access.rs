@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, Revocation, ServerId, matches_volume_pattern};
 
-use super::{ClusterState, Transaction, VolumeRecord, VolumeUpdate};
+use super::{ClusterState, Command, Transaction, VolumeRecord, VolumeUpdate};
 use tervol_api::{ApiError, EventKind};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -125,6 +125,15 @@ impl ClusterState {
         names
     }
 
+    /// Makes `command` repeat the leader's check for guests, because an attach can precede it in the log. Before cluster version 7,
+    /// it returns `command`.
+    pub(crate) fn guard_guests(&self, gateway_id: GatewayId, pattern: Option<&str>, command: Command) -> Command {
+        if !self.has_corrected_transitions() {
+            return command;
+        }
+        Command::ExecuteUnlessHeld { gateway_id, pattern: pattern.map(str::to_owned), command: Box::new(command) }
+    }
+
     /// Returns `None` if the gateway has no grant.
     pub(crate) fn find_gateway_name(&self, gateway_id: GatewayId) -> Option<&str> {
         self.access.grants.get(&gateway_id).map(|grants| grants.gateway.as_str())
@@ -152,6 +161,11 @@ impl ClusterState {
             .is_some_and(|revocation| revocation.min_serial > self.get_used_serial(holder))
     }
 
+    /// Returns whether the credentials of `holder` below `min_serial` are revoked.
+    pub(crate) fn has_revocation(&self, holder: &str, min_serial: u64) -> bool {
+        self.access.revocations.get(holder).is_some_and(|revocation| revocation.min_serial >= min_serial)
+    }
+
     pub(crate) fn is_server_revoked(&self, server_id: ServerId) -> bool {
         self.is_holder_revoked(&format!("{}.server", self.get_server_name(server_id)))
     }
@@ -166,6 +180,19 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    pub(super) fn execute_unless_held(
+        &mut self,
+        gateway_id: GatewayId,
+        pattern: Option<&str>,
+        command: &Command,
+    ) -> Option<()> {
+        let volumes = match pattern {
+            Some(pattern) => self.state.list_volumes_held_through(gateway_id, pattern),
+            None => self.state.list_held_volumes(gateway_id),
+        };
+        volumes.is_empty().then(|| self.execute(command))?
+    }
+
     pub(super) fn add_grant(&mut self, gateway_id: GatewayId, gateway: &str, pattern: &str) -> Option<()> {
         let volume = (!pattern.ends_with('*')).then_some(pattern);
         if let Some(name) = volume {
@@ -273,10 +300,10 @@ impl Transaction<'_> {
     }
 
     pub(super) fn revoke_credentials(&mut self, holder: &str, min_serial: u64) -> Option<()> {
-        let access = &mut self.state.access;
-        if access.revocations.get(holder).is_some_and(|revocation| revocation.min_serial >= min_serial) {
+        if self.state.has_revocation(holder, min_serial) {
             return None;
         }
+        let access = &mut self.state.access;
         access.revocation_version += 1;
         let revocation = Revocation { holder: holder.to_owned(), min_serial, version: access.revocation_version };
         access.revocations.insert(holder.to_owned(), revocation);

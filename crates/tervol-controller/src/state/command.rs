@@ -478,6 +478,16 @@ pub enum Command {
         #[n(1)]
         min_serial: u64,
     },
+    /// `command`, unless the gateway holds a volume, or with `pattern` one that no other grant covers. Needs cluster version 7.
+    #[n(130)]
+    ExecuteUnlessHeld {
+        #[n(0)]
+        gateway_id: GatewayId,
+        #[n(1)]
+        pattern: Option<String>,
+        #[n(2)]
+        command: Box<Command>,
+    },
     /// `previous_revision` is that of the witnesses that `server_ids` replace.
     #[n(56)]
     SetWitnesses {

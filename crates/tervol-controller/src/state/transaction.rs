@@ -73,6 +73,9 @@ impl Transaction<'_> {
             Command::RemoveGrant { gateway_id, pattern } => {
                 self.remove_retained_grants(*gateway_id, pattern).or(self.remove_grant(*gateway_id, pattern))
             }
+            Command::ExecuteUnlessHeld { gateway_id, pattern, command } => {
+                self.execute_unless_held(*gateway_id, pattern.as_deref(), command)
+            }
             Command::RevokeGateway { gateway, min_serial } => self.revoke_gateway(gateway, *min_serial),
             Command::RevokeCredentials { holder, min_serial } => self.revoke_credentials(holder, *min_serial),
             Command::StartSnapshotOperation { volume_id, previous_operation_id, command } => {

@@ -172,6 +172,11 @@ impl ClusterState {
         self.retention.purged_volumes.iter()
     }
 
+    /// Returns the names of the last deleted volumes, whether or not those are purged.
+    pub(crate) fn list_deleted_names(&self) -> BTreeSet<&str> {
+        self.retention.deleted_creations.iter().map(|(name, _)| name.as_str()).collect()
+    }
+
     pub(crate) fn is_creation_deleted(&self, name: &str, token: u64) -> bool {
         self.retention.deleted_creations.contains(&(name.to_owned(), token))
     }

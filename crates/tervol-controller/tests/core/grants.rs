@@ -144,3 +144,47 @@ fn count_no_replica_of_revoked_server_that_is_still_online() {
     fixture.commit(Command::RevokeCredentials { holder, min_serial: 1 });
     assert_eq!(list_volumes(&fixture), ["db"]);
 }
+
+#[test]
+fn keep_attachment_that_commits_before_unforced_removal() {
+    let gateway_id = GatewayId::from_name("h2");
+    for (pattern, command) in [
+        (Some("db".to_owned()), Command::RemoveGrant { gateway_id, pattern: "db".into() }),
+        (None, Command::RevokeGateway { gateway: "h2".into(), min_serial: 1 }),
+    ] {
+        let mut fixture = Fixture::new(3);
+        fixture.create_volume("db").unwrap();
+        fixture.commit(Command::AddGrant { gateway_id, gateway: "h2".into(), pattern: "db".into() });
+        let removal = Command::ExecuteUnlessHeld { gateway_id, pattern, command: command.into() };
+        let Attachment { generation, .. } = fixture.attach(NodeId::Gateway(gateway_id), 1, false).unwrap().unwrap();
+        let expected = fixture.core.get_state().clone();
+        fixture.commit(removal.clone());
+        assert_eq!(fixture.core.get_state(), &expected);
+
+        fixture.commit(Command::Detach { volume_id: fixture.get_config().volume_id, generation });
+        fixture.commit(removal);
+        let state = fixture.core.get_state();
+        assert!(!state.is_granted(gateway_id, "db") || state.get_revocation_version() == 1);
+    }
+}
+
+#[test]
+fn await_servers_of_volume_that_an_earlier_leader_has_purged() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(5);
+    let config = fixture.get_config();
+    // Both still permit the attachment.
+    [primary, backup].into_iter().for_each(|server_id| fixture.get_server(server_id).is_running = false);
+    fixture.commit(Command::RemoveGrant { gateway_id: config.attachment.unwrap().gateway_id, pattern: "*".into() });
+    fixture.commit(Command::DeleteVolume { volume_id: config.volume_id, with_snapshots: false });
+    fixture.commit(Command::AddGrant { gateway_id: GatewayId(1), gateway: "gateway-1".into(), pattern: "*".into() });
+    assert!(fixture.core.get_state().get_volumes().is_empty());
+    fixture.replace_leader();
+    let has_unenforced_access = |fixture: &mut Fixture| {
+        fixture.run_for(TIMEOUT * 2);
+        let entries = fixture.core.read_status(fixture.now).unwrap().list_unenforced_access(None);
+        entries.iter().any(|access| (access.gateway_id, access.volume_name.as_str()) == (GatewayId(1), "db"))
+    };
+    assert!(has_unenforced_access(&mut fixture));
+    fixture.get_server(backup).is_running = true;
+    assert!(!has_unenforced_access(&mut fixture));
+}

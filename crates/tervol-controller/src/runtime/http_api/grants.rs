@@ -8,7 +8,8 @@ use utoipa_axum::routes;
 
 use super::enforcement::{AccessScope, AffectedVolumes, list_volume_names};
 use super::idempotency::{bind_token, commit_once};
-use super::{ApiResult, Routes, SharedContext, check_volume_id, read_state};
+use super::{ApiResult, Context, Routes, SharedContext, check_volume_id, read_state};
+use crate::runtime::commit::commit_commands;
 use crate::state::validate_grant;
 use crate::{ClusterState, Command, VolumeRecord};
 use tervol_api::{ApiError, GatewayGrants, RETAINED_GRANT_HEADER, TokenQuery};
@@ -58,6 +59,31 @@ async fn add_grant(
     Ok(Json(()).into_response())
 }
 
+/// Fails if the gateway holds a volume through the grant when the removal commits. `token` is completed only by a success.
+async fn remove_unused_grant(
+    context: &Context,
+    gateway_id: GatewayId,
+    pattern: &str,
+    token: u64,
+) -> Result<(), ApiError> {
+    let removal = Command::RemoveGrant { gateway_id, pattern: pattern.into() }.with_token(Some(token));
+    loop {
+        // The second command completes the token if a concurrent request has removed the grant.
+        let build_commands = |state: &ClusterState| {
+            [removal.clone(), Command::RecordToken { token }]
+                .map(|command| state.guard_guests(gateway_id, Some(pattern), command))
+        };
+        commit_commands(context, read_state(context, build_commands).await?.into()).await?;
+        let find_held_volumes = |state: &ClusterState| {
+            (!state.is_request_completed(Some(token))).then(|| state.list_volumes_held_through(gateway_id, pattern))
+        };
+        match read_state(context, find_held_volumes).await? {
+            Some(volumes) => ApiError::check_affected_guests(volumes)?,
+            None => return Ok(()),
+        }
+    }
+}
+
 /// Removes a grant. Refused while the gateway holds a volume that no other grant covers, unless forced.
 #[utoipa::path(
     delete, path = "/v1/grants/{gateway}/{pattern}", params(RemovalQuery), responses((status = OK, body = ()))
@@ -88,8 +114,12 @@ async fn remove_grant(
     let retained_token = bind_token(token, "retained grant");
     commit_once(&context, retained_token.filter(|_| has_retained_grant), None).await?;
     let was_retained = read_state(&context, |state| state.is_request_completed(retained_token)).await?;
-    let command = Command::RemoveGrant { gateway_id, pattern: pattern.clone() };
-    commit_once(&context, token, (has_grant || has_retained_grant).then_some(command)).await?;
+    if has_grant && !query.is_forced {
+        remove_unused_grant(&context, gateway_id, &pattern, token.unwrap_or_else(rand::random)).await?;
+    } else {
+        let command = Command::RemoveGrant { gateway_id, pattern: pattern.clone() };
+        commit_once(&context, token, (has_grant || has_retained_grant).then_some(command)).await?;
+    }
     // Without the grant, an attempt whose response was lost may have removed it, and with it the record of the reader.
     // The client then takes `UnknownGrant` for success.
     let may_be_reader = |record: &VolumeRecord| match has_grant {

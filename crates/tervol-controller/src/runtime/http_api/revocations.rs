@@ -122,13 +122,35 @@ fn list_affected_volumes(context: &Context, identity: &Identity, min_serial: u64
     let (locked, now) = context.shared.lock();
     let state = locked.core.get_state();
     let holder = identity.get_holder();
-    let is_repeated = state.iter_revocations().any(|known| known.holder == holder && known.min_serial >= min_serial);
     Ok(match identity.role {
-        _ if is_repeated => Vec::new(),
+        _ if state.has_revocation(&holder, min_serial) => Vec::new(),
         Role::Gateway => state.list_held_volumes(GatewayId::from_name(&identity.name)),
         Role::Server => locked.core.read_status(now)?.list_dependent_volumes(ServerId::from_name(&identity.name)),
         _ => Vec::new(),
     })
+}
+
+/// Commits the revocation `command`. Fails if the gateway holds a volume when it commits.
+async fn revoke_unused_gateway(
+    context: &Context,
+    identity: &Identity,
+    min_serial: u64,
+    command: Command,
+) -> Result<(), ApiError> {
+    let (gateway_id, holder) = (GatewayId::from_name(&identity.name), identity.get_holder());
+    let is_stored = |state: &ClusterState| state.has_revocation(&holder, min_serial);
+    // A repetition also ends an attachment that has followed the revocation in the log.
+    let build_command = |state: &ClusterState| match is_stored(state) {
+        true => command.clone(),
+        false => state.guard_guests(gateway_id, None, command.clone()),
+    };
+    loop {
+        commit_commands(context, vec![read_state(context, build_command).await?]).await?;
+        if read_state(context, is_stored).await? {
+            return Ok(());
+        }
+        ApiError::check_affected_guests(list_affected_volumes(context, identity, min_serial)?)?;
+    }
 }
 
 /// Refuses to revoke the credentials in use of a voter without which no majority runs.
@@ -306,7 +328,11 @@ async fn revoke_credentials(
     } else {
         Command::RevokeCredentials { holder: identity.get_holder(), min_serial }
     };
-    commit_commands(&context, vec![command]).await?;
+    if identity.role == Role::Gateway && !query.is_forced {
+        revoke_unused_gateway(&context, &identity, min_serial, command).await?;
+    } else {
+        commit_commands(&context, vec![command]).await?;
+    }
     drop(guard);
     // The driver does the same, but possibly after the response.
     publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
