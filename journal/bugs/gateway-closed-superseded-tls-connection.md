@@ -7,6 +7,6 @@
 **Fix.** On a writable TCP connection, the header of a reply with one segment is sent only while its data is in memory. A longer structured reply ends with a separate chunk.
 An error can replace either. A long simple reply stays unfinished. A stalled payload is discarded, and its write fails.
 
-**Limit.** A reconnection for another cause, such as a restart of the gateway, still supersedes the successor. NBD has no session ID, so the gateway receives the same bytes from both clients.
+**Limit.** A reconnection for another cause, such as a restart of the gateway, is covered by [a later fix](superseded-tls-client-returned-after-restart.md) only if the clients have different credentials names.
 
 **Cost.** 20 bytes for each such long reply. **Tests.** Those in `superseded_clients.rs`.

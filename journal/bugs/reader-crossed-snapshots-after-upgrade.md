@@ -6,6 +6,15 @@
 
 **Fix.** A process that precedes the [upgrade](upgraded-guest-overwrote-successor.md) needs a name with IDs for a snapshot that was created after it. The listing has each snapshot's creation time for that.
 
-**Limit.** It compares the leader's clock with the gateway's. It covers neither a reader of a replaced volume, nor a client over TLS or outside the PID namespace.
+**Second fix.** That covered neither a replaced volume, nor a client over TLS or outside the PID namespace. An unidentified process now counts as earlier until a reboot, and a TLS client if its
+credentials precede the gateway's first start, which a second, durable file records. The gateway saves its first listing of the volumes, and treats each entry as a lost connection of every earlier client.
 
-**Cost.** Such a process is also refused a snapshot whose name is new. **Test.** `restrict_only_processes_that_precede_an_upgrade`.
+**Rejected.** Refusing every volume from after the upgrade needs no listing, but a running guest could not add a disk. The controllers' last 1,024 deleted names would make every name look reused in a busy cluster.
+The earlier releases' own files cannot replace either: they are not converted.
+
+**Open.** A volume that was replaced before that listing looks like the original (`refuse_volume_that_was_replaced_before_first_start_of_upgraded_gateway`, an expected failure).
+The rules compare the gateway's clock with those of the leader and the issuer.
+
+**Cost.** Such a client is also refused a snapshot whose name is new. One listing for each file at the upgrade.
+
+**Tests.** `restrict_only_processes_that_precede_an_upgrade`, `restrict_only_credentials_that_precede_an_upgrade` and `refuse_replaced_exports_to_clients_from_before_upgrade`.

@@ -10,6 +10,9 @@
 
 **Cost.** For each such change, one message per reading gateway and one listing per open reader.
 
-**Limit.** If the controllers fail before that listing arrives, and the new member is the primary, reads still wait for them.
+**Second fix.** Reads still waited if the controllers failed before that listing arrived. The reader now keeps the members of the newest pushed config, and requests its confirmations from them.
+Copying them into the listing was rejected, because a delayed listing would undo that.
 
-**Tests.** `send_member_changes_to_snapshot_readers` and `refresh_listing_after_member_change_without_delaying_reads`.
+**Limit.** A gateway that has also missed the push waits for the controllers. A backup could answer with its config, but it gets every confirmation request, so that would add a config to each read.
+
+**Tests.** `send_member_changes_to_snapshot_readers`, `confirm_read_with_member_that_has_joined_since_the_last_listing` and `refresh_listing_after_member_change_without_delaying_reads`.

@@ -8,6 +8,9 @@
 
 **Rejected.** `TCP_USER_TIMEOUT`, or a timeout after one probe, would disconnect a live client.
 
+**Open before Linux 6.15.** Between two probes, a failed client and a live one whose acknowledgment was lost have the same `tcp_info`. The kernel sends no keepalive while data is queued, and a model fixer
+found no unprivileged call that forces a probe. `detect_failed_client_between_backed_off_probes` is an expected failure.
+
 **Cost.** None.
 
 **Test.** `probe_monitored_socket_twice_per_timeout`.

@@ -131,6 +131,18 @@ impl AttachedVolume {
         self.client_count > 0 || !self.queue.is_empty()
     }
 
+    pub fn has_mutations(&self, client_id: ClientId) -> bool {
+        self.queue.has_mutations(client_id)
+    }
+
+    pub fn drop_unsent_mutations(&mut self, now: Timestamp, client_id: ClientId, outputs: &mut Outputs) {
+        // Until then, the primary may execute what the previous stream has sent.
+        if matches!(self.stream_state, StreamState::Open { .. }) && self.has_mutations(client_id) {
+            self.queue.set_arrival_times(now);
+            self.queue.drop_ready_mutations(now, client_id, outputs);
+        }
+    }
+
     /// Returns false if no process can use or resend a write of this attachment.
     pub fn may_have_writing_process(&self) -> bool {
         self.client_count > 0 || !self.write_access.get_disconnected_processes().is_empty()

@@ -190,6 +190,10 @@ pub enum ControlError {
     #[error("a later connection over TLS has opened volume {name:?} with this token")]
     ConnectionSuperseded { name: String },
     #[error(
+        "another client has used this token of volume {name:?} since this one lost its connection: get a new token from `tervol volume attach`"
+    )]
+    TokenSuperseded { name: String },
+    #[error(
         "export \"{name}\" has other IDs: it was replaced or detached, a handoff is pending, or this gateway belongs to another cluster"
     )]
     OtherIds { name: ExportName },

@@ -5,8 +5,8 @@ mod confirmation;
 use std::collections::BTreeMap;
 
 use tervol_protocol::{
-    Lane, Message, NetworkOutput, NodeId, Operation, OperationError, ReaderReply, ReaderRequest, ReaderTag, Revision,
-    SnapshotAction, SnapshotId, SnapshotListing, SnapshotSummary, Timestamp, VolumeConfig,
+    Lane, Member, Message, NetworkOutput, NodeId, Operation, OperationError, ReaderReply, ReaderRequest, ReaderTag,
+    Revision, SnapshotAction, SnapshotId, SnapshotListing, SnapshotSummary, Timestamp, VolumeConfig,
 };
 
 use self::confirmation::Confirmations;
@@ -40,6 +40,8 @@ pub(crate) struct SnapshotReader {
     pub is_listing_stale: bool,
     /// The snapshot may be gone, so nothing is sent until a listing of at least this revision has arrived.
     awaited_revision: Option<Revision>,
+    /// The members in the newest config that the controller has pushed, with its revision.
+    pushed_members: (Revision, Vec<Member>),
     confirmations: Confirmations,
 }
 
@@ -62,6 +64,7 @@ impl SnapshotReader {
             damage_times: BTreeMap::new(),
             is_listing_stale: false,
             awaited_revision: None,
+            pushed_members: Default::default(),
             confirmations: Confirmations::default(),
         }
     }
@@ -93,6 +96,9 @@ impl SnapshotReader {
     /// `config` is `None` if the volume is deleted or not granted at `revision`.
     pub fn handle_volume_change(&mut self, revision: Revision, config: Option<&VolumeConfig>) {
         self.is_listing_stale |= config.is_some_and(|config| config.members != self.listing.config.members);
+        if let Some(config) = config.filter(|_| revision > self.pushed_members.0) {
+            self.pushed_members = (revision, config.members.clone());
+        }
         let is_affected =
             config.is_none_or(|config| config.name != self.listing.config.name || self.is_deleted_by(config));
         if is_affected && revision > self.listing.config.revision {

@@ -98,6 +98,10 @@ impl RequestQueue {
         self.requests.is_empty()
     }
 
+    pub fn has_mutations(&self, client_id: ClientId) -> bool {
+        self.mutation_counts.contains_key(&client_id)
+    }
+
     pub fn release_client(&mut self, client_id: ClientId) {
         for (_, request) in self.requests.iter_mut().filter(|(_, request)| request.client_id == client_id) {
             request.is_orphaned = !request.is_mutation;
@@ -119,6 +123,22 @@ impl RequestQueue {
                 self.ready_parts.push_back(part_key);
             }
         }
+    }
+
+    /// Fails the ready mutations of `client_id`, except those that have replaced a write. No earlier stream may still execute them.
+    pub fn drop_ready_mutations(&mut self, now: Timestamp, client_id: ClientId, outputs: &mut Outputs) {
+        let mut kept_keys = VecDeque::new();
+        while let Some(part_key) = self.ready_parts.pop_front() {
+            let pending = &self.parts[part_key];
+            let request = &mut self.requests[pending.request_key];
+            if request.client_id == client_id && request.is_mutation && pending.covered_request_keys.is_empty() {
+                request.kind = None;
+                self.finish_part(now, part_key, Err(IoError::NotAttached), outputs);
+            } else {
+                kept_keys.push_back(part_key);
+            }
+        }
+        self.ready_parts = kept_keys;
     }
 
     /// `range` holds the bytes of `request` and is not empty.

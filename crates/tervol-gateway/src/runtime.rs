@@ -87,12 +87,16 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), RuntimeError> {
     let drain_timeout = config.options.failure_timeout * 2;
-    let remote_file_name = format!("readers.{:016x}", tervol_protocol::GatewayId::from_name(&config.options.name).0);
-    let remote_path = config.tls.as_ref().map(|tls| tls.state_directory.join(remote_file_name));
+    let gateway_id = tervol_protocol::GatewayId::from_name(&config.options.name);
+    let locate_remote_file =
+        |prefix| config.tls.as_ref().map(|tls| tls.state_directory.join(format!("{prefix}.{:016x}", gateway_id.0)));
     let inherited_entries = restarter.as_ref().map(Restarter::list_reader_entries).unwrap_or_default();
-    let reader_file = ReaderFile::load(&config.socket_path, remote_path, inherited_entries);
+    let reader_file = ReaderFile::load(&config.socket_path, locate_remote_file("readers"), inherited_entries);
     let start_ticks = processes::find_own_start_ticks().filter(|_| !reader_file.has_predecessor);
     let upgrade_file = UpgradeFile::load(&config.socket_path, start_ticks, network.watch_cluster_info());
+    let has_predecessor = reader_file.has_predecessor || reader_file.has_remote_predecessor;
+    let remote_upgrade_file = locate_remote_file("upgrade")
+        .map(|path| UpgradeFile::load_durable(path, has_predecessor, network.watch_cluster_info()));
     let backend = Arc::new(VolumeBackend::new(
         shards.clone(),
         reader_file.clone(),
@@ -120,7 +124,11 @@ pub async fn run(
     let (list_sender, list_receiver) = mpsc::channel(1);
     controller_link.spawn(relay_messages(network, control_receiver, list_sender, shards.clone()));
     controller_link.spawn(reader_file.synchronize_clients());
-    controller_link.spawn(upgrade_file.synchronize_version());
+    let tls_backend = Arc::new(backend.with_upgrade_file(remote_upgrade_file.clone().unwrap_or(upgrade_file.clone())));
+    for file in remote_upgrade_file.into_iter().chain([upgrade_file]) {
+        let backend = backend.clone();
+        controller_link.spawn(async move { file.synchronize_state(|| backend.query_volumes(None)).await });
+    }
     let reporter = reporter::Reporter::new(config.options.clone(), control_sender, list_receiver);
     controller_link.spawn(reporter.send_reports(shards.clone()));
     let tls_connections = restarter.as_ref().map(|restarter| restarter.tls_connections.clone()).unwrap_or_default();
@@ -136,7 +144,7 @@ pub async fn run(
             shutdown.await;
             shards.abandon_clients();
         } => {}
-        never = tls_listener.serve_connections(backend.clone(), tls_connections) => match never {},
+        never = tls_listener.serve_connections(tls_backend, tls_connections) => match never {},
         never = serve_connections => match never {},
         Some(result) = drivers.join_next() => result?,
         Some(result) = controller_link.join_next() => result?,

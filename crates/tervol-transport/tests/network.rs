@@ -456,6 +456,34 @@ async fn acknowledge_revocation_only_after_flush() {
 }
 
 #[tokio::test]
+async fn acknowledge_revocation_only_after_last_request_of_revoked_peer() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let mut leader = TestNode::start(&authority, "leader", Role::Controller, &[]).await;
+    let mut gateway = TestNode::start(&authority, "gateway", Role::Gateway, &[&leader]).await;
+    let [revoked_peer, _other_peer] = ["leaked", "other"].map(|name| {
+        let credentials = authority.issue_credentials(&Identity::new(name, Role::NbdClient), &[]).unwrap();
+        gateway.credentials.register_active_peer(&credentials.get_certificate())
+    });
+    let source = gateway.id;
+    leader.network.set_leader_term(Some(1));
+    gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(0));
+    for version in 1..=2 {
+        let revocation = Revocation { holder: "leaked.nbd-client".into(), min_serial: u64::MAX - 2 + version, version };
+        leader.credentials.merge_revocations([revocation], version);
+        run_until([&mut gateway, &mut leader], |[gateway, _]| gateway.credentials.get_revocation_version() == version)
+            .await;
+    }
+    // The connection is ordered, so this message follows every answer to the first revocation.
+    gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(1));
+    run_until([&mut gateway, &mut leader], |[_, leader]| leader.has_received(source, build_control_request(1))).await;
+    assert_eq!(leader.credentials.get_acknowledged_version(source), 0);
+
+    drop(revoked_peer);
+    run_until([&mut gateway, &mut leader], |[_, leader]| leader.credentials.get_acknowledged_version(source) == 2)
+        .await;
+}
+
+#[tokio::test]
 async fn send_to_revoked_gateway_before_closing_but_receive_nothing() {
     let authority = CertificateAuthority::generate().unwrap();
     let mut leader = TestNode::start(&authority, "leader", Role::Controller, &[]).await;

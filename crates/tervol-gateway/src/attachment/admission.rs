@@ -57,8 +57,8 @@ impl AttachedVolume {
         let (config, request) = (&self.config, &client.request);
         let record = config.get_writer_record(!self.is_holder());
         if request.name.mode == ExportMode::Plain
-            && !claim.iter_processes().any(|process| record.has_process(process))
-            && client.history.is_superseded(config, record)
+            && let WriteClaim::Process(process) = claim
+            && client.history.is_superseded(config, record, process)
         {
             tracing::warn!(
                 volume = config.name.as_str(),
@@ -116,6 +116,9 @@ impl AttachedVolume {
             }
             return Ok(Decision::ReadOnly);
         };
+        if client.history.is_token_superseded && !config.is_multi_writer {
+            return Err(ControlError::TokenSuperseded { name });
+        }
         let has_disconnected_process = !self.write_access.get_disconnected_processes().is_empty();
         match self.write_access.check_claim(config, !self.is_holder(), pending_claims, checked_claim, is_locking) {
             Ok(()) => Ok(claim.map_or(Decision::ReadOnly, |claim| self.decide_write_access(client, claim))),

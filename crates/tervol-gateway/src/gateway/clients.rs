@@ -25,7 +25,8 @@ impl GatewayCore {
         request.is_forced &=
             request.name.ids.is_none() && request.name.find_lock_token().is_none() && !request.name.is_read_only();
         // A process that resends writes may be superseded.
-        request.is_forced &= history.lost_connections.iter().all(|lost| lost.writer_stamp.is_none());
+        request.is_forced &=
+            history.lost_connections.iter().chain(&history.parent_connections).all(|lost| lost.writer_stamp.is_none());
         let deadline = now + self.timeouts.control_timeout;
         let client = WaitingClient { client_id, request, history, deadline, confirmed_revision: None };
         self.join_attachment(now, client_id.0, client);
@@ -93,6 +94,21 @@ impl GatewayCore {
 
     pub(crate) fn has_other_clients(&mut self, client_id: ClientId) -> bool {
         self.find_client_volume(client_id).is_some_and(|volume| volume.client_count > 1)
+    }
+
+    /// For a client with revoked credentials. Mutations that wait for an unanswered one need a later call.
+    pub fn drop_unsent_mutations(&mut self, now: Timestamp, client_id: ClientId) {
+        self.volumes.values_mut().for_each(|volume| volume.drop_unsent_mutations(now, client_id, &mut self.outputs));
+        self.deadline = now;
+    }
+
+    /// Returns false once the client is released, and all its mutations have finished.
+    pub fn may_client_write(&self, client_id: ClientId) -> bool {
+        self.clients.contains_key(&client_id) || self.volumes.values().any(|volume| volume.has_mutations(client_id))
+    }
+
+    pub(crate) fn is_multi_writer(&mut self, client_id: ClientId) -> bool {
+        self.find_client_volume(client_id).is_some_and(|volume| volume.config.is_multi_writer)
     }
 
     /// Returns `None` unless the client may write.

@@ -82,8 +82,10 @@ impl SnapshotReader {
         let (config, request_id) = (&self.listing.config, pending.request_id);
         let tag =
             ReaderTag { reader_id: self.client_id.0, sequence: ReaderTag::CONFIRMATION_SEQUENCE, attempt: request_id };
-        // The listing may name a former primary.
-        for location in config.members.iter().map(|member| &member.location) {
+        // The listing may name a former primary, and the controllers may fail before they send the next one.
+        let (pushed_revision, pushed_members) = &self.pushed_members;
+        let members = if *pushed_revision > config.revision { pushed_members } else { &config.members };
+        for location in members.iter().map(|member| &member.location) {
             let destination = NodeId::Server(location.server_id);
             let operation = Operation::Read { offset: 0, length: 0 };
             let message = Message::ReaderRequest(ReaderRequest {

@@ -185,7 +185,6 @@ fn request_listing_with_first_confirmation_until_primary_answers_again() {
 }
 
 #[test]
-#[should_panic(expected = "no confirmation is requested from the new primary")]
 fn confirm_read_with_member_that_has_joined_since_the_last_listing() {
     let (mut reader, mut outputs) = (create_reader(), Outputs::default());
     let mut config = reader.listing.config.clone();

@@ -19,23 +19,26 @@ use super::export_filter::ExportFilter;
 use super::processes::{identify_peer, select_exited_processes};
 use super::reader_file::{ReaderEntry, ReaderFile};
 use super::shards::Shards;
-use super::upgrade_file::UpgradeFile;
+use super::upgrade_file::{ClientStart, UpgradeFile};
 use crate::{
-    ClientHistory, ClientId, ClientPeer, ControlError, ExportRequest, IoError, IoOutput, IoRequest, OpenedExport,
-    TlsConnection,
+    ClientHistory, ClientId, ClientPeer, ClientProcess, ControlError, ExportRequest, IoError, IoOutput, IoRequest,
+    LostConnection, OpenedExport, TlsConnection,
 };
 
 /// How long a client waits for the answer to another client's attach with another lock token.
 const LOCK_CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MUTATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
     pub reader_file: Arc<ReaderFile>,
+    /// The durable one for a connection over TLS.
     upgrade_file: Arc<UpgradeFile>,
     is_attach_forced: bool,
     is_user_isolated: bool,
     peer: ClientPeer,
+    client_start: ClientStart,
     filter: Option<ExportFilter>,
     /// Set only for a connection over TLS. It outlives the export, so that the connection's result can decide whether it is lost.
     tls_client: OnceLock<Arc<ClientGuard>>,
@@ -50,23 +53,58 @@ impl VolumeBackend {
         is_user_isolated: bool,
     ) -> Self {
         let (peer, tls_client) = (ClientPeer::Unidentified, OnceLock::new());
-        Self { shards, reader_file, upgrade_file, is_attach_forced, is_user_isolated, peer, filter: None, tls_client }
+        let client_start = ClientStart::Ticks(0);
+        Self {
+            shards,
+            reader_file,
+            upgrade_file,
+            is_attach_forced,
+            is_user_isolated,
+            peer,
+            client_start,
+            filter: None,
+            tls_client,
+        }
     }
 
     fn bind_connection(&self, peer: ClientPeer, filter: Option<ExportFilter>) -> Self {
         let (shards, reader_file, upgrade_file) =
             (self.shards.clone(), self.reader_file.clone(), self.upgrade_file.clone());
-        Self { shards, reader_file, upgrade_file, peer, filter, tls_client: OnceLock::new(), ..*self }
+        let start_ticks = if let ClientPeer::Process(process) = peer { process.id.start_ticks } else { None };
+        let client_start = ClientStart::Ticks(start_ticks.unwrap_or(0));
+        Self { shards, reader_file, upgrade_file, peer, client_start, filter, tls_client: OnceLock::new(), ..*self }
+    }
+
+    /// Returns the backend for the TLS listener.
+    pub fn with_upgrade_file(&self, upgrade_file: Arc<UpgradeFile>) -> Self {
+        Self { upgrade_file, ..self.bind_connection(self.peer, None) }
     }
 
     /// Returns the backend for one connection over TLS.
-    pub fn bind_tls_peer(&self, connection: TlsConnection, filter: ExportFilter) -> Self {
-        Self { is_attach_forced: false, ..self.bind_connection(ClientPeer::Tls(connection), Some(filter)) }
+    pub fn bind_tls_peer(&self, connection: TlsConnection, client_start: ClientStart, filter: ExportFilter) -> Self {
+        Self {
+            is_attach_forced: false,
+            client_start,
+            ..self.bind_connection(ClientPeer::Tls(connection), Some(filter))
+        }
     }
 
     pub fn mark_connection_lost(&self) {
         if let Some(client) = self.tls_client.get() {
             client.mark_connection_lost();
+        }
+    }
+
+    /// Releases the client of a closed connection over TLS, and waits until its mutations have finished.
+    pub async fn finish_tls_client(self, is_revoked: impl Fn() -> bool) {
+        let Some(client) = self.tls_client.into_inner() else { return };
+        let (shared, client_id) = (client.shared.clone(), client.client_id);
+        drop(client);
+        while shared.lock_state().core.may_client_write(client_id) {
+            if is_revoked() {
+                shared.update_state(|state| state.core.drop_unsent_mutations(shared.get_time(), client_id));
+            }
+            sleep(MUTATION_POLL_INTERVAL).await;
         }
     }
 
@@ -82,13 +120,39 @@ impl VolumeBackend {
         if let ClientPeer::Process(process) = self.peer { Some(process.id) } else { None }
     }
 
+    /// Returns the client's process, and then the parent of a forked worker.
+    fn iter_processes(&self) -> impl Iterator<Item = ProcessId> {
+        self.find_process().into_iter().chain(self.find_parent())
+    }
+
+    fn find_parent(&self) -> Option<ProcessId> {
+        if let ClientPeer::Process(process) = self.peer { process.parent_id } else { None }
+    }
+
     fn collect_history(&self, name: &ExportName) -> ClientHistory {
         if name.is_snapshot() {
             return ClientHistory::default();
         }
+        let mut lost_connections = self.reader_file.list_lost_connections(name, self.peer);
+        // A release before 0.3.0 has left no record of its connections.
+        if name.ids.is_none() && matches!(name.mode, ExportMode::Plain | ExportMode::ReadOnly) {
+            let build_connection = |ids| LostConnection { ids, requires_same_volume: true, writer_stamp: None };
+            lost_connections
+                .extend(self.upgrade_file.find_earlier_volume(self.client_start, &name.volume).map(build_connection));
+        }
+        let list_connections = |id| {
+            self.reader_file.list_lost_connections(name, ClientPeer::Process(ClientProcess { id, parent_id: None }))
+        };
         ClientHistory {
-            lost_connections: self.reader_file.list_lost_connections(name, self.peer),
-            written_volume_ids: self.find_process().and_then(|process| self.upgrade_file.list_written_volumes(process)),
+            lost_connections,
+            parent_connections: self.find_parent().map(list_connections).unwrap_or_default(),
+            written_volume_ids: self
+                .iter_processes()
+                .filter_map(|process| self.upgrade_file.list_written_volumes(process))
+                .last(),
+            is_token_superseded: name
+                .find_token()
+                .is_some_and(|token| self.reader_file.is_token_superseded(token, self.peer)),
         }
     }
 
@@ -108,9 +172,7 @@ impl VolumeBackend {
     /// Whether the client may have opened an earlier snapshot of that name before an upgrade, which has left no record of it.
     fn is_snapshot_newer_than_client(&self, export: &VolumeExport) -> bool {
         let creation_time = export.shared.lock_state().core.find_snapshot_time(export.client_id);
-        self.find_process()
-            .zip(creation_time)
-            .is_some_and(|(process, time)| self.upgrade_file.may_replace_snapshot(process, time))
+        creation_time.is_some_and(|time| self.upgrade_file.may_replace_snapshot(self.client_start, time))
     }
 
     async fn open_client(&self, name: &ExportName, is_forced: bool) -> Result<VolumeExport, ControlError> {
@@ -184,7 +246,7 @@ impl VolumeBackend {
             .ok_or_else(|| ExportError::Refused { reason: format!("export \"{name}\" was just deleted or detached") })
     }
 
-    async fn query_volumes(&self, name: Option<&str>) -> Result<Vec<VolumeSummary>, ControlError> {
+    pub async fn query_volumes(&self, name: Option<&str>) -> Result<Vec<VolumeSummary>, ControlError> {
         let (sender, receiver) = oneshot::channel();
         let shard = self.shards.select_shard(name.unwrap_or_default(), Arc::clone);
         shard.update_state(|state| {
@@ -274,8 +336,15 @@ impl Backend for VolumeBackend {
         }
         if export.is_read_only {
             self.reader_file.record_client(export.client_id, entry).await.map_err(convert_control_error)?;
-        } else if let Some(process) = self.find_process().filter(|_| name.mode == ExportMode::Plain) {
-            self.upgrade_file.record_writer(process, entry.ids.volume_id).await;
+        } else if let Some(token) = name.find_token() {
+            let is_multi_writer = export.shared.lock_state().core.is_multi_writer(export.client_id);
+            let record =
+                self.reader_file.record_token_client(export.client_id, entry, token, &name.volume, is_multi_writer);
+            record.await.map_err(convert_control_error)?;
+        } else if self.find_process().is_some() && name.mode == ExportMode::Plain {
+            for process in self.iter_processes() {
+                self.upgrade_file.record_writer(process, entry.ids.volume_id).await;
+            }
             self.reader_file.record_writer(export.client_id, entry).await;
         }
         if matches!(self.peer, ClientPeer::Tls(_)) {
@@ -462,6 +531,7 @@ fn convert_control_error(error: ControlError) -> ExportError {
         | ControlError::InUse { .. }
         | ControlError::OtherIds { .. }
         | ControlError::ConnectionSuperseded { .. }
+        | ControlError::TokenSuperseded { .. }
         | ControlError::OtherWriter { .. } => ExportError::Refused { reason: error.to_string() },
         error => ExportError::Unavailable { reason: error.to_string() },
     }

@@ -1,12 +1,13 @@
 //! Remembers the IDs behind the names that each read-only client has opened, so that its reconnection reaches no later
-//! volume, snapshot or bitmap base of the same name. The same holds for a process that writes under a plain name.
+//! volume, snapshot or bitmap base of the same name. The same holds for a process that writes under a plain name. For a client
+//! that writes over TLS, it remembers whether another client has used its token since.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use minicbor::{Decode, Encode};
-use tervol_protocol::{ExportIds, ExportName, ProcessId, SnapshotId};
+use tervol_protocol::{AttachmentToken, ExportIds, ExportName, ProcessId, SnapshotId};
 use tokio::sync::Notify;
 
 use super::processes::{has_process_exited, is_in_own_namespace};
@@ -50,7 +51,7 @@ impl ReaderId {
     }
 }
 
-/// One connection that is read-only, or writes under a plain name.
+/// One connection that is read-only, writes under a plain name, or has a token over TLS.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub(super) struct ReaderEntry {
     #[n(0)]
@@ -66,9 +67,20 @@ pub(super) struct ReaderEntry {
     /// The newest snapshot that can be the base of one of its dirty bitmaps.
     #[n(4)]
     last_base_id: Option<SnapshotId>,
-    /// `None` if the connection is read-only.
+    /// `None` unless the connection writes without a token.
     #[n(5)]
     writer_stamp: Option<WriterStamp>,
+    #[n(6)]
+    token_use: Option<TokenUse>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+struct TokenUse {
+    #[n(0)]
+    token: AttachmentToken,
+    /// Whether another client has opened `token` later.
+    #[n(1)]
+    is_superseded: bool,
 }
 
 fn format_name_without_ids(name: &ExportName) -> String {
@@ -91,7 +103,8 @@ impl ReaderEntry {
             ids,
             has_stated_ids: name.ids.is_some_and(|stated_ids| !name.is_snapshot() || stated_ids == ids),
             last_base_id: snapshots.map(|snapshot| snapshot.id).max(),
-            writer_stamp: core.find_writer_stamp(client_id),
+            writer_stamp: core.find_writer_stamp(client_id).filter(|_| name.find_token().is_none()),
+            token_use: name.find_token().map(|token| TokenUse { token, is_superseded: false }),
         })
     }
 
@@ -132,6 +145,21 @@ impl ReaderState {
         let entries = self.lost_entries.iter().chain(self.open_entries.values().filter(|other| other.is_remote()));
         entries.filter(move |other| other.may_have_client(reader_id))
     }
+
+    fn is_token_superseded(&self, token: AttachmentToken, reader_id: ReaderId) -> bool {
+        self.iter_predecessors(reader_id).any(|entry| entry.token_use == Some(TokenUse { token, is_superseded: true }))
+    }
+
+    /// Marks the connections of all clients but `reader_id` that have `token`. Returns whether any exists.
+    fn supersede_other_clients(&mut self, token: AttachmentToken, reader_id: ReaderId) -> bool {
+        let entries = self.lost_entries.iter_mut().chain(self.open_entries.values_mut());
+        let uses = entries.filter(|entry| entry.reader_id != reader_id).filter_map(|entry| entry.token_use.as_mut());
+        let mut has_match = false;
+        for token_use in uses.filter(|token_use| token_use.token == token) {
+            (token_use.is_superseded, has_match) = (true, true);
+        }
+        has_match
+    }
 }
 
 pub(super) struct ReaderFile {
@@ -142,6 +170,8 @@ pub(super) struct ReaderFile {
     removals: Notify,
     /// Whether an earlier process has left a valid file during this boot of the kernel.
     pub has_predecessor: bool,
+    /// Whether an earlier process has left a valid `remote_file`.
+    pub has_remote_predecessor: bool,
 }
 
 impl ReaderFile {
@@ -155,14 +185,22 @@ impl ReaderFile {
         let remote_file = remote_path.map(StateFile::create_durable);
         let mut state = ReaderState::default();
         let local_entries = file.load_state::<Vec<ReaderEntry>>();
-        let has_predecessor = local_entries.is_some();
-        for entry in remote_file.iter().filter_map(StateFile::load_state).chain(local_entries).flatten() {
+        let remote_entries = remote_file.as_ref().and_then(StateFile::load_state);
+        let (has_predecessor, has_remote_predecessor) = (local_entries.is_some(), remote_entries.is_some());
+        for entry in remote_entries.into_iter().chain(local_entries).flatten() {
             match inherited_entries.iter().position(|inherited| *inherited == entry) {
                 Some(index) => _ = inherited_entries.swap_remove(index),
                 None => state.add_lost_entry(entry),
             }
         }
-        Arc::new(Self { file, remote_file, state: Mutex::new(state), removals: Notify::new(), has_predecessor })
+        Arc::new(Self {
+            file,
+            remote_file,
+            state: Mutex::new(state),
+            removals: Notify::new(),
+            has_predecessor,
+            has_remote_predecessor,
+        })
     }
 
     fn lock_state(&self) -> MutexGuard<'_, ReaderState> {
@@ -201,6 +239,49 @@ impl ReaderFile {
         });
         self.insert_client(client_id, entry);
         self.save_entries(false).await.unwrap_or_else(|error| tracing::error!(%error, "cannot record a writer"));
+    }
+
+    pub fn is_token_superseded(&self, token: AttachmentToken, peer: ClientPeer) -> bool {
+        self.lock_state().is_token_superseded(token, ReaderId::from_peer(peer))
+    }
+
+    /// The client of `entry` has opened `token`. It must not write before the gateway's next process would refuse the clients that
+    /// it supersedes. Also after an error, the caller must call [`Self::remove_client`].
+    pub async fn record_token_client(
+        self: &Arc<Self>,
+        client_id: ClientId,
+        entry: ReaderEntry,
+        token: AttachmentToken,
+        volume_name: &str,
+        is_multi_writer: bool,
+    ) -> Result<(), ControlError> {
+        let is_remote = entry.is_remote();
+        let has_superseded_client = {
+            let mut state = self.lock_state();
+            // Another handshake may have finished since this client's admission began.
+            if !is_multi_writer && state.is_token_superseded(token, entry.reader_id) {
+                return Err(ControlError::TokenSuperseded { name: volume_name.into() });
+            }
+            let has_ended_token = |lost: &ReaderEntry| {
+                lost.ids == entry.ids && lost.token_use.is_some_and(|other| other.token.revision < token.revision)
+            };
+            state.lost_entries.retain(|lost| !has_ended_token(lost));
+            let has_superseded_client = !is_multi_writer && state.supersede_other_clients(token, entry.reader_id);
+            state.open_entries.extend(is_remote.then_some((client_id, entry)));
+            has_superseded_client
+        };
+        if has_superseded_client {
+            return self
+                .save_entries(true)
+                .await
+                .map_err(|error| ControlError::StateNotSaved { reason: error.to_string() });
+        }
+        if is_remote {
+            // A guest's reconnection does not wait for a flush.
+            self.removals.notify_one();
+            self.save_entries(false).await.unwrap_or_else(|error| tracing::error!(%error, "cannot record a writer"));
+        }
+        Ok(())
     }
 
     /// Returns the newest bitmap base that the client of `entry` may get, if it may be reconnecting.
@@ -244,7 +325,7 @@ impl ReaderFile {
         }
     }
 
-    /// Saves the restored clients, and then every removal. Never returns.
+    /// Saves the restored clients, and then every removal and every client with a token. Never returns.
     pub async fn synchronize_clients(self: Arc<Self>) {
         loop {
             if let Err(error) = self.save_entries(true).await {
@@ -280,7 +361,7 @@ impl ReaderFile {
 #[cfg(test)]
 mod tests {
     use tervol_protocol::encoding::encode_tagged;
-    use tervol_protocol::{ClusterId, VolumeId};
+    use tervol_protocol::{ClusterId, Revision, VolumeId};
 
     use super::*;
 
@@ -292,7 +373,47 @@ mod tests {
             has_stated_ids: false,
             last_base_id: None,
             writer_stamp: None,
+            token_use: None,
         }
+    }
+
+    /// Opens the token with `revision` as the client over TLS with `credentials_id`, and with that number as its `ClientId`.
+    async fn open_token(file: &Arc<ReaderFile>, credentials_id: u64, revision: u64) -> Result<(), ControlError> {
+        let token = AttachmentToken { cluster_id: ClusterId(2), volume_id: VolumeId(3), revision: Revision(revision) };
+        let entry = ReaderEntry {
+            reader_id: ReaderId::Tls { credentials_id },
+            token_use: Some(TokenUse { token, is_superseded: false }),
+            ..build_entry(0)
+        };
+        file.record_token_client(ClientId(credentials_id), entry, token, "db", false).await
+    }
+
+    #[tokio::test]
+    async fn refuse_superseded_token_after_reboot_unless_its_client_has_closed() {
+        let directory = tempfile::tempdir().unwrap();
+        let load_file = |socket_name| {
+            ReaderFile::load(&directory.path().join(socket_name), Some(directory.path().join("remote")), Vec::new())
+        };
+        let file = load_file("first.sock");
+        open_token(&file, 1, 5).await.unwrap();
+        file.remove_client(ClientId(1));
+        open_token(&file, 2, 5).await.unwrap();
+        open_token(&file, 3, 5).await.unwrap();
+        let file = load_file("second.sock");
+        assert_eq!(open_token(&file, 2, 5).await, Err(ControlError::TokenSuperseded { name: "db".into() }));
+        for (credentials_id, revision) in [(3, 5), (1, 5), (2, 6)] {
+            open_token(&file, credentials_id, revision).await.unwrap();
+        }
+        assert!(file.lock_state().lost_entries.is_empty());
+    }
+
+    #[tokio::test]
+    async fn refuse_only_superseding_client_while_file_is_unwritable() {
+        let directory = tempfile::tempdir().unwrap();
+        let remote_path = directory.path().join("missing/remote");
+        let file = ReaderFile::load(&directory.path().join("nbd.sock"), Some(remote_path), Vec::new());
+        open_token(&file, 1, 5).await.unwrap();
+        assert!(matches!(open_token(&file, 2, 5).await, Err(ControlError::StateNotSaved { .. })));
     }
 
     #[test]

@@ -81,6 +81,17 @@ mod tests {
 
     use super::*;
 
+    /// Before Linux 6.15, the second probe of a zero window can be due 120 s after the first. A live client whose acknowledgment of
+    /// the first was lost has the same values.
+    #[test]
+    #[should_panic(expected = "the failed client stays connected")]
+    fn detect_failed_client_between_backed_off_probes() {
+        // SAFETY: `tcp_info` consists of integers.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        (info.tcpi_probes, info.tcpi_last_ack_recv) = (1, 200_000);
+        assert!(has_timed_out(&info), "the failed client stays connected");
+    }
+
     #[tokio::test]
     async fn probe_monitored_socket_twice_per_timeout() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

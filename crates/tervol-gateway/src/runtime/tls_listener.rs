@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tervol_nbd::{ConnectionError, Export, OpenExport, await_starttls, cancel_at_hangup};
 use tervol_protocol::GatewayId;
-use tervol_transport::{CertificateInfo, Credentials, Role, serve_tcp_connections};
+use tervol_transport::{CertificateInfo, Credentials, Role, SerialFields, serve_tcp_connections};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -22,6 +22,7 @@ use super::RuntimeError;
 use super::backend::{VolumeBackend, VolumeExport};
 use super::export_filter::ExportFilter;
 use super::tcp_liveness::{ClientTcpSocket, wait_for_acknowledgment_timeout};
+use super::upgrade_file::ClientStart;
 use crate::TlsConnection;
 
 const MAX_CONNECTION_COUNT: usize = 1024;
@@ -107,7 +108,10 @@ async fn serve_socket(
     let _registration = patterns.map(|_| counter.register_connection());
     let credentials_id = GatewayId::from_name(&peer.identity.name).0;
     let filter = ExportFilter::new(peer.identity.to_string(), patterns.cloned().unwrap_or_default());
-    let backend = backend.bind_tls_peer(TlsConnection { credentials_id, sequence }, filter);
+    let client_start =
+        ClientStart::UnixMilliseconds(SerialFields::decode_serial(peer.serial).issued_at_microseconds / 1000);
+    let backend = backend.bind_tls_peer(TlsConnection { credentials_id, sequence }, client_start, filter);
+    let _active_peer = config.credentials.register_active_peer(&peer);
     let monitored_socket = Arc::new(ClientTcpSocket(stream.get_ref().0.as_fd().try_clone_to_owned()?));
     let serve_stream = async {
         let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
@@ -117,24 +121,25 @@ async fn serve_socket(
             None => Ok(stream),
         }
     };
-    let result = tokio::select! {
+    let result: ConnectionResult<_> = tokio::select! {
         biased;
-        error = config.credentials.wait_for_revocation(&peer) => {
-            // Also after a revocation, the client may return with later credentials.
-            backend.mark_connection_lost();
-            return Err(error.into());
-        }
-        result = serve_stream => result,
-        error = wait_for_acknowledgment_timeout(&monitored_socket) => Err(error.into()),
+        error = config.credentials.wait_for_revocation(&peer) => Err(error.into()),
+        result = serve_stream => result.map_err(Into::into),
+        error = wait_for_acknowledgment_timeout(&monitored_socket) => Err(ConnectionError::from(error).into()),
     };
+    drop(monitored_socket);
     // Only NBD_CMD_DISC or a close_notify proves that the client has left. A firewall or proxy can send a reset or a FIN.
+    // Also after a revocation, the client may return with later credentials.
     if result.is_err() {
         backend.mark_connection_lost();
     }
-    drop(backend);
-    // The client may have closed its end already.
-    let _ = timeout(CLOSE_TIMEOUT, result?.shutdown()).await;
-    Ok(())
+    let close_stream = async {
+        // The client may have closed its end already.
+        let _ = timeout(CLOSE_TIMEOUT, result?.shutdown()).await;
+        Ok(())
+    };
+    let is_revoked = || config.credentials.is_revoked(&peer);
+    tokio::join!(biased; backend.finish_tls_client(is_revoked), close_stream).1
 }
 
 /// Returns the stream after the client's last request. Dropping the future closes the connection.

@@ -1,17 +1,29 @@
-//! Identifies the processes that may have lost a connection to a release before 0.3.0, whose records this one lacks.
+//! Identifies the clients that may have lost a connection to a release before 0.3.0, whose records this one lacks.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use minicbor::{Decode, Encode};
-use tervol_protocol::{ClusterInfo, ClusterVersion, ProcessId, VolumeId};
+use tervol_protocol::{ClusterInfo, ClusterVersion, ExportIds, ProcessId, VolumeId, VolumeSummary};
 use tokio::sync::watch;
 
 use super::state_file::{StateFile, run_blocking};
+use crate::ControlError;
 
 /// A process whose entry is dropped only loses a right.
 const MAX_WRITER_COUNT: usize = 8192;
+const LISTING_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The earliest time at which a client can have started.
+#[derive(Clone, Copy)]
+pub(super) enum ClientStart {
+    /// That of a local process, in clock ticks since the kernel's boot. 0 if it is unknown.
+    Ticks(u64),
+    /// The issuance of the credentials of a client over TLS.
+    UnixMilliseconds(u64),
+}
 
 /// The first start of a gateway that has found no record of earlier clients.
 #[derive(Clone, Encode, Decode)]
@@ -26,6 +38,9 @@ struct FirstStart {
     /// The earlier processes that have become a volume's writer since, oldest first.
     #[n(3)]
     writers: Vec<(ProcessId, VolumeId)>,
+    /// The volume of each name in the first listing.
+    #[n(4)]
+    volumes: Option<BTreeMap<String, ExportIds>>,
 }
 
 pub(super) struct UpgradeFile {
@@ -38,10 +53,23 @@ impl UpgradeFile {
     /// `start_ticks` is that of this process, unless its predecessor has left a record of its clients. Must precede the first
     /// save of that record.
     pub fn load(socket_path: &Path, start_ticks: Option<u64>, cluster_info: watch::Receiver<ClusterInfo>) -> Arc<Self> {
-        let file = StateFile::new(socket_path, "upgrade");
+        Self::load_file(StateFile::new(socket_path, "upgrade"), start_ticks, cluster_info)
+    }
+
+    /// Like [`Self::load`] for the clients over TLS, which outlive a reboot of this machine.
+    pub fn load_durable(path: PathBuf, has_predecessor: bool, cluster_info: watch::Receiver<ClusterInfo>) -> Arc<Self> {
+        Self::load_file(StateFile::create_durable(path), (!has_predecessor).then_some(0), cluster_info)
+    }
+
+    fn load_file(file: StateFile, start_ticks: Option<u64>, cluster_info: watch::Receiver<ClusterInfo>) -> Arc<Self> {
         let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let build_start =
-            |start_ticks| FirstStart { start_ticks, unix_milliseconds, is_upgrade: false, writers: Vec::new() };
+        let build_start = |start_ticks| FirstStart {
+            start_ticks,
+            unix_milliseconds,
+            is_upgrade: false,
+            writers: Vec::new(),
+            volumes: None,
+        };
         let first_start = file.load_state().unwrap_or_else(|| start_ticks.map(build_start));
         let upgrade_file = Self { file, cluster_info, first_start: Mutex::new(first_start) };
         upgrade_file.save_state();
@@ -65,16 +93,45 @@ impl UpgradeFile {
         result.unwrap_or_else(|error| tracing::error!(%error, "cannot record the gateway's first start"));
     }
 
-    /// Saves the state once the cluster version is known. Never returns.
-    pub async fn synchronize_version(self: Arc<Self>) {
+    async fn save_in_background(self: &Arc<Self>) {
+        let upgrade_file = self.clone();
+        run_blocking(move || upgrade_file.save_state()).await;
+    }
+
+    /// Saves the state once the cluster version is known, and after an upgrade the first listing. Never returns.
+    pub async fn synchronize_state<F>(self: Arc<Self>, list_volumes: impl Fn() -> F)
+    where
+        F: Future<Output = Result<Vec<VolumeSummary>, ControlError>>,
+    {
         _ = self.cluster_info.clone().wait_for(|info| info.version.is_some()).await;
-        run_blocking(move || self.save_state()).await;
+        self.save_in_background().await;
+        while self.lock_state().as_ref().is_some_and(|start| start.volumes.is_none()) {
+            match list_volumes().await {
+                Ok(volumes) => self.record_volumes(volumes).await,
+                Err(_) => tokio::time::sleep(LISTING_RETRY_DELAY).await,
+            }
+        }
         std::future::pending().await
     }
 
-    fn inspect_start<T>(&self, process: ProcessId, inspect: impl FnOnce(&mut FirstStart) -> T) -> Option<T> {
-        let is_earlier = |start: &&mut FirstStart| process.start_ticks.is_some_and(|ticks| ticks <= start.start_ticks);
+    async fn record_volumes(self: &Arc<Self>, volumes: Vec<VolumeSummary>) {
+        if let Some(start) = self.lock_state().as_mut() {
+            start.volumes = Some(volumes.into_iter().filter_map(|volume| Some((volume.name, volume.ids?))).collect());
+        }
+        self.save_in_background().await;
+    }
+
+    /// Returns `None` unless `client_start` precedes an upgrade.
+    fn inspect_client<T>(&self, client_start: ClientStart, inspect: impl FnOnce(&mut FirstStart) -> T) -> Option<T> {
+        let is_earlier = |start: &&mut FirstStart| match client_start {
+            ClientStart::Ticks(ticks) => ticks <= start.start_ticks,
+            ClientStart::UnixMilliseconds(milliseconds) => milliseconds <= start.unix_milliseconds,
+        };
         self.lock_state().as_mut().filter(is_earlier).map(inspect)
+    }
+
+    fn inspect_start<T>(&self, process: ProcessId, inspect: impl FnOnce(&mut FirstStart) -> T) -> Option<T> {
+        self.inspect_client(ClientStart::Ticks(process.start_ticks?), inspect)
     }
 
     /// Returns the volumes of which `process` has been the writer since the upgrade, or `None` unless it precedes one.
@@ -84,9 +141,14 @@ impl UpgradeFile {
         })
     }
 
-    /// Whether `process` may have read an earlier snapshot with the name of the one that was created at `unix_milliseconds`.
-    pub fn may_replace_snapshot(&self, process: ProcessId, unix_milliseconds: u64) -> bool {
-        self.inspect_start(process, |start| unix_milliseconds >= start.unix_milliseconds) == Some(true)
+    /// Returns the volume that the client may have opened as `name` before the upgrade.
+    pub fn find_earlier_volume(&self, client_start: ClientStart, name: &str) -> Option<ExportIds> {
+        self.inspect_client(client_start, |start| start.volumes.as_ref()?.get(name).copied())?
+    }
+
+    /// Whether the client may have read an earlier snapshot with the name of the one that was created at `unix_milliseconds`.
+    pub fn may_replace_snapshot(&self, client_start: ClientStart, unix_milliseconds: u64) -> bool {
+        self.inspect_client(client_start, |start| unix_milliseconds >= start.unix_milliseconds) == Some(true)
     }
 
     pub async fn record_writer(self: &Arc<Self>, process: ProcessId, volume_id: VolumeId) {
@@ -96,8 +158,7 @@ impl UpgradeFile {
             start.writers.drain(..start.writers.len().saturating_sub(MAX_WRITER_COUNT));
         };
         if self.inspect_start(process, insert_writer).is_some() {
-            let upgrade_file = self.clone();
-            run_blocking(move || upgrade_file.save_state()).await;
+            self.save_in_background().await;
         }
     }
 }
@@ -130,9 +191,29 @@ mod tests {
             let file = load_file(None, ClusterVersion::CORRECTED_TRANSITIONS);
             let volume_ids = [8, 9, 11].map(|start_ticks| file.list_written_volumes(build_process(start_ticks)));
             assert_eq!(volume_ids, [is_upgrade.then(Vec::new), is_upgrade.then(|| vec![VolumeId(1)]), None]);
-            let results = [(9, 0), (9, u64::MAX), (11, u64::MAX)]
-                .map(|(start_ticks, milliseconds)| file.may_replace_snapshot(build_process(start_ticks), milliseconds));
+            let results = [(9, 0), (9, u64::MAX), (11, u64::MAX)].map(|(start_ticks, milliseconds)| {
+                file.may_replace_snapshot(ClientStart::Ticks(start_ticks), milliseconds)
+            });
             assert_eq!(results, [false, is_upgrade, false]);
+        }
+    }
+
+    #[tokio::test]
+    async fn restrict_only_credentials_that_precede_an_upgrade() {
+        let directory = tempfile::tempdir().unwrap();
+        let load_file = |has_predecessor, version| {
+            let cluster_info = watch::channel(ClusterInfo { version: Some(version), ..ClusterInfo::default() }).1;
+            UpgradeFile::load_durable(directory.path().join("upgrade"), has_predecessor, cluster_info)
+        };
+        let ids = ExportIds { cluster_id: Default::default(), volume_id: VolumeId(1), instance_id: None };
+        let volume = VolumeSummary { name: "db".into(), size_bytes: 0, ids: Some(ids), revision: None };
+        load_file(false, ClusterVersion::FIRST).record_volumes(vec![volume]).await;
+        let file = load_file(true, ClusterVersion::CORRECTED_TRANSITIONS);
+        for (milliseconds, is_earlier) in [(1, true), (u64::MAX, false)] {
+            let client_start = ClientStart::UnixMilliseconds(milliseconds);
+            let volumes = ["db", "new"].map(|name| file.find_earlier_volume(client_start, name));
+            assert_eq!(volumes, [is_earlier.then_some(ids), None]);
+            assert_eq!([0, u64::MAX].map(|time| file.may_replace_snapshot(client_start, time)), [false, is_earlier]);
         }
     }
 }

@@ -351,3 +351,25 @@ fn send_write_beside_many_reads_of_unreadable_block() {
     }
     assert!(is_write_sent, "the write waits behind the reads");
 }
+
+#[test]
+fn drop_only_unsent_writes_of_revoked_client() {
+    let (mut scenario, revoked_id) = Scenario::create_attached();
+    let other_id = scenario.attach_volume("db", false).unwrap();
+    scenario.gateway.submit_request(revoked_id, 0, build_write(0, 1, 1));
+    let sent_requests = scenario.take_requests();
+    scenario.gateway.submit_request(revoked_id, 1, build_write(4096, 1, 3));
+    scenario.gateway.submit_request(other_id, 0, build_write(4097, 1, 4));
+    scenario.gateway.release_client(revoked_id);
+    scenario.gateway.drop_unsent_mutations(scenario.now, revoked_id);
+    assert!(scenario.gateway.may_client_write(revoked_id));
+    let replies = scenario.deliver_requests(sent_requests);
+    scenario.deliver_replies(replies);
+    scenario.exchange_messages();
+    assert!(!scenario.gateway.may_client_write(revoked_id));
+    while scenario.gateway.poll_event().is_some() {}
+    for (offset, expected) in [(0, 1), (4096, 0), (4097, 4)] {
+        let result = scenario.execute_request(other_id, IoRequest::Read { offset, length: 1 });
+        assert_eq!(result, Ok(IoOutput::Data(vec![vec![expected].into()])), "offset={offset}");
+    }
+}

@@ -165,6 +165,20 @@ fn order_tls_connections_by_their_acceptance() {
 }
 
 #[test]
+fn refuse_superseded_tls_client_without_ending_its_successor() {
+    for is_multi_writer in [false, true] {
+        let mut scenario = Scenario::new();
+        scenario.cluster.config.is_multi_writer = is_multi_writer;
+        let name = issue_token(&mut scenario);
+        let (successor_id, _) = open_export(&mut scenario, &name, build_tls_peer(2, 1)).unwrap();
+        let history = ClientHistory { is_token_superseded: true, ..ClientHistory::default() };
+        let error = reopen_export(&mut scenario, &name, build_tls_peer(1, 2), history).err();
+        assert_eq!(error, (!is_multi_writer).then(|| ControlError::TokenSuperseded { name: "db".into() }));
+        assert_eq!(scenario.execute_request(successor_id, build_write(0, 1, 1)), Ok(IoOutput::Done));
+    }
+}
+
+#[test]
 fn readmit_token_while_controllers_are_down() {
     let mut scenario = Scenario::new();
     let name = issue_token(&mut scenario);
@@ -297,7 +311,7 @@ fn record_unidentified_lock_client_as_writer() {
 fn build_history(volume_id: u64, writer_stamp: Option<WriterStamp>) -> ClientHistory {
     let ids = ExportIds { cluster_id: Default::default(), volume_id: VolumeId(volume_id), instance_id: None };
     let lost_connections = vec![LostConnection { ids, requires_same_volume: true, writer_stamp }];
-    ClientHistory { lost_connections, written_volume_ids: None }
+    ClientHistory { lost_connections, ..ClientHistory::default() }
 }
 
 #[test]
@@ -308,6 +322,18 @@ fn readmit_process_with_lost_connection_only_if_no_writer_has_followed() {
         let history = build_history(1, Some(WriterStamp(Some(Revision(1)))));
         assert_eq!(reopen_export(&mut scenario, name, build_peer(1, None), history).unwrap().1, expected);
     }
+}
+
+#[test]
+fn admit_no_superseded_process_through_its_parent_or_worker() {
+    let mut scenario = Scenario::new();
+    scenario.cluster.config.writer.first_revision = Some(Revision(2));
+    let history = build_history(1, Some(WriterStamp(Some(Revision(1)))));
+    let worker_history = ClientHistory { parent_connections: history.lost_connections.clone(), ..Default::default() };
+    assert!(!reopen_export(&mut scenario, "db", build_peer(2, Some(1)), worker_history.clone()).unwrap().1);
+    assert!(reopen_export(&mut scenario, "db+force", build_peer(1, None), history.clone()).unwrap().1);
+    assert!(reopen_export(&mut scenario, "db", build_peer(2, Some(1)), worker_history).unwrap().1);
+    assert!(!reopen_export(&mut scenario, "db", build_peer(3, Some(1)), history).unwrap().1);
 }
 
 #[test]

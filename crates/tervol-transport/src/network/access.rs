@@ -2,7 +2,7 @@
 //!
 //! The leader sends the whole list on every new connection, and pushes each change. After either, it announces its version.
 //! The node answers with its own version, which acknowledges the list, or requests the rest if the node is behind.
-//! It acknowledges only what it has stored.
+//! It acknowledges only what it has stored, and once no request of a revoked peer can take effect.
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll};
@@ -127,7 +127,7 @@ impl AccessMonitor {
                 let own_version =
                     Some(self.credentials.get_revocation_version()).filter(|own| own <= version).unwrap_or(0);
                 if *after_version > own_version {
-                    if !self.credentials.trust.has_unsaved_changes() {
+                    if !self.credentials.trust.has_pending_revocation() {
                         request_revocations(link, own_version);
                     } else if own_version < *version {
                         // A stalled disk must not delay the enforcement. Version 0 acknowledges nothing.
@@ -159,7 +159,7 @@ impl AccessMonitor {
         let is_rotated = std::mem::replace(&mut self.own_serial, serial) != serial;
         let (message, version) = self.build_revocations(self.pushed_version);
         let is_pushed = std::mem::replace(&mut self.pushed_version, version) != version && self.is_controller();
-        let saved_version = self.unacknowledged_version.take_if(|_| !self.credentials.trust.has_unsaved_changes());
+        let saved_version = self.unacknowledged_version.take_if(|_| !self.credentials.trust.has_pending_revocation());
         self.next_expiry = None;
         let (previous_deadlines, now) = (std::mem::take(&mut self.closing_deadlines), Instant::now());
         for link in links.iter_mut().filter(|link| link.get_connection().is_some()) {

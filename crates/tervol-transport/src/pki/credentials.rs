@@ -172,6 +172,10 @@ impl Credentials {
         self.trust.check_certificate(certificate)
     }
 
+    pub fn is_revoked(&self, certificate: &CertificateInfo) -> bool {
+        self.trust.check_revocation(certificate).is_err()
+    }
+
     /// Completes when `peer` is no longer acceptable. Its connection must then be closed.
     pub async fn wait_for_refusal(&self, peer: &CertificateInfo) -> TrustError {
         self.wait_for_error(peer, || self.check_certificate(peer)).await
@@ -187,6 +191,11 @@ impl Credentials {
             result => result,
         };
         self.wait_for_error(peer, check_peer).await
+    }
+
+    /// Until the result is dropped, this process acknowledges no revocation of `peer`, because its requests may still take effect.
+    pub fn register_active_peer(&self, peer: &CertificateInfo) -> impl Sized + Send + use<> {
+        self.trust.register_active_peer(peer.clone())
     }
 
     async fn wait_for_error(

@@ -14,7 +14,7 @@ type MinSerials = FxHashMap<String, u64>;
 
 pub(crate) struct Trust {
     state: RwLock<State>,
-    /// Signals every change after which an accepted peer may no longer be acceptable, and every flush of revocations.
+    /// Signals every change after which an accepted peer may no longer be acceptable, and every step of a pending revocation.
     pub changes: watch::Sender<()>,
 }
 
@@ -27,6 +27,8 @@ struct State {
     change_count: u64,
     /// The `change_count` through which `revocations` is durable. `None` without a `RevocationStore`.
     saved_change_count: Option<u64>,
+    /// The peers whose requests may still take effect. One for each of their connections.
+    active_peers: Vec<Arc<CertificateInfo>>,
     /// On a controller: the `revocation_version` that each node has last reported. The authority signed each name.
     acknowledged_versions: FxHashMap<NodeId, u64>,
     /// From this process's own storage. They are enforced, but not passed on, because they may be uncommitted.
@@ -54,6 +56,7 @@ impl Trust {
             revocation_version: 0,
             change_count: 0,
             saved_change_count: None,
+            active_peers: Vec::new(),
             acknowledged_versions: FxHashMap::default(),
             restored_min_serials: MinSerials::default(),
             replacements: MinSerials::default(),
@@ -178,10 +181,18 @@ impl Trust {
         }
     }
 
-    /// Returns whether a crash would lose a revocation that this process's store is to keep.
-    pub fn has_unsaved_changes(&self) -> bool {
+    /// Until the result is dropped, this process acknowledges no list that revokes `peer`.
+    pub fn register_active_peer(self: &Arc<Self>, peer: CertificateInfo) -> ActivePeer {
+        let certificate = Arc::new(peer);
+        self.update_state(|state| state.active_peers.push(certificate.clone()));
+        ActivePeer { trust: self.clone(), certificate }
+    }
+
+    /// Returns whether a crash would lose a revocation that this process's store is to keep, or a revoked peer is still active.
+    pub fn has_pending_revocation(&self) -> bool {
         let state = self.read_state();
         state.saved_change_count.is_some_and(|saved_count| saved_count < state.change_count)
+            || state.active_peers.iter().any(|peer| peer.serial < state.get_min_serial(&peer.identity.get_holder()))
     }
 
     pub fn record_acknowledged_version(&self, node_id: NodeId, version: u64) {
@@ -208,6 +219,21 @@ impl Trust {
             state.revocation_version = version;
         });
         self.changes.send_replace(());
+    }
+}
+
+/// See [`Trust::register_active_peer`].
+pub(crate) struct ActivePeer {
+    trust: Arc<Trust>,
+    certificate: Arc<CertificateInfo>,
+}
+
+impl Drop for ActivePeer {
+    fn drop(&mut self) {
+        self.trust.update_state(|state| state.active_peers.retain(|peer| !Arc::ptr_eq(peer, &self.certificate)));
+        if self.trust.check_revocation(&self.certificate).is_err() {
+            self.trust.changes.send_replace(());
+        }
     }
 }
 

@@ -232,6 +232,76 @@ fn fail_earlier_connection_with_same_token_and_credentials() -> Result<()> {
     Ok(())
 }
 
+/// The client `nbd-client` has the token of `db`, then `successor` writes with it, and the gateway crashes. Returns the result of a
+/// write of the first client after that.
+fn write_as_superseded_client_after_restart(successor: &str) -> Result<Result<String>> {
+    let cluster = start_cluster()?;
+    cluster.set_config_value("gateway-1", "tls_clients", toml::toml! { nbd-client = ["*"] other = ["*"] })?;
+    cluster.restart_node("gateway-1")?;
+    issue_credentials(&cluster, "other", Role::NbdClient)?;
+    run_line(&cluster, "credentials export other.pem --output-directory other")?;
+    cluster.create_volume("db", MIB)?;
+    // It stays paused. A later command with its credentials stands for its reconnection.
+    let first_client = wait_until(TIMEOUT, || start_qemu_writer(&cluster, "--tls --qemu"))?;
+    rustix::process::kill_process(rustix::process::Pid::from_child(&first_client), Signal::STOP)?;
+    let arguments = run_line(&cluster, "volume uri db --with-token --tls --qemu")?;
+    let write_as = |name: &str| {
+        let arguments = arguments.replace("credentials/nbd-client", &format!("credentials/{name}"));
+        run_command(
+            cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 0 4k"]),
+        )
+    };
+    write_as(successor)?;
+    cluster.kill_node("gateway-1")?;
+    cluster.start_node("gateway-1")?;
+    wait_until(TIMEOUT, || write_as(successor))?;
+    let result = write_as("nbd-client");
+    write_as(successor)?;
+    drop(first_client);
+    cluster.close();
+    Ok(result)
+}
+
+#[test]
+fn refuse_superseded_client_after_gateway_restart() -> Result<()> {
+    assert_error(write_as_superseded_client_after_restart("other")?, "get a new token");
+    Ok(())
+}
+
+/// The gateway receives the same bytes from the superseded client as from its successor.
+#[test]
+fn refuse_superseded_client_with_same_credentials_after_gateway_restart() -> Result<()> {
+    let result = write_as_superseded_client_after_restart("nbd-client")?;
+    tervol_harness::known_issue::expect_known_failure("the superseded client has written", || {
+        anyhow::ensure!(result.is_err(), "the superseded client has written");
+        Ok(())
+    })
+}
+
+#[test]
+fn execute_no_write_of_client_after_its_revocation() -> Result<()> {
+    const WRITE_COUNT: u64 = 16;
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "volume limits db --max-iops 4")?;
+    let arguments = run_line(&cluster, "volume attach db --tls --qemu")?;
+    let commands = (0..WRITE_COUNT).map(|index| format!("--cmd=aio_write -P 7 {} 4k", index * 4096));
+    let mut command = cluster.get_network().create_command("qemu-io");
+    command.args(arguments.split(' ')).args(commands).arg("--cmd=aio_flush");
+    let _qemu = ChildGuard::spawn(command.stdout(Stdio::null()))?;
+    wait_until(TIMEOUT, || {
+        let request_count = cluster.get_counter("gateway-1", "write_requests")?;
+        (request_count == WRITE_COUNT).then_some(()).with_context(|| format!("request_count={request_count}"))
+    })?;
+    wait_until(TIMEOUT, || run_line(&cluster, "credentials revoke nbd-client --role nbd-client --force"))?;
+    run_line(&cluster, "snapshot create db first")?;
+    // A read waits for the overlapping writes of other clients.
+    let read_export = |name| anyhow::Ok(cluster.connect_export(name)?.read_at(0, WRITE_COUNT as u32 * 4096)?);
+    assert!(read_export("db@first")? == read_export("db+read-only")?, "a write follows the revocation");
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn keep_connection_of_client_that_pauses_during_large_reply() -> Result<()> {
     const SCRIPT: &str = "import os, time; h.set_uri_allow_local_file(True); h.connect_uri(os.environ['URI']); \

@@ -430,6 +430,80 @@ fn elect_without_absent_server_after_migration() -> Result<()> {
     Ok(())
 }
 
+/// Returns a cluster from ca7fcc2 whose gateway is stopped, and has no file of this release. This process and the credentials of
+/// `nbd-client` precede the gateway's first start.
+fn start_upgrade_without_gateway() -> Result<LocalCluster> {
+    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/stored-data-ca7fcc2.tar.gz");
+    let (cluster, _) = extract_fixture(&archive_path)?;
+    let mut command = Command::new("find");
+    command.arg(cluster.get_cluster_directory()).args(["-regextype", "egrep", "-regex"]);
+    run_command(command.args([r".*(/(readers|upgrade|cluster-info)\.[0-9a-f]+|\.readers|\.upgrade)", "-delete"]))?;
+    let nodes = cluster.list_nodes()?;
+    nodes.iter().filter(|node| node.role != "gateway").try_for_each(|node| cluster.start_node(&node.name))?;
+    Ok(cluster)
+}
+
+fn replace_empty_volume(cluster: &LocalCluster) -> Result<()> {
+    wait_until(TIMEOUT, || run_line(cluster, "volume delete empty"))?;
+    run_line(cluster, "volume create empty --size 4KiB").map(drop)
+}
+
+#[test]
+fn refuse_replaced_exports_to_clients_from_before_upgrade() -> Result<()> {
+    let cluster = start_upgrade_without_gateway()?;
+    cluster.start_node("gateway-1")?;
+    let uri = wait_until(TIMEOUT, || run_line(&cluster, "volume uri empty"))?;
+    let (_, socket_path) = uri.split_once("?socket=").context("the URI has no socket")?;
+    let credentials_directory = cluster.get_cluster_directory().join("credentials");
+    wait_until(TIMEOUT, || {
+        let paths = fs::read_dir(&credentials_directory)?.flatten().map(|entry| entry.path());
+        let durable_path = paths.into_iter().find(|path| path.file_stem().is_some_and(|stem| stem == "upgrade"));
+        for path in [durable_path.context("the gateway has no durable file")?, format!("{socket_path}.upgrade").into()]
+        {
+            ensure!(fs::read(&path)?.windows(5).any(|bytes| bytes == b"empty"), "path={path:?} has no listing");
+        }
+        Ok(())
+    })?;
+    replace_empty_volume(&cluster)?;
+    for line in ["volume create new --size 4KiB", "snapshot create new first"] {
+        run_line(&cluster, line)?;
+    }
+    let read_over_tls = |export_name: &str| {
+        let arguments = build_tls_arguments(&cluster, export_name)?;
+        run_command(
+            cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-r", "-c", "read 0 1"]),
+        )
+    };
+    for export_name in ["empty", "empty+read-only", "new@first"] {
+        let result = NbdClient::connect(&uri.replace("/empty?", &format!("/{export_name}?")));
+        assert_error(result.map(drop).map_err(Into::into), "was replaced");
+        assert_error(read_over_tls(export_name), "was replaced");
+    }
+    cluster.connect_export("new")?.read_at(0, 1)?;
+    read_over_tls("new")?;
+    // These processes follow the upgrade.
+    run_command(Command::new("qemu-io").args(["-r", "-f", "raw", &uri, "-c", "read 0 1"]))?;
+    run_line(&cluster, "credentials rotate nbd-client.pem --authority authority.pem")?;
+    run_line(&cluster, "credentials export nbd-client.pem --output-directory nbd-client")?;
+    ["empty", "new@first"].into_iter().try_for_each(|export_name| read_over_tls(export_name).map(drop))?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_volume_that_was_replaced_before_first_start_of_upgraded_gateway() -> Result<()> {
+    let cluster = start_upgrade_without_gateway()?;
+    replace_empty_volume(&cluster)?;
+    cluster.start_node("gateway-1")?;
+    wait_until(TIMEOUT, || cluster.connect_export("late+read-only"))?;
+    let result = cluster.connect_export("empty+read-only").map(drop);
+    cluster.close();
+    tervol_harness::known_issue::expect_known_failure("the reader has reached the later volume", || {
+        ensure!(result.is_err(), "the reader has reached the later volume");
+        Ok(())
+    })
+}
+
 #[test]
 fn kill_nodes_during_migration() -> Result<()> {
     let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/used-cluster-0.1.0.tar.gz");

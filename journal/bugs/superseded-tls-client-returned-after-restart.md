@@ -1,0 +1,20 @@
+# A superseded TLS client overwrote its successor after a restart of the gateway
+
+**Found by** a model tester. A paused QEMU shared its token with a later client. The gateway restarted, QEMU reconnected last, and overwrote an acknowledged block.
+
+**Cause.** The newest connection wins, and a restart forgot which client had lost.
+
+**Fix.** The durable file of TLS readers now has each TLS connection with a token too. A client that opens the token marks the open and lost connections of all other credentials names, and gets its export only after that is flushed.
+A marked name is refused before it can end its successor. The check is repeated with the marking, because two handshakes can overlap. A clean close removes the entry, so clients that take turns still work. `multi-writer` volumes are exempt.
+
+**Open: one credentials name.** The gateway receives the same bytes from both clients, and from one that reconnects twice. The source address does not identify a client behind NAT or a proxy.
+Refusing both when a superseded connection still answers keepalives would take the disk from a sole guest whose proxy keeps a dead connection open. Neither was built.
+
+**First attempt.** Every such handshake waited for the flush. On a busy disk that took over 0.5 s, and a test's reload cut it off. Now only a client that supersedes another waits.
+So a power loss just after a client has connected can lose its entry; a crash of the process cannot.
+
+**Cost.** One flushed file replacement in the background for each TLS connection with a token, and one at its close. A guest that moves back to a host on which it has lost a connection needs a new token.
+The file keeps 8,192 lost connections.
+
+**Tests.** `refuse_superseded_client_after_gateway_restart`, `refuse_superseded_tls_client_without_ending_its_successor`, `refuse_superseded_token_after_reboot_unless_its_client_has_closed`,
+and `refuse_superseded_client_with_same_credentials_after_gateway_restart` as an expected failure.
