@@ -361,6 +361,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A reload ran the old target of a symbolic link](bugs/reload-ran-old-link-target.md)
 - [A reload that removed the TLS listener closed its connections](bugs/reload-without-listener-closed-tls.md)
 - [A command that removes access succeeded while a former holder could still write](bugs/removal-of-access-skipped-former-holder.md)
+- [A removal of access did not wait for a purged volume](bugs/removal-of-access-skipped-purged-volume.md)
 - [`server remove` waited forever for a deleted volume](bugs/removal-waits-for-deleted-volume.md)
 - [A renamed volume lost its name to one stale replica](bugs/renamed-volume-lost-name-in-recovery.md)
 - [A block repair copied a disputed block from the excluded replica](bugs/repair-copied-disputed-block.md)
@@ -411,6 +412,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A revoked gateway made every revocation of an NBD client fail](bugs/revocation-waits-for-revoked-gateway.md)
 - [A restarted server or gateway accepted revoked credentials](bugs/revocations-lost-at-restart.md)
 - [Unforced revocations took the last replicas of a volume, or the quorum](bugs/revocations-took-replicas-or-quorum.md)
+- [A revoked TLS client's writes took effect after the revocation had succeeded](bugs/revoked-client-wrote-after-revocation.md)
 - [Controllers accepted revoked credentials](bugs/revoked-credentials-accepted.md)
 - [A revocation succeeded while the gateway still read snapshots](bugs/revoked-gateway-reads-snapshots.md)
 - [A rollback ran while the client of a handoff's token was reconnecting](bugs/rollback-under-token-of-handoff.md)
@@ -452,6 +454,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Stopped readers blocked every other reader of their export](bugs/stopped-readers-block-same-export.md)
 - [Stopped readers filled the gateway's memory](bugs/stopped-readers-fill-gateway-memory.md)
 - [A gateway's stored revocations stalled its guests in a new cluster](bugs/stored-revocations-stall-new-cluster.md)
+- [A superseded process became writable through a forked worker](bugs/superseded-process-wrote-through-worker.md)
+- [A superseded TLS client overwrote its successor after a restart of the gateway](bugs/superseded-tls-client-returned-after-restart.md)
 - [The survivor of a forced recovery served a snapshot that the plan had declared damaged](bugs/survivor-served-damaged-snapshot.md)
 - [A tenant's client trusted a revoked controller](bugs/tenant-trusted-revoked-controller.md)
 - [The test guest sometimes hung at boot](bugs/test-guest-hung-at-boot.md)
@@ -474,6 +478,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Suspected bugs without a test](bugs/unconfirmed.md)
 - [A new command line repeated its requests to old controllers](bugs/undecodable-response-is-retried.md)
 - [`undo-rollback` undid an earlier rollback](bugs/undo-overtook-a-pending-rollback.md)
+- [An unforced removal of access fenced a gateway that attached at the same moment](bugs/unforced-removal-fenced-concurrent-attach.md)
 - [A lock client outside the gateway's PID namespace counted as no writer](bugs/unidentified-lock-client-was-no-writer.md)
 - [`volume unmap` removed a device that was in use](bugs/unmap-removed-open-device.md)
 - [One manifest copy that could not be opened stopped the start](bugs/unopenable-manifest-copy.md)

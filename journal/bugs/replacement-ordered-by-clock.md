@@ -9,3 +9,11 @@ A model tester rotated credentials on a machine whose clock was ahead, and issue
 **Rejected.** Starting a generation for each replacement would order them, but a later `revoke` that knows nothing of an unused replacement would miss it. The controllers cannot decide either: a certificate from a fast clock equals one that was really issued later. For the same reason, two copies of the log that have diverged still depend on their clocks.
 
 **Test.** `refuse_replacement_that_serial_log_cannot_order`.
+
+## An outdated log: open
+
+**No fix exists while issuance is offline.** Take two copies of the log. In one run, the first copy issues X on Monday with a clock that says Friday, and the second issues the replacement Y on Tuesday.
+In another, Y is issued on Tuesday, and X on Friday with a right clock. From Friday on, all files and certificates are equal, yet Y must revoke X only in the first run.
+
+Asking the leader for the name's highest serial would miss credentials that it has not seen, which include those of every `nbd-client`, and issuance must work without a cluster.
+`credentials revoke` has no such gap. `order_replacement_after_credentials_that_its_serial_log_lacks` is an expected failure.

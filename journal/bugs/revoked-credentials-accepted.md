@@ -16,3 +16,16 @@ Model testers found three cases on release 0.1.0.
 
 **Tests.** In `raft_cluster`: `refuse_revoked_admin_during_restart`, `exclude_revoked_follower_from_quorum`,
 `revoke_used_credentials_from_a_fast_clock`.
+
+## A process that has not reached the leader: open
+
+**No fix keeps the other promises.** A process that has received nothing since a revocation is in the same state as in a run without it. To refuse the credentials in the first run, it must refuse them in both.
+
+| Option | Verdict |
+|---|---|
+| A list that expires | Servers and gateways would refuse all peers while the controllers are down, and access would depend on clocks |
+| A client asks a majority of the controllers first | Its configuration may have one address, and one who can redirect its traffic answers for all of them with a single revoked certificate, unless each address is bound to a name |
+| The command waits for every process | It already waits for the nodes, and fails otherwise. Clients are issued offline, so no list of them exists |
+
+None was built. Rotating the authority excludes the credentials on every machine that gets the new file.
+`refuse_revoked_controller_in_client_that_has_not_reached_the_leader` is an expected failure.

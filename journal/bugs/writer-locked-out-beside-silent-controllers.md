@@ -7,5 +7,6 @@
 **Fix.** After the last connection has ended, it requests the config, and detaches only once that has arrived.
 
 **Open.** A new forked worker of a connected writer still needs the controllers, because its parent may exit.
+The gateway's own file of writers could stand in for the record, but a failed save refuses no writer, and the worker would lose its disk to the next process after a restart. So that was not built.
 
 **Cost.** One round trip before such a detach. **Tests.** `readmit_token_while_controllers_are_silent`, and `admit_worker_of_connected_writer_while_controllers_are_down` as an expected failure.

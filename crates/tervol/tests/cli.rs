@@ -321,6 +321,24 @@ fn refuse_replacement_that_serial_log_cannot_order() {
     assert!(workspace.read_json("credentials show new.pem")[0]["serial"].as_u64() > Some(future_serial));
 }
 
+/// The outdated log equals that of an authority which has issued nothing since.
+#[test]
+#[should_panic(expected = "the replacement does not revoke old.pem")]
+fn order_replacement_after_credentials_that_its_serial_log_lacks() {
+    let workspace = Workspace::new("unused");
+    workspace.run_command("credentials create-authority --output authority.pem");
+    let log_path = workspace.root.path().join("authority.pem.serials");
+    // The first log is from a clock that is ahead, and the second is an outdated copy.
+    let [old_serial, new_serial] = [(1_u64 << 52, "old.pem"), (1, "new.pem")].map(|(logged_serial, file)| {
+        fs::write(&log_path, format!("alice.admin {logged_serial}\n")).unwrap();
+        workspace.run_command(&format!(
+            "credentials issue alice --role admin --replace --authority authority.pem --output {file}"
+        ));
+        workspace.read_json(&format!("credentials show {file}"))[0]["serial"].as_u64().unwrap()
+    });
+    assert!(new_serial > old_serial, "the replacement does not revoke old.pem");
+}
+
 #[test]
 fn refuse_client_paths_that_need_a_shell() {
     let workspace = Workspace::new(".");

@@ -67,6 +67,23 @@ fn refuse_revoked_controller_in_later_command() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn refuse_revoked_controller_in_client_that_has_not_reached_the_leader() -> Result<()> {
+    let cluster = start_cluster()?;
+    wait_for_controllers(&cluster)?;
+    let follower = if find_leader(&cluster)? == "controller-1" { "controller-2" } else { "controller-1" };
+    wait_until(TIMEOUT, || run_line(&cluster, &format!("credentials revoke {follower} --role controller")))?;
+    // These credentials have no stored revocations.
+    let config = issue_credentials(&cluster, "alice", Role::Admin)?.build_client_config(Role::Controller);
+    let result = TlsClient::connect(&cluster, follower, API_PORT, config)
+        .and_then(|client| client.send_http_request("GET", "/v1/grants", ""));
+    cluster.close();
+    expect_known_failure("the client trusts the revoked controller", || {
+        ensure!(result.is_err(), "the client trusts the revoked controller");
+        Ok(())
+    })
+}
+
 /// Issues the admin `alice` with a future date, and returns the path of the authority's serial log.
 fn issue_future_credentials(cluster: &LocalCluster) -> Result<PathBuf> {
     let future_serial = get_current_serial() + std::time::Duration::from_secs(8 * 3600).as_micros() as u64;
