@@ -68,6 +68,17 @@ pub struct SpaceReport {
     /// Ascending by volume.
     #[n(6)]
     pub replicas: Vec<ReplicaSpace>,
+    /// Only an unreadable table page makes the server refuse writes, so no purge would help.
+    #[n(7)]
+    #[cbor(default)]
+    pub is_blocked_by_damage: bool,
+}
+
+impl SpaceReport {
+    /// Returns whether the server refuses writes for lack of space or memory.
+    pub fn has_shortage(&self) -> bool {
+        self.is_full && !self.is_blocked_by_damage
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -92,6 +92,7 @@ fn build_space_report(set: &ReplicaSet) -> SpaceReport {
         free_bytes: status.free_bytes,
         min_free_bytes: status.reserved_bytes,
         is_full: status.is_disk_full,
+        is_blocked_by_damage: status.is_blocked_by_damage,
         is_out_of_resources: !status.can_create_replica,
         usage: store.get_space_usage(),
         replicas,

@@ -178,7 +178,7 @@ fn list_filling_items<'a>(
     let server = servers.get_observation(server_id);
     let space = &server.space;
     let is_sufficient = |freed_bytes| space.project_level(0, freed_bytes) == SpaceLevel::Normal;
-    let is_exhausted = space.is_full() || space.get_report().is_out_of_resources;
+    let is_exhausted = space.get_report().has_shortage() || space.get_report().is_out_of_resources;
     if !server.is_online() || !space.is_measured() || is_sufficient(0) && !is_exhausted {
         return Vec::new();
     }

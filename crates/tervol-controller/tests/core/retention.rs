@@ -106,6 +106,22 @@ fn purge_only_the_oldest_items_of_a_filling_server() {
 }
 
 #[test]
+fn purge_nothing_for_a_server_that_only_damage_blocks() {
+    for (is_blocked_by_damage, expected_count) in [(true, 1), (false, 0)] {
+        let (mut fixture, [blocked, ..]) = fill_three_servers(&[1, 10]);
+        delete_volume(&mut fixture, "volume-0");
+        fixture.get_server(blocked).is_running = false;
+        for _ in 0..10 {
+            let mut heartbeat = fixture.build_heartbeat(blocked);
+            (heartbeat.space.is_full, heartbeat.space.is_blocked_by_damage) = (true, is_blocked_by_damage);
+            fixture.send(blocked, ControlRequest::Heartbeat(heartbeat));
+            fixture.run_for(TIMEOUT / 2);
+        }
+        assert_eq!(list_items(&fixture).len(), expected_count, "is_blocked_by_damage={is_blocked_by_damage}");
+    }
+}
+
+#[test]
 fn purge_nothing_for_a_restarted_server_without_assignments() {
     let (mut fixture, [restarted, ..]) = fill_three_servers(&[1, 45]);
     delete_volume(&mut fixture, "volume-0");

@@ -329,7 +329,7 @@ fn accept_writes_once_the_clone_that_needs_an_unreadable_table_page_is_deleted()
 fn replace_an_unreadable_table_page_after_the_requested_repair_of_its_clone() {
     let (mut fixture, clone_content) = start_with_dead_deltas();
     let driver = &mut fixture.driver;
-    assert!(driver.store.get_status().is_disk_full);
+    assert!(driver.store.get_status().is_disk_full && driver.store.get_status().is_blocked_by_damage);
     assert_eq!(Vec::from_iter(driver.store.take_repair_requests()), [(create_header(0).volume_id, 0)]);
     driver.resolve_future(driver.store.merge_versions(CLONE, clone_content.read_versions(0..256, ALL_STAMPS))).unwrap();
     driver.run_for(16 * SECOND);
