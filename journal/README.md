@@ -175,6 +175,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [One damaged catalog object lost or hid the last backup](bugs/damaged-catalog-object-lost-a-backup.md)
 - [A controller led with a damaged or foreign log](bugs/damaged-controller-log.md)
 - [A damaged primary became the only member, and could not use the intact replicas](bugs/damaged-member-evicted-intact-replicas.md)
+- [An unreadable table page would have purged retained items](bugs/damaged-table-page-purged-retained-items.md)
 - [Two damaged versions of a block blocked each other's repair](bugs/damaged-versions-blocked-each-others-repair.md)
 - [A damaged election winner could not repair itself from an intact former member](bugs/damaged-winner-could-not-use-former-member.md)
 - [A dead standby took the volume from its source](bugs/dead-standby-takes-volume.md)
@@ -382,6 +383,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`volume resolve` changed a snapshot under its `content_id`](bugs/resolution-changed-base-snapshot.md)
 - [A restart lost the epochs that showed a former member's write to be committed](bugs/restart-lost-epoch-history.md)
 - [A server's restart purged deleted volumes](bugs/restart-purged-retained-items.md)
+- [A member that restarts without an eviction does not read its blocks (kept)](bugs/restarted-member-is-not-read.md)
 - [A connection reset left a restore unprotected, or its backup protected forever](bugs/restore-protection-lost-with-a-connection.md)
 - [A finished restore protected its backup forever](bugs/restore-protection-outlasted-its-restore.md)
 - [Restored controllers were accepted after all servers had restarted](bugs/restored-controllers-accepted.md)
@@ -456,6 +458,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A gateway's stored revocations stalled its guests in a new cluster](bugs/stored-revocations-stall-new-cluster.md)
 - [A superseded process became writable through a forked worker](bugs/superseded-process-wrote-through-worker.md)
 - [A superseded TLS client overwrote its successor after a restart of the gateway](bugs/superseded-tls-client-returned-after-restart.md)
+- [A survivor that crashes just after `--confirm` needs a second recovery (open)](bugs/survivor-crash-needs-second-recovery.md)
 - [The survivor of a forced recovery served a snapshot that the plan had declared damaged](bugs/survivor-served-damaged-snapshot.md)
 - [A tenant's client trusted a revoked controller](bugs/tenant-trusted-revoked-controller.md)
 - [The test guest sometimes hung at boot](bugs/test-guest-hung-at-boot.md)

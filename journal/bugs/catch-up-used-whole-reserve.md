@@ -10,8 +10,12 @@ the session of a learner that was full from its start.
 
 **First attempt.** It dropped all of them. A second model tester showed that one missed write then blocked a catch-up that would have freed the disk.
 
-**Remains.** Such a catch-up waits for space although its result would fit. The log lane has no such bound.
+**Second fix**, by a model fixer. A catch-up whose result would fit still waited, because every session stopped at the same writes. If a learner was full at the end of a session, the primary now starts the next one with a lane
+that sends only the blocks without data. That lane marks no region as copied, so the ordinary lanes and the proof follow unchanged. The start of a session does not tell whether the learner is full, and a new field would break
+the messages of 0.3.0, so the first session still times out.
 
-**Cost.** Some catch-ups on a full server wait for space, so their volumes stay degraded longer.
+**Remains.** The log lane has no such bound.
 
-**Tests.** The simulator's `keep_reserve_during_catch_up_on_full_disk` and `deliver_trims_behind_a_missed_write`. `complete_catch_up_whose_result_fits_on_full_disk` is an expected failure.
+**Cost.** Some catch-ups on a full server wait for space, so their volumes stay degraded longer. While a learner is full, the primary reads the missed data once more per session.
+
+**Tests.** The simulator's `keep_reserve_during_catch_up_on_full_disk`, `deliver_trims_behind_a_missed_write` and `complete_catch_up_whose_result_fits_on_full_disk`.

@@ -7,4 +7,4 @@
 **Why it was undone.** A model tester noted that the same errors can be transient. The omitted writes may then be the only copy of saved data, and an intact replica needs a
 rebuild or a forced recovery. A server that does not start loses nothing, and its replicas are rebuilt elsewhere like those of any dead server.
 
-**Test.** None; the refusal is intended.
+**Test.** `start_although_one_replica_file_cannot_be_opened` is an expected failure.

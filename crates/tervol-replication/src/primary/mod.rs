@@ -75,6 +75,8 @@ pub(crate) struct Primary {
     /// A follower that was short of memory may have released the records through this LSN.
     overflow_lsn: Lsn,
     peers: Vec<Peer>,
+    /// The learners whose disks were full at the end of their last sessions.
+    full_learner_ids: Vec<ReplicaId>,
     membership: Membership,
     bypass: Option<bypass::Bypass>,
     isolation_report: Option<isolation::IsolationReport>,
@@ -123,6 +125,7 @@ impl Primary {
             peers: backups
                 .map(|member| Peer { link: create_link(&member.location), has_vote: true, rebuild: None })
                 .collect(),
+            full_learner_ids: Vec::new(),
             membership: Membership::new(context.server.now),
             bypass: None,
             isolation_report: None,
@@ -186,9 +189,12 @@ impl Primary {
                     || self.membership.is_joining(replica_id);
             if !is_current {
                 peer.link.endpoint.discard_messages(context);
+                self.full_learner_ids.retain(|id| *id != replica_id);
+                self.full_learner_ids.extend((peer.rebuild.is_some() && peer.link.is_disk_full).then_some(replica_id));
             }
             is_current
         });
+        self.full_learner_ids.retain(|id| config.find_learner(*id).is_some());
         for learner in &config.learners {
             let is_linked = self.peers.iter().any(|peer| peer.link.endpoint.replica_id == learner.location.replica_id);
             if let Some(id) = learner.session_id.filter(|_| !is_linked) {
@@ -201,7 +207,8 @@ impl Primary {
                     &local.log,
                     context.server.now,
                 );
-                let rebuild = Rebuild::new(local, context, learner, &mut link, self.is_epoch_committed(local));
+                let mut rebuild = Rebuild::new(local, context, learner, &mut link, self.is_epoch_committed(local));
+                rebuild.was_learner_full = self.full_learner_ids.contains(&learner.location.replica_id);
                 self.peers.push(Peer { link, has_vote: true, rebuild: Some(rebuild) });
             }
         }

@@ -109,6 +109,8 @@ pub(crate) struct BaseCopy {
     chosen_member: Member,
     /// They have failed or straggled.
     excluded_members: Vec<Member>,
+    /// Precedes all senders.
+    trim_lane: Option<BaseLane>,
     senders: Vec<Sender>,
     /// Ascending.
     unassigned_ranges: VecDeque<Range<u64>>,
@@ -130,6 +132,7 @@ impl BaseCopy {
             image,
             chosen_member: backup.map_or(Member::Primary, Member::Backup),
             excluded_members: Vec::new(),
+            trim_lane: None,
             senders: Vec::new(),
             unassigned_ranges: std::iter::once(0..END_REGION).collect(),
             last_lane_id: 0,
@@ -141,8 +144,20 @@ impl BaseCopy {
         }
     }
 
+    /// A full learner may have room for the writes that it has missed only after the trims, which can be in later regions.
+    pub fn send_trims_first(&mut self, server: &ServerState) {
+        let lane = self.trim_lane.insert(BaseLane::new(server, self.learner, self.image.clone()));
+        lane.sends_only_trims = true;
+        lane.add_range(0..END_REGION);
+    }
+
+    /// Returns the region before which the learner has written the trims, while it gets only those.
+    pub fn find_trimmed_region(&self) -> Option<u64> {
+        self.trim_lane.as_ref().map(|lane| lane.get_progress().copied_region)
+    }
+
     pub fn get_local_lane(&mut self) -> Option<&mut BaseLane> {
-        self.senders.iter_mut().find_map(|sender| sender.local_lane.as_mut())
+        self.trim_lane.as_mut().or(self.senders.iter_mut().find_map(|sender| sender.local_lane.as_mut()))
     }
 
     /// `progress` is `None` if the backup cannot continue.
@@ -166,6 +181,13 @@ impl BaseCopy {
         limits: BaseLimits,
         backups: &[BackupSource],
     ) -> bool {
+        if let Some(lane) = &mut self.trim_lane {
+            let is_waiting = lane.send_due_chunks(context, local.log.get_applied_lsn(), limits);
+            if lane.get_progress().copied_region < END_REGION {
+                return is_waiting;
+            }
+            self.trim_lane = None;
+        }
         self.exclude_late_sender(context, backups);
         let members = self.list_eligible_members(context.server, backups);
         for member in &members {

@@ -49,6 +49,8 @@ struct Buffer {
 pub(crate) struct BaseLane {
     pub endpoint: FollowerEndpoint,
     image: BaseImage,
+    /// The lane omits every block with data, so it copies no region.
+    pub sends_only_trims: bool,
     /// Ascending.
     unread_ranges: VecDeque<Range<u64>>,
     /// The end of the last range.
@@ -83,6 +85,7 @@ impl BaseLane {
         Self {
             endpoint,
             image,
+            sends_only_trims: false,
             unread_ranges: VecDeque::new(),
             end_region: 0,
             buffers: VecDeque::new(),
@@ -250,7 +253,8 @@ impl BaseLane {
         ) {
             (Some(buffer), JobOutput::Versions { versions, end_block }) => {
                 self.last_read_bytes = versions::get_size_bytes(&versions);
-                buffer.unsent = Some(versions);
+                buffer.unsent =
+                    Some(if self.sends_only_trims { versions::filter_trimmed_blocks(&versions) } else { versions });
                 buffer.continuation_block = Some(end_block).filter(|block| block / BLOCKS_PER_REGION == region);
             }
             (buffer, _) => self.failed_reads.extend(buffer.map(|buffer| buffer.first_block)),

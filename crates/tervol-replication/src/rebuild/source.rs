@@ -23,6 +23,7 @@ const RATE_LIMIT_QUEUE_BYTES: u64 = 16 * REGION_BYTES;
 #[derive(PartialEq)]
 struct SessionProgress {
     phase: Discriminant<Phase>,
+    trimmed_region: Option<u64>,
     copied_region: u64,
     written_bytes: u64,
     proof_progress_count: u64,
@@ -49,6 +50,8 @@ enum Phase {
 pub(crate) struct Rebuild {
     phase: Phase,
     recopy_regions: Option<std::ops::Range<u64>>,
+    /// The learner's disk was full at the end of its previous session.
+    pub was_learner_full: bool,
     base_lsn: Lsn,
     pub proof: SessionProof,
     pacer: SessionPacer,
@@ -71,6 +74,7 @@ impl Rebuild {
         let mut rebuild = Self {
             phase: Phase::AwaitingCommit,
             recopy_regions: learner.recopy_regions.clone(),
+            was_learner_full: false,
             base_lsn: Lsn(0),
             pacer: SessionPacer::new(proof.prover.total_region_count),
             proof,
@@ -184,8 +188,11 @@ impl Rebuild {
                 let watermarks = self.proof.accept_watermarks(verified_watermarks, copied_watermarks, is_suspect);
                 let backup = backup.filter(|_| !self.proof.requires_primary_source());
                 let image = BaseImage { base_lsn: self.base_lsn, watermarks };
-
-                self.phase = Phase::Copying(Box::new(BaseCopy::new(link.endpoint, image, backup)));
+                let mut copy = BaseCopy::new(link.endpoint, image, backup);
+                if self.was_learner_full {
+                    copy.send_trims_first(context.server);
+                }
+                self.phase = Phase::Copying(Box::new(copy));
                 link.restart(context.server, LinkState::Streaming, self.base_lsn);
             }
             (Phase::Starting(start), FollowerMessage::RebuildRequired) if !start.is_base_current => {
@@ -265,6 +272,7 @@ impl Rebuild {
         let server = &*context.server;
         let progress = SessionProgress {
             phase: discriminant(&self.phase),
+            trimmed_region: if let Phase::Copying(copy) = &self.phase { copy.find_trimmed_region() } else { None },
             copied_region: self.base_progress.copied_region,
             written_bytes: self.base_progress.written_bytes,
             proof_progress_count: self.proof.prover.get_progress_count(),

@@ -1,5 +1,7 @@
 //! Divides and joins sets of block versions.
 
+use std::collections::BTreeSet;
+
 use tervol_protocol::{BLOCK_SIZE, BLOCKS_PER_REGION, BlockVersions, Lsn, Payload, VersionRun};
 
 fn count_data_blocks(run: &VersionRun) -> usize {
@@ -55,6 +57,14 @@ pub(crate) fn filter_blocks(versions: &BlockVersions, predicate: impl Fn(u64, Ls
         }
     }
     BlockVersions { runs, payload: Payload { data: data.into(), checksums } }
+}
+
+/// Returns the versions of the blocks that were only trimmed.
+pub(crate) fn filter_trimmed_blocks(versions: &BlockVersions) -> BlockVersions {
+    let data_runs = versions.runs.iter().filter(|run| run.has_data);
+    let written_blocks: BTreeSet<_> =
+        data_runs.flat_map(|run| (run.first_block..u64::MAX).take(run.block_count as usize)).collect();
+    filter_blocks(versions, |block, stamp| stamp > Lsn(0) && !written_blocks.contains(&block))
 }
 
 fn get_end_block(versions: &BlockVersions) -> Option<u64> {

@@ -200,6 +200,25 @@ async fn keep_two_manifest_copies_if_one_cannot_be_opened() {
     }
 }
 
+/// An expected failure.
+#[tokio::test]
+#[should_panic(expected = "the start fails")]
+async fn start_although_one_replica_file_cannot_be_opened() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    write_records(FileDisk::open(path).unwrap()).await;
+    wait_for_unlock(path);
+    run_store(FileDisk::open(path).unwrap(), async |store, _| store.checkpoint(REPLICA).await).await;
+    wait_for_unlock(path);
+    let mut files = std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let index_file = files.find(|file| file.file_name().unwrap().to_string_lossy().contains(".index.")).unwrap();
+    std::fs::remove_file(&index_file).unwrap();
+    std::fs::create_dir(&index_file).unwrap();
+    let (mut disk, queue) = (FileDisk::open(path).unwrap(), DiskQueue::new());
+    let open = Store::open(queue.clone(), StoreOptions::new_tiny(), DiskId(1), BootId(1));
+    assert!(disk.run_until(&queue, open).await.is_ok(), "the start fails");
+}
+
 #[tokio::test]
 async fn export_one_of_two_replicas_only_by_its_id() {
     let directory = tempfile::tempdir().unwrap();

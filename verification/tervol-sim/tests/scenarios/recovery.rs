@@ -4,6 +4,7 @@ use tervol_api::{FinishImportRequest, StartImportRequest, WriteLoss};
 use tervol_controller::{AdminRequest, ImportCommand, ImportStep, SnapshotCommandKind as Kind, VolumeUpdate};
 use tervol_protocol::{BLOCK_BYTES, ControlRequest, Message, RepairMessage};
 use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, WriteId};
+use tervol_storage::{DiskOperation, FileName};
 
 use crate::support::*;
 
@@ -176,7 +177,7 @@ pub fn sole_survivor_discards_damage(seed: u64) -> Outcome {
 }
 
 /// Each round ends with a checkpoint, so the damage removes one round at most.
-fn recover_from_sole_survivor_with_damaged_index(seed: u64) -> Outcome {
+fn damage_index_of_sole_survivor(seed: u64) -> Outcome<(Simulation, usize, WriteId)> {
     let mut config = SimulationConfig::new(seed);
     config.store.index_rewrite_bytes = 1 << 20;
     let checkpoint_interval = config.store.checkpoint_interval;
@@ -195,7 +196,29 @@ fn recover_from_sole_survivor_with_damaged_index(seed: u64) -> Outcome {
     simulation.end_faults();
     simulation.run_for(TIMEOUT / 4)?;
     assert_eq!(simulation.recover_volume("volume-0")?, None);
+    Ok((simulation, a, expected))
+}
 
+/// An expected failure: the recovery's records are durable before the survivor's new index is.
+#[test]
+#[should_panic(expected = "the volume needs a second recovery")]
+fn heal_after_crash_of_survivor_with_damaged_index() {
+    let (mut simulation, a, _) = damage_index_of_sole_survivor(0).unwrap();
+    simulation
+        .stall_disk(a, |operation| matches!(operation, DiskOperation::Write { file: FileName::Index { .. }, .. }));
+    let last_lsn = simulation.get_last_lsn(a);
+    simulation.recover_volume_from("volume-0", Some(a)).unwrap().expect("no replica is complete");
+    let is_logged = |simulation: &Simulation| simulation.get_replica(a).durable_lsn > last_lsn;
+    simulation.wait_until(TIMEOUT, "A has logged the recovery", is_logged).unwrap();
+    simulation.crash_server(a, CrashKind::PowerLoss);
+    simulation.resume_disk(a);
+    simulation.start_server(a);
+    simulation.run_for(TIMEOUT).unwrap();
+    assert!(simulation.is_healthy(0), "the volume needs a second recovery");
+}
+
+fn recover_from_sole_survivor_with_damaged_index(seed: u64) -> Outcome {
+    let (mut simulation, a, expected) = damage_index_of_sole_survivor(seed)?;
     let plan = simulation.recover_volume_from("volume-0", Some(a))?.expect("no replica is complete");
     assert_eq!(plan.write_loss, WriteLoss::Arbitrary);
     simulation.wait_until_healthy(TIMEOUT)?;

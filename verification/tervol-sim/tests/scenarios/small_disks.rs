@@ -23,6 +23,7 @@ define_tests!(
     limit_partial_trims_of_blocks_shared_with_clone,
     limit_partial_trims_of_all_volumes_together,
     move_shared_data_off_full_servers,
+    complete_catch_up_whose_result_fits_on_full_disk,
     keep_reserve_during_catch_up_on_full_disk,
     reserve_space_for_later_cloned_snapshots,
     deliver_trims_behind_a_missed_write,
@@ -306,13 +307,10 @@ fn start_catch_up_on_full_disk(seed: u64) -> Outcome<(Simulation, Client, usize)
     Ok((simulation, client, b))
 }
 
-/// An expected failure: the base lane sends the missed writes before the trim that would make room for them.
-#[test]
-#[should_panic(expected = "the catch-up waits for space")]
-fn complete_catch_up_whose_result_fits_on_full_disk() {
-    let (mut simulation, _, b) = start_catch_up_on_full_disk(0).unwrap();
-    simulation.run_for(2 * TIMEOUT).unwrap();
-    assert!(simulation.list_members(0).contains(&b), "the catch-up waits for space");
+fn complete_catch_up_whose_result_fits_on_full_disk(seed: u64) -> Outcome {
+    let (mut simulation, _, b) = start_catch_up_on_full_disk(seed)?;
+    simulation.wait_for_promotion(b)?;
+    simulation.finish().map(drop)
 }
 
 fn keep_reserve_during_catch_up_on_full_disk(seed: u64) -> Outcome {
