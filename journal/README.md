@@ -117,6 +117,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [An abandoned direct write overwrote a newer block](bugs/abandoned-direct-write-overwrote-newer-block.md)
 - [An abandoned unpublish ended the next pod's token](bugs/abandoned-unpublish-ended-later-token.md)
 - [A purged volume gets the name of one whose servers are absent (open)](bugs/absent-servers-gave-name-to-purged-volume.md)
+- [`recovery accept` kept a snapshot that a later primary had taken again](bugs/acceptance-kept-retaken-snapshot.md)
+- [`recovery accept` reported success for a volume that was accepted before](bugs/acceptance-reported-false-success.md)
 - [A guest continued on older data after `recovery accept`](bugs/accepted-volume-kept-its-holder.md)
 - [`volume attach` kept the token of a pending handoff](bugs/attach-kept-token-of-handoff.md)
 - [A reload leaked an attachment](bugs/attachment-leaked-by-reload.md)
@@ -161,7 +163,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A controller recovery ended every open snapshot reader](bugs/controller-recovery-failed-reader-without-grant.md)
 - [A controller recovery readmitted revoked credentials](bugs/controller-recovery-forgot-revocation.md)
 - [A controller recovery lost the tenants of its kept directory](bugs/controller-recovery-lost-tenants.md)
+- [`undo-rollback` was refused after a controller recovery](bugs/controller-recovery-lost-undo.md)
+- [A controller recovery marked a finished restore as incomplete](bugs/controller-recovery-reopened-import.md)
 - [A controller recovery restored an ended token and a fenced attachment](bugs/controller-recovery-restored-ended-writer.md)
+- [A controller recovery restored a multi-writer setting, and lost the stamp of the writer](bugs/controller-recovery-restored-multi-writer.md)
 - [A controller recovery took an incomplete survivor for a complete replica](bugs/controller-recovery-trusted-unelected-survivor.md)
 - [A learner's crash lost more than 5% of its copy](bugs/copy-ahead-of-checkpoint.md)
 - [Copies from during a change of the controllers unlocked by themselves](bugs/copy-during-controller-change-unlocked.md)
@@ -205,6 +210,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A gap in the history hid a former member's saved write](bugs/eviction-in-history-gap.md)
 - [An eviction that was sent to paused controllers blocked I/O later](bugs/eviction-with-paused-controllers-blocked-writes.md)
 - [An eviction that no controller could commit blocked writes later](bugs/eviction-without-controllers-blocked-writes.md)
+- [A request ran again once its token had left the history](bugs/expired-token-ran-again.md)
 - [`replica export` accepted a damaged WAL](bugs/export-accepted-damaged-log.md)
 - [`NBD_OPT_INFO` disagreed with `NBD_OPT_GO`](bugs/export-info-disagrees-with-go.md)
 - [`replica export` of a diverged replica wrote another replica's content](bugs/export-selects-other-replica.md)
@@ -214,10 +220,13 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A failover forgot a dispute that had been reported](bugs/failover-forgot-dispute.md)
 - [A fence was reported before the servers enforced it](bugs/fence-reported-before-enforcement.md)
 - [A fenced destination hung while it could not reach the controllers](bugs/fenced-destination-hung.md)
+- [The destination of a failed migration overwrote the guest at the next handoff](bugs/fenced-destination-wrote-in-next-handoff.md)
 - [A fenced pod and a reused device number](bugs/fenced-pod-and-reused-device-number.md)
 - [Old servers wrote into a new cluster's files](bugs/files-opened-by-path.md)
 - [With `force_attach`, `nbdinfo` ended another gateway's token](bugs/forced-connection-ended-token.md)
+- [Before the finalization, a forced recovery changed a snapshot under its `content_id`](bugs/forced-recovery-before-finalization-changed-snapshot.md)
 - [A forced recovery changed the content of a snapshot](bugs/forced-recovery-changed-snapshot.md)
+- [A forced recovery deleted a snapshot that no primary had replaced](bugs/forced-recovery-deleted-intact-snapshot.md)
 - [A forced recovery ended a hold without saying so](bugs/forced-recovery-released-held-region.md)
 - [A forced recovery served a half-imported volume as complete](bugs/forced-recovery-served-partial-import.md)
 - [`volume unmap --force` waited for an earlier `unmap`](bugs/forced-unmap-waited-for-flush.md)
@@ -225,6 +234,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A fenced guest could reach a later volume once its fence was forgotten](bugs/forgotten-fence-readmitted-old-guest.md)
 - [Small writes and trims put all servers into an endless loop](bugs/free-slot-loop.md)
 - [A full import purged a retained rollback](bugs/full-import-purged-a-retained-rollback.md)
+- [A future-dated backup silenced the alert](bugs/future-dated-backup-silenced-alert.md)
 - [The gateway closed a superseded TLS connection, and QEMU overwrote its successor](bugs/gateway-closed-superseded-tls-connection.md)
 - [A gateway read from a server whose revocation it had stored](bugs/gateway-discards-stored-revocations.md)
 - [A gateway kept a volume after losing its credentials or its grant](bugs/gateway-keeps-volume-without-access.md)
@@ -248,6 +258,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A server of an earlier cluster wrote into new volumes](bugs/ids-shared-between-clusters.md)
 - [An import's steps and cleanup affected later volumes, imports and guests](bugs/import-cleanup-destroys-later-data.md)
 - [An import mixed two versions of its input](bugs/import-mixed-two-versions-of-its-input.md)
+- [The second read of an imported device came from the page cache](bugs/import-reread-device-from-cache.md)
 - [`NBD_OPT_INFO` reported a volume name with IDs as unknown](bugs/info-option-refuses-name-with-ids.md)
 - [A sequential writer took twice `memory_limit`](bugs/inline-piece-pins-payload.md)
 - [An interrupted format left a volume unmountable](bugs/interrupted-format-left-a-block.md)
@@ -310,8 +321,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A promoted replica had unreadable blocks in its flushed state](bugs/promotion-with-unreadable-blocks.md)
 - [`prune` could not free a full bucket](bugs/prune-could-not-free-a-full-bucket.md)
 - [`prune` kept only a backup that could not be restored](bugs/prune-counted-an-unrestorable-backup.md)
+- [A prune of a full store kept a backup whose objects it had deleted](bugs/prune-kept-emptied-backup.md)
 - [`prune --keep-last` kept the older of two overlapping backups](bugs/prune-kept-the-older-backup.md)
 - [One cluster's timer pruned another cluster's backups](bugs/prune-removed-backups-of-another-cluster.md)
+- [Purged rollbacks raised the allowance of `undo-rollback`](bugs/purged-rollback-raised-quota.md)
 - [After a restore, a purged volume took the name of a live one](bugs/purged-volume-kept-name-after-restore.md)
 - [The test of priority queues depended on one placement](bugs/queue-test-depended-on-placement.md)
 - [Groups and imports exceeded quotas, and a quota blocked an undo](bugs/quotas-missed-pending-and-hidden-snapshots.md)
@@ -372,6 +385,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [No command confirmed a grant removal that had timed out](bugs/repeated-grant-removal-does-not-wait.md)
 - [A repeated removal of several grants waited only for the first](bugs/repeated-grant-removal-skips-patterns.md)
 - [After a controller recovery, a returning disk made its server refuse the controllers](bugs/repeated-inventory-sealed-later-volumes.md)
+- [A repeated `recovery resume --confirm` succeeded while its volume was unavailable](bugs/repeated-resumption-reported-success.md)
 - [A replaced controller was trusted before it had caught up](bugs/replaced-controller-trusted-early.md)
 - [`credentials issue --replace` could lose against older credentials](bugs/replacement-ordered-by-clock.md)
 - [Replicas of a lost server were never replaced](bugs/replacements-that-never-start.md)
@@ -381,9 +395,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A reserved clone never got a primary](bugs/reserved-clone-without-primary.md)
 - [A catch-up dropped a saved write that preceded the primary's history](bugs/reset-dropped-write-before-history.md)
 - [`volume resolve` changed a snapshot under its `content_id`](bugs/resolution-changed-base-snapshot.md)
+- [`server restart` failed when a deleted volume was purged meanwhile](bugs/restart-failed-at-purge.md)
 - [A restart lost the epochs that showed a former member's write to be committed](bugs/restart-lost-epoch-history.md)
 - [A server's restart purged deleted volumes](bugs/restart-purged-retained-items.md)
 - [A member that restarts without an eviction does not read its blocks (kept)](bugs/restarted-member-is-not-read.md)
+- [`server restart` undid a `server remove`](bugs/restart-undid-removal.md)
+- [A restore whose host had failed named no way to resume it](bugs/restore-could-not-resume-on-other-host.md)
 - [A connection reset left a restore unprotected, or its backup protected forever](bugs/restore-protection-lost-with-a-connection.md)
 - [A finished restore protected its backup forever](bugs/restore-protection-outlasted-its-restore.md)
 - [Restored controllers were accepted after all servers had restarted](bugs/restored-controllers-accepted.md)
@@ -435,6 +452,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The simulator did not recognize a disk that had lost its ID](bugs/simulator-missed-a-lost-disk-id.md)
 - [A slow backup without a spare server throttles its guest (open)](bugs/slow-backup-without-spare-throttles-guest.md)
 - [A disk stall at SIGTERM lost the stop record](bugs/slow-disk-lost-stop-record.md)
+- [Controllers with slow disks elected no leader](bugs/slow-disks-prevented-election.md)
 - [A slow name lookup made every dial fail](bugs/slow-name-lookup.md)
 - [A small ext4 volume lost synced files](bugs/small-ext4-volume-had-no-journal.md)
 - [One unapplied snapshot operation blocked all snapshot reads of a lone replica](bugs/snapshot-operation-blocked-lone-replica.md)

@@ -280,6 +280,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, repository: r, cluster: '1', volume: db}
             exp_annotations: {summary: 'Volume db has no backup from the last 36 hours', runbook: 'docs/runbook.md#tervolbackupold'}
+  - name: A backup from the future is no recent one
+    interval: 1m
+    input_series:
+      - {series: 'tervol_backup_timestamp_seconds{repository="r", volume="db"}', values: '2592000x2400'}
+    alert_rule_test:
+      - alertname: TervolBackupOld
+        eval_time: 38h
+        exp_alerts:
+          - exp_labels: {severity: warning, repository: r, volume: db}
+            exp_annotations: {summary: 'Volume db has no backup from the last 36 hours', runbook: 'docs/runbook.md#tervolbackupold'}
   - name: Only the latest backup of a volume counts
     interval: 1m
     input_series:

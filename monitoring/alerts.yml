@@ -150,7 +150,7 @@ groups:
           summary: 'The credentials of {{ $labels.instance }} expire within 30 days'
           runbook: docs/runbook.md#tervolcredentialsexpiring
       - alert: TervolBackupOld
-        expr: time() - max by (repository, cluster, volume) (tervol_backup_timestamp_seconds) > 36 * 3600
+        expr: abs(time() - max by (repository, cluster, volume) (tervol_backup_timestamp_seconds)) > 36 * 3600
         for: 1h
         labels: {severity: warning}
         annotations:

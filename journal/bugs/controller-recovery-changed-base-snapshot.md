@@ -8,7 +8,7 @@ an acknowledged write.
 **Fix.** A snapshot keeps its `content_id` only in a confirmed volume whose latest config the directory has. An accepted sole member deletes the
 directory's snapshots after its commit point if a later primary may have existed. A reported snapshot at another LSN is registered as a new one.
 
-**Cost.** After a recovery from an old directory, the next backup is full. Without a directory, such a snapshot stays as `recovered-ID` with a new
-`content_id`, because nothing shows the failover.
+**Cost.** After a recovery from an old directory, the next backup is full. Without a directory, such a snapshot stayed as `recovered-ID` until
+[a later fix](acceptance-kept-retaken-snapshot.md).
 
 **Test.** `delete_snapshot_that_accepted_replica_has_not_committed`, `keep_content_id_only_from_directory_with_latest_config`.

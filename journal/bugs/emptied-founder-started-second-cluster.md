@@ -13,8 +13,13 @@ commits entries, and a second cluster without servers, so a directory from befor
 
 **Rejected.** Refusing `controller add` until the founders list the candidate: it would not protect the clusters that have already grown.
 
-**Limit.** While it is cut off from all other controllers, such a founder cannot differ from a new cluster's. A client that reaches it then still gets its answers.
+**Second fix.** While it is cut off from all other controllers, such a founder cannot differ from a new cluster's. But a client can: it stores the addresses of added controllers, and now says so
+in a header. A sole founder without servers answers it `not_leader`, so it goes on to the others. The routes of a controller recovery are exempt.
 
-**Cost.** The first start of a cluster with one controller takes 2 s longer.
+**Limit.** A client that has had no response since the cluster grew still gets the founder's answers. The founder's directory, its configuration, the client's state and all messages then equal
+those of a new cluster, which release 0.3.0 documents as answering. Only a separate command for founding could tell them apart. `give_new_client_no_answer_of_second_cluster` is an expected failure.
 
-**Tests.** `let_emptied_founder_join_the_controllers_that_were_added`, `stop_second_cluster_for_good_once_the_first_one_returns`.
+**Cost.** The first start of a cluster with one controller takes 2 s longer. A client that has known a grown cluster at the same addresses waits for its first server.
+
+**Tests.** `let_emptied_founder_join_the_controllers_that_were_added`, `stop_second_cluster_for_good_once_the_first_one_returns`,
+`give_client_that_knows_added_controllers_no_answer_of_second_cluster`.

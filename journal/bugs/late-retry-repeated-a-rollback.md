@@ -14,7 +14,7 @@ creation was still pending.
 **Rejected.** Refusing every unknown token without `revision` once a rollback is forgotten. A model tester showed that this stops existing clients for good
 after 257 rollbacks, which a build farm reaches.
 
-**Cost.** Up to 256 entries per volume. Without `revision`, a retry after 256 later rollbacks still runs again: no bounded state can tell it from a new request.
+**Cost.** Up to 256 entries per volume. Without `revision`, a retry after 256 later rollbacks still ran again, until [expired tokens were refused](expired-token-ran-again.md).
 
 **Tests.** `repeat_no_rollback_after_many_other_operations`, `refuse_a_rollback_that_may_have_been_forgotten`, `refuse_a_retry_for_a_later_snapshot_or_volume`,
 `refuse_a_retry_for_a_later_snapshot_that_is_pending_or_waiting`.

@@ -11,3 +11,6 @@ command line would then report success for a later outage. The other two command
 **Cost.** One more read request for a confirmation.
 
 **Test.** `confirm_retried_recovery_at_next_leader`.
+
+**`recovery start`** had the same bug: once the servers had reported, the retry was refused as a second recovery. The client now takes that refusal for success if the collection has ended
+since its first attempt (`confirm_recovery_start_whose_response_is_lost`).

@@ -43,13 +43,8 @@ The simulator still [accepts three kinds of failure](simulator-excuses.md).
 Model testers and fixers noted these, from reading unless stated.
 
 - With one region held, other differing regions stayed unheld for 60 s, and held snapshot reads seemed to fail one per 30 s. Seen once.
-- The epoch's jump after a cold start makes `may_have_replaced_records` true without a failover, so a forced recovery may delete an intact snapshot.
-- A late server's inventory can commit revocations at any time after a controller recovery. That recovery may lose a volume's rollback history and `first_revision`, and restores a stale `is_multi_writer`.
-- `handoff --complete` without a writer resets `first_revision`.
-- A prune of a full store deletes objects of backups that are still listed, and could race a restore. A future-dated backup could silence the alert.
-- `undo_snapshot_id` seems to outlast a purge, which would raise the quota's allowance.
 - A server that was started without its disk, on a nearly full file system, received rebuilds of deleted volumes and so caused their purge, in 1 of 3 attempts.
-- An import that finishes while its replicas are cut off may stay incomplete after the loss of the controllers. `recovery start`, `accept` and `discard` probably report a failure after a lost response.
+- A late server's inventory can commit revocations at any time after a controller recovery.
 - `recovery resume` once said "stays unavailable" for a serving volume whose backups had lost only their links to the controllers.
 - A rejoin ends a move of the balancer or of the rack separation, and a removed server whose process has kept running can rejoin.
 - With reads of 60 ms on a learner, 18 sessions ended with `RetentionExceeded` in one run of 0.3.0.

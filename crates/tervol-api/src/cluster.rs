@@ -75,6 +75,8 @@ pub struct ControllerStatus {
 
 /// Each response lists the API addresses of the added controllers in this header, separated by commas.
 pub const CONTROLLERS_HEADER: &str = "tervol-added-controllers";
+/// A request has this header if its client has ever received [`CONTROLLERS_HEADER`].
+pub const GROWN_CLUSTER_HEADER: &str = "tervol-grown-cluster";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

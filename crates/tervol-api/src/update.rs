@@ -3,6 +3,10 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+/// The request header with which a client promises that it has first sent its `idempotency_token` fewer than 2^20 requests
+/// ago. A new token is then never mistaken for an expired one.
+pub const RECENT_TOKEN_HEADER: &str = "tervol-recent-token";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub struct IdempotencyQuery {

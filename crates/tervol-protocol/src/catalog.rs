@@ -192,6 +192,12 @@ impl SnapshotCatalog {
         self.iter_snapshots().filter(|snapshot| !snapshot.id.is_image())
     }
 
+    /// Returns the named snapshots whose records follow `lsn`.
+    pub fn list_snapshots_after(&self, lsn: Lsn) -> Vec<SnapshotId> {
+        let snapshots = self.iter_named_snapshots().filter(|snapshot| snapshot.lsn > lsn);
+        snapshots.map(|snapshot| snapshot.id.get_content_id()).collect()
+    }
+
     /// Iterates in the order of creation, starting with the image.
     pub fn iter_snapshots(&self) -> impl Iterator<Item = Snapshot> {
         self.layers.values().filter_map(|layer| layer.snapshot)

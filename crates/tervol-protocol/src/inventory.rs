@@ -122,6 +122,9 @@ pub struct InventoryEntry {
     /// The timeline of `config_revision`.
     #[n(14)]
     pub timeline_id: crate::TimelineId,
+    /// The snapshots whose records follow `applied`. The leader clears it before cluster version 7.
+    #[cbor(n(41), default, skip_if = "Vec::is_empty")]
+    pub uncommitted_snapshot_ids: Vec<crate::SnapshotId>,
 }
 
 impl InventoryEntry {
@@ -154,6 +157,7 @@ impl InventoryEntry {
             has_unfinished_import: header.has_unfinished_import,
             membership: header.membership.clone(),
             timeline_id: header.config_position.timeline_id,
+            uncommitted_snapshot_ids: state.catalog.list_snapshots_after(positions.start().lsn),
         }
     }
 }

@@ -51,9 +51,7 @@ fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotRef> {
 }
 
 fn list_uncommitted_snapshots(local: &LocalState) -> Vec<SnapshotId> {
-    let catalog = local.log.compute_state(local.log.get_last_lsn()).catalog;
-    let snapshots = catalog.iter_named_snapshots().filter(|snapshot| snapshot.lsn > local.log.get_commit_lsn());
-    snapshots.map(|snapshot| snapshot.id.get_content_id()).collect()
+    local.log.compute_state(local.log.get_last_lsn()).catalog.list_snapshots_after(local.log.get_commit_lsn())
 }
 
 impl Inspection {

@@ -24,7 +24,18 @@ impl ApiClient {
         let add_parameters = |request: RequestBuilder| {
             request.query(&StartRecoveryQuery { server_count }).body(surviving_state.to_vec())
         };
-        self.send_request(Method::POST, "controller-recovery", add_parameters).await
+        let is_collected =
+            |status: ControllerRecoveryStatus| status.is_started && status.required_server_count.is_none();
+        let was_collected = is_collected(self.get_controller_recovery().await?);
+        match self.send_request(Method::POST, "controller-recovery", add_parameters).await {
+            // An attempt whose response was lost has started it, and the servers have reported since.
+            Err(ClientError::Api(ApiError::ControllerRecoveryRefused { .. }))
+                if !was_collected && is_collected(self.get_controller_recovery().await?) =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     pub async fn finish_controller_recovery(&self) -> Result<(), ClientError> {
@@ -47,15 +58,16 @@ impl ApiClient {
 
     pub async fn accept_unconfirmed_volume(
         &self,
-        volume_id: VolumeId,
+        volume: &UnclaimedVolume,
         replica_id: Option<u64>,
     ) -> Result<(), ClientError> {
+        let (volume_id, was_unconfirmed) = (volume.volume_id, volume.state == UnclaimedState::Unconfirmed);
         let path = format!("unclaimed-volumes/{volume_id}/acceptance");
         match self.send_request(Method::POST, &path, |request| request.query(&AcceptVolumeQuery { replica_id })).await {
             // An attempt whose response was lost may have accepted it.
             Err(ClientError::Api(
                 ApiError::UnknownUnclaimedVolume { .. } | ApiError::ControllerRecoveryRefused { .. },
-            )) if self.has_volume(volume_id).await? => Ok(()),
+            )) if was_unconfirmed && self.has_volume(volume_id).await? => Ok(()),
             result => result,
         }
     }

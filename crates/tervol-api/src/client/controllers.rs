@@ -56,6 +56,7 @@ impl ApiClient {
     }
 
     fn add_addresses(&self, new_addresses: &[String]) {
+        self.has_cluster_grown.fetch_or(!new_addresses.is_empty(), std::sync::atomic::Ordering::Relaxed);
         let mut addresses = self.lock_addresses();
         for address in new_addresses {
             if !addresses.contains(address) && addresses.len() < MAX_ADDRESS_COUNT {

@@ -15,7 +15,7 @@ mod volumes;
 
 use std::error::Error;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -23,7 +23,7 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tervol_transport::{ClusterInfoFile, Credentials, RevocationStore, Role};
 
-use crate::{ApiError, IdempotencyQuery, REVOCATION_VERSION_HEADER};
+use crate::{ApiError, GROWN_CLUSTER_HEADER, IdempotencyQuery, RECENT_TOKEN_HEADER, REVOCATION_VERSION_HEADER};
 use crate::{validate_name, validate_node_name};
 
 const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,6 +59,8 @@ pub struct ApiClient {
     /// Only grows, so that `leader_index` stays valid.
     addresses: Arc<Mutex<Vec<String>>>,
     leader_index: Arc<AtomicUsize>,
+    /// Whether a response, to this process or an earlier one, has listed added controllers.
+    has_cluster_grown: Arc<AtomicBool>,
     leader_timeout: Duration,
     revocation_store: Option<RevocationStore>,
     cluster_info_file: Option<ClusterInfoFile>,
@@ -75,6 +77,7 @@ impl ApiClient {
             http,
             addresses: Arc::new(addresses.into()),
             leader_index: Arc::default(),
+            has_cluster_grown: Arc::default(),
             leader_timeout: DEFAULT_LEADER_TIMEOUT,
             revocation_store: None,
             cluster_info_file: None,
@@ -140,6 +143,11 @@ impl ApiClient {
                 let address = &addresses[index];
                 let request =
                     self.http.request(method.clone(), format!("https://{address}/v1/{path}")).timeout(timeout);
+                // No token outlasts this call, whose last round starts after `leader_timeout`.
+                let mut request = request.header(RECENT_TOKEN_HEADER, "true");
+                if self.has_cluster_grown.load(Ordering::Relaxed) {
+                    request = request.header(GROWN_CLUSTER_HEADER, "true");
+                }
                 match execute_request(self, add_parameters(request), read_body).await {
                     Ok((Err(error @ (ApiError::NotLeader | ApiError::Overloaded)), _)) => {
                         causes.push(format!("{address}: {error}"))

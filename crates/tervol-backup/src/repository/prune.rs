@@ -117,6 +117,23 @@ impl PruneRequest {
         });
         Ok(PruneSummary { remaining_count: catalog.backups.len(), ..summary })
     }
+
+    /// Like `remove_backups`, but also removes `emptied_ids`, whose objects are deleted. A restore that has started since
+    /// cannot protect them.
+    fn remove_with_emptied(
+        &self,
+        catalog: &mut Catalog,
+        emptied_ids: &BTreeSet<BackupId>,
+        is_restorable: &mut Predicate,
+    ) -> Result<PruneSummary> {
+        let emptied_backups = catalog.backups.iter().filter(|backup| emptied_ids.contains(&backup.id));
+        let emptied_names = Vec::from_iter(emptied_backups.map(|backup| backup.name.clone()));
+        for backup in catalog.backups.iter_mut().filter(|backup| emptied_ids.contains(&backup.id)) {
+            backup.restore_tokens.clear();
+        }
+        let backup_names = [self.backup_names.clone(), emptied_names].concat();
+        Self { backup_names, ..self.clone() }.remove_backups(catalog, is_restorable)
+    }
 }
 
 impl Repository {
@@ -132,16 +149,16 @@ impl Repository {
             return Ok(plan);
         }
         self.release_reserve_during(|| {
-            let (mut retry_count, mut early_bytes) = (0, 0);
+            let (mut retry_count, mut early_bytes, mut emptied_ids) = (0, 0, BTreeSet::new());
             let (summary, catalog) = loop {
                 match self.update_catalog(|catalog| {
-                    Ok((request.remove_backups(catalog, &mut is_restorable)?, catalog.clone()))
+                    Ok((request.remove_with_emptied(catalog, &emptied_ids, &mut is_restorable)?, catalog.clone()))
                 }) {
                     Err(error)
                         if matches!(error.downcast_ref(), Some(WriteRefusal::Full(_)))
                             && retry_count < MAX_FULL_RETRY_COUNT =>
                     {
-                        early_bytes += self.delete_before_removal(request, &mut is_restorable)?;
+                        early_bytes += self.delete_before_removal(request, &mut emptied_ids, &mut is_restorable)?;
                         // MinIO frees space in the background, and caches the free space.
                         std::thread::sleep(retry_count * FULL_RETRY_INTERVAL);
                         retry_count += 1;
@@ -161,10 +178,16 @@ impl Repository {
 
     /// For a store that is too full for a new catalog: deletes the objects of the backups that `request` removes while the
     /// catalog still lists them. Omits the latest complete one of each volume, which a new backup may take as its base.
-    fn delete_before_removal(&self, request: &PruneRequest, is_restorable: &mut Predicate) -> Result<u64> {
+    /// Adds the others to `emptied_ids`.
+    fn delete_before_removal(
+        &self,
+        request: &PruneRequest,
+        emptied_ids: &mut BTreeSet<BackupId>,
+        is_restorable: &mut Predicate,
+    ) -> Result<u64> {
         let listed = self.load_catalog()?;
         let mut catalog = listed.clone();
-        let removed_names = request.remove_backups(&mut catalog, is_restorable)?.removed_names;
+        let removed_names = request.remove_with_emptied(&mut catalog, emptied_ids, is_restorable)?.removed_names;
         let has_successor = |volume: &VolumeBackup| {
             let volumes = listed.backups.iter().filter(|backup| backup.is_complete).flat_map(|backup| &backup.volumes);
             let mut later_volumes = volumes.filter(|other| other.snapshot.snapshot_id > volume.snapshot.snapshot_id);
@@ -174,6 +197,8 @@ impl Repository {
         catalog.backups.extend(
             removed_backups.filter(|backup| backup.is_complete && !backup.volumes.iter().all(has_successor)).cloned(),
         );
+        let is_emptied = |id: &BackupId| catalog.backups.iter().all(|backup| backup.id != *id);
+        emptied_ids.extend(listed.backups.iter().map(|backup| backup.id).filter(is_emptied));
         Ok(self.delete_garbage(&catalog, &ProgressBar::hidden())?.0)
     }
 
@@ -274,6 +299,33 @@ impl Sweep<'_> {
                 _ = std::fs::remove_file(entry.path());
             }
         }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Key, SnapshotIdentity};
+
+    #[test]
+    fn remove_emptied_backup_although_a_restore_has_started() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let repository = Repository::create(&directory.path().to_string_lossy(), || Ok(Key::from_secret([1; 32])))?;
+        for (snapshot_id, name) in [(1, "monday"), (2, "tuesday")] {
+            let snapshot = SnapshotIdentity { snapshot_id, ..Default::default() };
+            repository.start_backup(Some(name), 0, &[VolumeBackup { snapshot, ..Default::default() }], &[])?;
+            repository
+                .update_catalog(|catalog| Ok(catalog.backups.last_mut().map(|backup| backup.is_complete = true)))?;
+        }
+        let request =
+            PruneRequest { policy: RetentionPolicy { last_count: 1, ..Default::default() }, ..Default::default() };
+        let mut emptied_ids = BTreeSet::new();
+        repository.delete_before_removal(&request, &mut emptied_ids, &mut |_| Ok(true))?;
+        let mut catalog = repository.load_catalog()?;
+        catalog.backups[0].restore_tokens.extend([7]);
+        let summary = request.remove_with_emptied(&mut catalog, &emptied_ids, &mut |_| Ok(true))?;
+        assert_eq!((summary.removed_names, summary.remaining_count), (vec!["monday".into()], 1));
         Ok(())
     }
 }

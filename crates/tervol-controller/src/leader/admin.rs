@@ -12,6 +12,7 @@ use self::goal::Goal;
 use super::context::LeaderContext;
 use super::servers::{Reservation, ServerTable};
 use super::volumes::{PendingCommand, VolumeReconciler};
+use crate::state::{TokenAge, TokenScope};
 use crate::{ClusterState, Command, ElectionCause};
 use tervol_api::ApiError;
 
@@ -25,6 +26,8 @@ struct Operation {
     actor: Option<String>,
     /// That of `AdminRequest::ExecuteOnce`.
     token: Option<u64>,
+    /// Set if a client has chosen `token`, or that of `goal`.
+    token_age: Option<TokenAge>,
     deadline: Timestamp,
     next_attempt_at: Timestamp,
     pending: Option<PendingCommand>,
@@ -137,6 +140,9 @@ impl Operation {
         if self.pending.is_some() {
             return Ok(None);
         }
+        if let Some((token, age)) = self.token.zip(self.token_age) {
+            context.state.validate_token(TokenScope::Cluster, token, age)?;
+        }
         // The reconciler has run earlier in this turn, and proposes the election once the primary is ready.
         if let Goal::Handover { volume_id: requested_id, server_id, .. } = self.goal
             && let Some(record) = context.state.get_volumes().get(&requested_id)
@@ -162,6 +168,9 @@ impl Operation {
                         context.servers.get_observation(server_id).get_reserved_count(resource) > 0
                     }) => {}
             Step::Propose(command, reservations) => {
+                if let Some(age) = self.token_age.filter(|_| self.token.is_none()) {
+                    context.state.validate_command_tokens(&command, age)?;
+                }
                 context.state.validate_quotas(&command)?;
                 context.state.validate_writers(&command)?;
                 let first_index = context.outbox.count_commands();

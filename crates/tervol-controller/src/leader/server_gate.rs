@@ -163,6 +163,9 @@ impl ServerGate {
             ControlRequest::Inventory(mut inventory) => {
                 if state.is_inventory_required(server_id) {
                     propose_missing_revocations(state, outbox, std::mem::take(&mut inventory.revocations));
+                    for entry in inventory.replicas.iter_mut().filter(|_| !state.has_corrected_transitions()) {
+                        entry.uncommitted_snapshot_ids.clear();
+                    }
                     outbox.propose(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
                 }
                 None

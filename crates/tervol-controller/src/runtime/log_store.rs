@@ -5,12 +5,14 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, StoredMembershipOf, VoteOf};
 use openraft::{EntryPayload, LogState, RaftLogReader, StoredMembership};
 
 use super::database::{Change, Database, build_damage_error};
+use super::election_backoff::ElectionBackoff;
 use super::format::{TypeConfig, decode_entry, encode_entry};
 
 pub(super) const VOTE_KEY: &str = "vote";
@@ -20,6 +22,7 @@ const LAST_PURGED_KEY: &str = "last_purged";
 pub(super) struct LogStore {
     database: Database,
     cache: Arc<Mutex<LogCache>>,
+    pub election_backoff: Arc<parking_lot::Mutex<ElectionBackoff>>,
 }
 
 struct LogCache {
@@ -58,7 +61,7 @@ impl LogStore {
             entries: entries.collect::<io::Result<_>>()?,
         };
         cache.validate_indexes()?;
-        Ok(Self { database, cache: Arc::new(Mutex::new(cache)) })
+        Ok(Self { database, cache: Arc::new(Mutex::new(cache)), election_backoff: Arc::default() })
     }
 
     pub fn get_first_index(&self) -> u64 {
@@ -126,8 +129,16 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &VoteOf<TypeConfig>) -> io::Result<()> {
+        let start_time = Instant::now();
         self.database.write(vec![Change::put_json(VOTE_KEY, vote)]).await?;
         self.lock_cache().vote = Some(*vote);
+        self.election_backoff.lock().record_vote(Instant::now(), start_time.elapsed());
+        Ok(())
+    }
+
+    /// Stores nothing: a restarted member learns the commit point from a leader.
+    async fn save_committed(&mut self, _: Option<LogIdOf<TypeConfig>>) -> io::Result<()> {
+        self.election_backoff.lock().record_commit();
         Ok(())
     }
 

@@ -7,6 +7,7 @@ mod context;
 mod database;
 mod driver;
 mod duplicates;
+mod election_backoff;
 mod enrollment;
 mod format;
 mod history_exchange;
@@ -190,7 +191,9 @@ async fn run_raft(
         .map_err(|error| RuntimeError::Storage { path: config.data_directory.clone(), error })?;
     let raft_config = Arc::new(build_raft_config(&context.timeouts));
     // A pooled HTTP connection runs on the runtime that opened it, so Raft has a client of its own.
-    let peers = Arc::new(Peers::new(config, context.members.clone(), group_id)?);
+    let mut peers = Peers::new(config, context.members.clone(), group_id)?;
+    peers.election_backoff = log_store.election_backoff.clone();
+    let peers = Arc::new(peers);
     let raft = Raft::new(context.members.own_id, raft_config, peers, log_store, state_machine);
     let raft = raft_pool.run_task(raft).await.map_err(RuntimeError::from_raft)?;
     let raft = context.raft.get_or_init(|| raft);

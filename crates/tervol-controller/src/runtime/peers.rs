@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::RaftNetworkFactory;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -20,6 +20,7 @@ use tervol_api::client::describe_root_cause;
 use tervol_protocol::{ClusterVersion, NodeVersion};
 
 use super::config::RuntimeConfig;
+use super::election_backoff::ElectionBackoff;
 use super::format::{ControllerNode, FORMAT_VERSION, TypeConfig};
 use super::members::Members;
 use super::peer_connections::PeerConnections;
@@ -44,6 +45,9 @@ pub(super) struct Peers {
     connections: PeerConnections,
     timeout: Duration,
     retry_delay: Duration,
+    election_timeout: Duration,
+    /// Raft's own client shares it with the log store.
+    pub election_backoff: Arc<parking_lot::Mutex<ElectionBackoff>>,
     /// Empty until this member is enrolled.
     pub group_id: OnceLock<u64>,
     members: Arc<Members>,
@@ -58,6 +62,8 @@ impl Peers {
             group_id: group_id.map(OnceLock::from).unwrap_or_default(),
             timeout: timeouts.raft_rpc,
             retry_delay: timeouts.raft_heartbeat_interval,
+            election_timeout: timeouts.max_raft_election,
+            election_backoff: Arc::default(),
             members,
         })
     }
@@ -167,6 +173,10 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<TypeConfig>> {
+        // Raft repeats a pre-vote that has failed, which changes no term.
+        if !self.peers.election_backoff.lock().may_campaign(Instant::now(), self.peers.election_timeout) {
+            return Err(Unreachable::new(&io::Error::other("the last election may still be running")).into());
+        }
         Ok(self.peers.call(self.member_id, "pre-vote", &request).await?)
     }
 

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{ReplicaId, VolumeId};
 
-use super::{ClusterState, Command, ElectionCause, Transaction};
+use super::{ClusterState, Command, ElectionCause, TokenScope, Transaction};
 
 const TOKEN_CAPACITY: usize = 8192;
 
@@ -61,10 +61,10 @@ impl Transaction<'_> {
     }
 
     pub(super) fn record_token(&mut self, token: u64) -> Option<()> {
-        let tokens = &mut self.state.token_history.completed_tokens;
-        (!tokens.contains(&token)).then(|| {
-            tokens.push_front(token);
-            tokens.truncate(TOKEN_CAPACITY);
+        (!self.state.is_request_completed(Some(token))).then(|| {
+            let mut tokens = std::mem::take(&mut self.state.token_history.completed_tokens);
+            self.push_token(TokenScope::Cluster, &mut tokens, TOKEN_CAPACITY, token);
+            self.state.token_history.completed_tokens = tokens;
         })
     }
 

@@ -256,7 +256,7 @@ impl Transaction<'_> {
             }
             ImportStep::Finish(FinishImportRequest { snapshot: None, .. }) => {
                 record.import_token = None;
-                record.registry.record_completion(StepTokens::new(command.import_token).finish);
+                self.record_completion(volume_id, &mut record.registry, StepTokens::new(command.import_token).finish);
             }
             _ => {}
         }

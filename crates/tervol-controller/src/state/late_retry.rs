@@ -1,6 +1,6 @@
 //! Keeps the retry of a snapshot request from being executed again after its token was forgotten.
 //!
-//! A bounded history cannot tell a forgotten token from a new one. So a request states the `revision` that its client has
+//! A controller recovery can lose tokens, and so has every release before cluster version 7. So a request states the `revision` that its client has
 //! read before the first attempt. Whatever an attempt has done has a higher one.
 
 use std::collections::VecDeque;
@@ -28,6 +28,11 @@ pub(super) struct RollbackHistory {
 impl RollbackHistory {
     pub fn has_token(&self, token: u64) -> bool {
         self.entries.iter().any(|(other, _)| *other == token)
+    }
+
+    /// Returns the history of a volume whose rollbacks before `revision` are unknown.
+    pub fn from_forgotten_revision(revision: Revision) -> Self {
+        Self { entries: VecDeque::new(), forgotten_revision: Some(revision) }
     }
 
     pub fn record_rollback(&mut self, token: u64, revision: Revision) {
@@ -64,8 +69,8 @@ impl VolumeRecord {
             Err(ApiError::UnknownSnapshot { volume, name: snapshot_name.into() })
         } else if forgotten_revision.is_some_and(|forgotten| revision.is_some_and(|revision| revision < forgotten.0)) {
             let reason = format!(
-                "volume {volume:?} has had over {ROLLBACK_CAPACITY} rollbacks since the request's revision, so its \
-                 idempotency_token may be that of a forgotten one"
+                "volume {volume:?} has had over {ROLLBACK_CAPACITY} rollbacks or a controller recovery since the \
+                 request's revision, so its idempotency_token may be that of a forgotten rollback"
             );
             Err(ApiError::MalformedRequest { reason })
         } else {

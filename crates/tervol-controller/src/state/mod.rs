@@ -8,6 +8,7 @@ mod command;
 mod divergence;
 mod election;
 mod event_log;
+mod expired_tokens;
 mod fence;
 mod idempotency;
 mod import;
@@ -51,6 +52,7 @@ pub use self::attachment::AttachCommand;
 pub use self::clone::CloneCommand;
 pub use self::command::{BalanceScope, Command, ElectionCause, ElectionKind, MoveCause};
 pub(crate) use self::election::compute_seal_quorum;
+pub(crate) use self::expired_tokens::{TokenAge, TokenScope};
 pub(crate) use self::import::ImportProgress;
 pub use self::import::{ImportCommand, ImportCompletion, ImportStep};
 pub(crate) use self::membership::is_proposal_resolved;
@@ -144,6 +146,8 @@ pub struct ClusterState {
     volume_locks: BTreeMap<VolumeId, volume_locks::VolumeLock>,
     #[cbor(n(42), skip_if = "BTreeMap::is_empty")]
     tenants: BTreeMap<String, tervol_api::TenantQuota>,
+    #[cbor(n(45), default, skip_if = "tervol_protocol::encoding::is_default")]
+    expired_tokens: expired_tokens::ExpiredTokens,
 }
 
 impl ClusterState {

@@ -84,6 +84,17 @@ pub enum RecoveryCommand {
     /// Only from a state that is proved current. An older one would readmit the credentials of a removed tenant.
     #[n(9)]
     ImportTenants(#[n(0)] BTreeMap<String, tervol_api::TenantQuota>),
+    /// The keys of a surviving controller's idempotency tokens, oldest first.
+    #[n(10)]
+    ImportTokenKeys(#[n(0)] Vec<u64>),
+    /// A part of its filter of earlier keys.
+    #[n(11)]
+    ImportTokenFilter {
+        #[n(0)]
+        first_index: usize,
+        #[n(1)]
+        words: Vec<u64>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -156,7 +167,15 @@ struct ReportedReplica {
 
 impl RecoveryCommand {
     pub(crate) fn is_part_of_start(&self) -> bool {
-        matches!(self, Self::ImportSettings(_) | Self::ImportVolumes(_) | Self::ImportTenants(_) | Self::Start { .. })
+        matches!(
+            self,
+            Self::ImportSettings(_)
+                | Self::ImportVolumes(_)
+                | Self::ImportTenants(_)
+                | Self::ImportTokenKeys(_)
+                | Self::ImportTokenFilter { .. }
+                | Self::Start { .. }
+        )
     }
 }
 
@@ -313,6 +332,8 @@ impl Transaction<'_> {
             RecoveryCommand::ImportSettings(settings) => self.import_settings(settings),
             RecoveryCommand::ImportVolumes(records) => self.import_volumes(records),
             RecoveryCommand::ImportTenants(tenants) => self.import_tenants(tenants),
+            RecoveryCommand::ImportTokenKeys(keys) => self.import_token_keys(keys),
+            RecoveryCommand::ImportTokenFilter { first_index, words } => self.import_token_filter(*first_index, words),
             RecoveryCommand::Start { cluster_id, generation, server_count, proved_revision } => {
                 self.start_reconstruction(*cluster_id, *generation, *server_count, *proved_revision)
             }

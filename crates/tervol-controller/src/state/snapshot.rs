@@ -8,15 +8,15 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    CloneOrigin, Damage, GatewayId, InspectionReport, Lsn, MAX_INTERVAL_COUNT, MAX_SNAPSHOT_COUNT, Position, Revision,
-    SnapshotAction, SnapshotId, SnapshotOperation, SnapshotReport, VolumeId,
+    CloneOrigin, Damage, Epoch, GatewayId, InspectionReport, Lsn, MAX_INTERVAL_COUNT, MAX_SNAPSHOT_COUNT, Position,
+    Revision, SnapshotAction, SnapshotId, SnapshotOperation, SnapshotReport, VolumeId,
 };
 
 use super::retention::Retention;
-use super::{ClusterState, GroupMembership, Transaction, VolumeRecord, validate_snapshot_name};
+use super::{ClusterState, GroupMembership, TokenScope, Transaction, VolumeRecord, validate_snapshot_name};
 use tervol_api::{ApiError, EXACT_INTEGER_LIMIT, EventKind};
 
-/// A request can be repeated safely until this many later operations of its volume have ended.
+/// The repetition of a request has its first result until this many later operations of its volume have ended.
 const TOKEN_HISTORY_CAPACITY: usize = 64;
 /// A gateway that is dropped from a full list asks again at its next read.
 const MAX_READER_COUNT: usize = 128;
@@ -70,6 +70,9 @@ pub struct SnapshotRecord {
     pub(crate) creation_token: Option<u64>,
     #[n(8)]
     pub group: Option<GroupMembership>,
+    /// The epoch of the first primary that has reported it as saved since cluster version 7.
+    #[n(9)]
+    pub(super) saved_epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -121,11 +124,6 @@ impl SnapshotRegistry {
     pub fn has_completed(&self, token: u64) -> bool {
         self.completed_tokens.contains(&token) || self.rollbacks.has_token(token)
     }
-
-    pub(super) fn record_completion(&mut self, token: u64) {
-        self.completed_tokens.push_front(token);
-        self.completed_tokens.truncate(TOKEN_HISTORY_CAPACITY);
-    }
 }
 
 impl VolumeRecord {
@@ -160,17 +158,20 @@ impl VolumeRecord {
         Ok(())
     }
 
-    /// Returns whether a primary may have replaced the uncommitted records of a log that ends at `position`. It then has
-    /// taken their snapshots again, under the same IDs, but before or after other writes.
-    pub(super) fn may_have_replaced_records(&self, position: Position) -> bool {
-        position.epoch.0 + u64::from(self.config.primary.is_none()) < self.config.epoch.0
+    /// Returns the snapshots that a later primary may have taken again, if they are uncommitted in a log that ends at
+    /// `position`. It has then used the same IDs, but before or after other writes. A log with a record of `saved_epoch`
+    /// has the saved snapshot.
+    pub(super) fn iter_replaceable_snapshots(&self, position: Position) -> impl Iterator<Item = &SnapshotRecord> {
+        let has_later_primary = position.epoch.0 + u64::from(self.config.primary.is_none()) < self.config.epoch.0;
+        let snapshots = self.registry.snapshots.iter().filter(move |_| has_later_primary);
+        snapshots.filter(move |snapshot| snapshot.saved_epoch.is_none_or(|epoch| position.epoch < epoch))
     }
 
     /// Returns what a forced recovery from the inspected replica must discard: its damage, and each snapshot that may differ
     /// from the registered one.
     pub(crate) fn collect_damage(&self, report: &InspectionReport) -> Damage {
         let mut damage = report.damage.clone().unwrap_or_default();
-        for snapshot in self.registry.snapshots.iter().filter(|_| self.may_have_replaced_records(report.position)) {
+        for snapshot in self.iter_replaceable_snapshots(report.position) {
             if report.uncommitted_snapshot_ids.contains(&snapshot.id)
                 && !damage.snapshot_ids.contains(&snapshot.id.into())
             {
@@ -271,6 +272,10 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    pub(super) fn record_completion(&mut self, volume_id: VolumeId, registry: &mut SnapshotRegistry, token: u64) {
+        self.push_token(TokenScope::Snapshot(volume_id), &mut registry.completed_tokens, TOKEN_HISTORY_CAPACITY, token);
+    }
+
     pub(super) fn add_reader(&mut self, volume_id: VolumeId, gateway_id: GatewayId) -> Option<()> {
         let mut record = self.state.find_live_volume(volume_id)?.clone();
         let config = &mut record.config;
@@ -422,8 +427,12 @@ impl Transaction<'_> {
                     retention: None,
                     creation_token: creation.map(|command| command.token),
                     group: creation.and(group),
+                    saved_epoch: None,
                 }
             }));
+        }
+        for snapshot in registry.snapshots.iter_mut().filter(|_| self.state.has_corrected_transitions()) {
+            snapshot.saved_epoch.get_or_insert(report.epoch);
         }
         let is_saved = |id| report.snapshots.iter().any(|saved| saved.id == id);
         let rollback = command.as_ref().filter(|command| command.kind == SnapshotCommandKind::ReversibleRollback);
@@ -454,7 +463,7 @@ impl Transaction<'_> {
             registry.refused_token = event_kind.is_none().then_some(command.token);
         }
         if let Some((kind, command)) = event_kind.zip(command) {
-            registry.record_completion(command.token);
+            self.record_completion(report.volume_id, registry, command.token);
             if kind == EventKind::RolledBack && self.state.has_corrected_transitions() {
                 registry.rollbacks.record_rollback(command.token, Revision(self.allocate_id()));
             }

@@ -142,7 +142,11 @@ impl ClusterState {
         if !is_undo || !self.has_corrected_transitions() {
             return 0;
         }
-        self.iter_tenant_volumes(tenant).filter(|record| record.registry.undo_snapshot_id.is_some()).count() as u64
+        // `undo_snapshot_id` outlasts the purge of its snapshot.
+        let can_undo = |VolumeRecord { registry, .. }: &&VolumeRecord| {
+            registry.snapshots.iter().any(|snapshot| Some(snapshot.id) == registry.undo_snapshot_id)
+        };
+        self.iter_tenant_volumes(tenant).filter(can_undo).count() as u64
     }
 
     /// Refuses a command that raises a tenant's use of a resource above its quota, whoever has requested it.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, IoLimits, VolumeId};
 
 use super::recovery::RecoveryOrder;
-use super::{Transaction, VolumeRecord, validate_name, validate_volume};
+use super::{TokenScope, Transaction, VolumeRecord, validate_name, validate_volume};
 use tervol_api::{ApiError, EventKind};
 
 const UPDATE_HISTORY_CAPACITY: usize = 64;
@@ -267,8 +267,12 @@ impl Transaction<'_> {
         let is_corrected = self.state.has_corrected_transitions();
         record.validate_update(update, is_corrected).ok()?;
         record.update_token = token;
-        record.recent_update_tokens.push_front(token);
-        record.recent_update_tokens.truncate(UPDATE_HISTORY_CAPACITY);
+        self.push_token(
+            TokenScope::Update(volume_id),
+            &mut record.recent_update_tokens,
+            UPDATE_HISTORY_CAPACITY,
+            token,
+        );
         let (kind, detail) = match update {
             VolumeUpdate::Resize { size_bytes } => {
                 record.config.pending_size_bytes = Some(*size_bytes).filter(|size| *size > record.config.size_bytes);
@@ -320,6 +324,10 @@ impl Transaction<'_> {
                 (EventKind::Detached, format!("by the operator, is_forced={is_forced}"))
             }
             VolumeUpdate::SetHandoff { gateway: Some(gateway) } => {
+                // A forced command has left the stamp of an earlier destination, whose processes are superseded.
+                if is_corrected && record.handoff_gateway.is_none() {
+                    record.config.standby_writer = Default::default();
+                }
                 self.issue_handoff_token(&mut record, GatewayId::from_name(gateway));
                 if !record.config.standby_writer.is_token_required() {
                     record.fences.lift_fence(GatewayId::from_name(gateway));

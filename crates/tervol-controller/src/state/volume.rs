@@ -11,7 +11,7 @@ use super::retention::PurgedVolume;
 use super::{ClusterState, ReplicaRecord, Transaction, VolumeChange, VolumeRecord};
 use tervol_api::{ApiError, EventKind};
 
-/// The retry of a creation is recognized until this many volumes were deleted after its own.
+/// The retry of a creation gets `ResultDeleted` until this many volumes were deleted after its own.
 const DELETED_CREATION_CAPACITY: usize = 1024;
 
 pub(crate) fn validate_volume(name: &str, size_bytes: u64) -> Result<(), ApiError> {
@@ -122,7 +122,11 @@ impl Transaction<'_> {
             // The request of an abandoned clone starts again.
             if record.find_pending_origin().is_none() {
                 self.state.retention.deleted_creations.push_front((name.to_owned(), record.creation_token));
-                self.state.retention.deleted_creations.truncate(DELETED_CREATION_CAPACITY);
+                if self.state.retention.deleted_creations.len() > DELETED_CREATION_CAPACITY
+                    && let Some((name, token)) = self.state.retention.deleted_creations.pop_back()
+                {
+                    self.expire_token(super::TokenScope::Creation(&name), token);
+                }
             }
         }
         self.state.last_deletion_revision = Revision(self.allocate_id());

@@ -22,6 +22,15 @@ fn inspect_survivor(
     survivor: ServerId,
     server: Option<String>,
 ) -> (u64, Option<RecoveryOutcome>) {
+    inspect_with_report(fixture, survivor, server, |report| report)
+}
+
+fn inspect_with_report(
+    fixture: &mut Fixture,
+    survivor: ServerId,
+    server: Option<String>,
+    modify_report: impl FnOnce(InspectionReport) -> InspectionReport,
+) -> (u64, Option<RecoveryOutcome>) {
     let reply = fixture.execute(AdminRequest::PlanRecovery { name: "db".into(), server });
     let Ok(AdminReply::Recovery(status)) = reply else { panic!("reply={reply:?}") };
     let report = InspectionReport {
@@ -38,7 +47,7 @@ fn inspect_survivor(
         total_bytes: 0,
         damage: Some(Damage::default()),
     };
-    fixture.send(survivor, ControlRequest::InspectionReport(report));
+    fixture.send(survivor, ControlRequest::InspectionReport(modify_report(report)));
     (status.plan_id, fixture.core.read_status(fixture.now).unwrap().get_recovery_plan(status.plan_id).unwrap().outcome)
 }
 
@@ -232,4 +241,42 @@ fn require_choice_of_survivor_and_list_its_held_ranges() {
     let (_, outcome) = inspect_survivor(&mut fixture, survivor, Some(server));
     let Some(RecoveryOutcome::Planned(plan)) = outcome else { panic!("outcome={outcome:?}") };
     assert_eq!(plan.held_byte_ranges[0], REGION_BYTES..2 * REGION_BYTES);
+}
+
+/// Later epochs, from a failover or a cold start, keep a snapshot that was saved.
+#[test]
+fn keep_uncommitted_snapshot_of_survivor_that_has_its_epoch() {
+    for (epoch_lag, expected) in [(0, &[] as &[&str]), (1, &["base"])] {
+        let (mut fixture, _) = Fixture::with_volume(3);
+        fixture.commit(tervol_controller::Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
+        change_snapshots(&mut fixture, Kind::Create, "base").unwrap();
+        let position = Position { epoch: Epoch(fixture.get_config().epoch.0 - epoch_lag), lsn: Lsn(1000) };
+        let uncommitted_snapshot_ids =
+            vec![fixture.core.get_state().find_volume("db").unwrap().registry.snapshots[0].id];
+        fixture.suspect_primary(NodeId::Server(fixture.find_primary().unwrap()));
+        let [.., survivor] = kill_two_servers(&mut fixture);
+        assert!(fixture.get_config().epoch.0 > position.epoch.0 + 1, "a later epoch has had a primary");
+        let modify_report = |report| InspectionReport { position, uncommitted_snapshot_ids, ..report };
+        let (_, outcome) = inspect_with_report(&mut fixture, survivor, None, modify_report);
+        let Some(RecoveryOutcome::Planned(plan)) = outcome else { panic!("outcome={outcome:?}") };
+        assert_eq!(plan.damaged_snapshots, expected);
+    }
+}
+
+#[test]
+fn recover_differing_replicas_with_snapshots_only_once_their_content_ids_can_change() {
+    let (mut fixture, members) = Fixture::with_volume(3);
+    change_snapshots(&mut fixture, Kind::Create, "base").unwrap();
+    let get_content_id =
+        |fixture: &Fixture| fixture.core.get_state().find_volume("db").unwrap().registry.snapshots[0].content_id;
+    let content_id = get_content_id(&fixture);
+    crate::divergence::report_divergence(&mut fixture, members, 1);
+    let [.., survivor] = kill_two_servers(&mut fixture);
+    let server = fixture.servers[&survivor].registration.name.clone();
+    let (plan_id, _) = inspect_survivor(&mut fixture, survivor, Some(server));
+    let request = AdminRequest::Recover { name: "db".into(), plan_id };
+    assert!(matches!(fixture.execute(request.clone()), Err(ApiError::ClusterVersionTooLow { .. })));
+    fixture.commit(tervol_controller::Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
+    fixture.execute(request).unwrap();
+    assert_ne!(get_content_id(&fixture), content_id);
 }

@@ -1,14 +1,15 @@
 //! The sole founder of a cluster that has grown loses its directory, and its configuration still lists only itself.
 
 use tervol_api::AddControllerRequest;
+use tervol_api::client::ApiClient;
 use tervol_controller::runtime::{self, RuntimeError};
 
 use crate::cluster::*;
 
 const FOUNDER: &str = NAMES[0];
 
-/// Returns the cluster with its founder stopped and emptied. It has a grant for `gateway-2`.
-async fn grow_cluster_and_empty_founder() -> Cluster {
+/// Returns the cluster with its founder stopped and emptied. It has a grant for `gateway-2`. The client has added the controllers.
+async fn grow_cluster_and_empty_founder() -> (Cluster, ApiClient) {
     let mut cluster = Cluster::create_stopped();
     cluster.configs.get_mut(FOUNDER).unwrap().members.retain(|name, _| name == FOUNDER);
     cluster.start_controller(FOUNDER);
@@ -23,12 +24,12 @@ async fn grow_cluster_and_empty_founder() -> Cluster {
     wait_for_all_members(&client).await;
     cluster.stop_controller(FOUNDER);
     std::fs::remove_dir_all(cluster.get_directory(FOUNDER)).unwrap();
-    cluster
+    (cluster, client)
 }
 
 #[tokio::test]
 async fn let_emptied_founder_join_the_controllers_that_were_added() {
-    let mut cluster = grow_cluster_and_empty_founder().await;
+    let (mut cluster, _) = grow_cluster_and_empty_founder().await;
     // Its wait for the others follows this timeout, so the test does not depend on their speed.
     cluster.configs.get_mut(FOUNDER).unwrap().options.failure_timeout = TEST_TIMEOUT;
     cluster.start_controller(FOUNDER);
@@ -39,7 +40,7 @@ async fn let_emptied_founder_join_the_controllers_that_were_added() {
 
 #[tokio::test]
 async fn stop_second_cluster_for_good_once_the_first_one_returns() {
-    let mut cluster = grow_cluster_and_empty_founder().await;
+    let (mut cluster, _) = grow_cluster_and_empty_founder().await;
     NAMES[1..].iter().for_each(|name| cluster.stop_controller(name));
     let config = cluster.configs[FOUNDER].clone();
     let run_founder = || tokio::time::timeout(TEST_TIMEOUT, runtime::run(config.clone(), std::future::pending()));
@@ -48,4 +49,28 @@ async fn stop_second_cluster_for_good_once_the_first_one_returns() {
         NAMES[1..].iter().for_each(|name| cluster.start_controller(name));
     });
     assert!(matches!(result, Ok(Err(RuntimeError::SecondCluster { .. }))), "result={result:?}");
+}
+
+/// Returns once the founder leads a second cluster, while the other controllers are stopped.
+async fn found_second_cluster() -> (Cluster, ApiClient) {
+    let (mut cluster, client) = grow_cluster_and_empty_founder().await;
+    NAMES[1..].iter().for_each(|name| cluster.stop_controller(name));
+    cluster.start_controller(FOUNDER);
+    client.get_controller_recovery().await.unwrap();
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn give_client_that_knows_added_controllers_no_answer_of_second_cluster() {
+    let (_cluster, client) = found_second_cluster().await;
+    check_no_leader(&client, FAILURE_TIMEOUT).await;
+}
+
+/// A known issue: such a client and the founder are in the same states as those of a new cluster.
+#[tokio::test]
+#[should_panic(expected = "the second cluster has answered")]
+async fn give_new_client_no_answer_of_second_cluster() {
+    let (cluster, _) = found_second_cluster().await;
+    let grants = cluster.build_admin_client().list_grants().await;
+    assert!(grants.is_err(), "the second cluster has answered: grants={grants:?}");
 }

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode};
 use serde_json::json;
 use tervol_api::client::{ApiClient, ClientError};
-use tervol_api::{ApiError, RetentionSettings, RevocationEntry, ServerMode, SpaceLimits};
+use tervol_api::{
+    ApiError, RetentionSettings, RevocationEntry, ServerMode, SpaceLimits, UnclaimedState, UnclaimedVolume,
+};
 use tervol_transport::{CertificateAuthority, Identity, Role, get_current_serial};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -305,4 +307,38 @@ async fn refuse_a_revocation_whose_retry_would_cover_later_credentials() {
     let request = (Method::POST, Uri::from_static("/v1/revocations?includes_used=true&is_forced=true"), body.into());
     assert_eq!(proxy.send_request(&request).await.0, StatusCode::BAD_REQUEST);
     assert_eq!(client.list_revocations().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn confirm_recovery_start_whose_response_is_lost() {
+    static IS_STARTED: Mutex<bool> = Mutex::new(false);
+    // The client sees only the refusal of the retry.
+    let router = axum::Router::new().fallback(|method: Method| async move {
+        if method == Method::GET {
+            let status = json!({
+                "is_started": *IS_STARTED.lock(), "connected_server_count": 3, "refused_server_count": 0,
+                "reported_server_count": 0, "missing_servers": [], "unclaimed_volumes": [],
+            });
+            return (StatusCode::OK, axum::Json(status));
+        }
+        *IS_STARTED.lock() = true;
+        (StatusCode::CONFLICT, axum::Json(json!(ApiError::ControllerRecoveryRefused { reason: "recovered".into() })))
+    });
+    let client = serve_router(&CertificateAuthority::generate().unwrap(), router).await;
+    client.start_controller_recovery(3, &[]).await.unwrap();
+    let error = unwrap_api_error(client.start_controller_recovery(3, &[]).await);
+    assert!(matches!(error, ApiError::ControllerRecoveryRefused { .. }), "error={error}");
+}
+
+#[tokio::test]
+async fn confirm_refused_acceptance_only_of_a_volume_that_was_unconfirmed() {
+    let cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    cluster.start_servers(&client).await;
+    let volume_id = client.create_volume("db", 1 << 20).await.unwrap().volume_id;
+    for (state, expected) in [(UnclaimedState::Unconfirmed, true), (UnclaimedState::Diverged, false)] {
+        let (name, servers, replica_ids) = ("db".into(), Vec::new(), Vec::new());
+        let volume = UnclaimedVolume { volume_id, name, state, is_history_ambiguous: false, servers, replica_ids };
+        assert_eq!(client.accept_unconfirmed_volume(&volume, None).await.is_ok(), expected, "state={state}");
+    }
 }

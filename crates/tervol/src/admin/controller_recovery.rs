@@ -79,7 +79,7 @@ impl ControllerRecoveryCommand {
             }
             Self::Accept { volume_ids, from } => {
                 for volume in select_volumes(client, &volume_ids, false).await? {
-                    api.accept_unconfirmed_volume(volume.volume_id, from).await?;
+                    api.accept_unconfirmed_volume(&volume, from).await?;
                     print_line(format_args!("Accepted {}", volume.name))?;
                 }
                 print_note(

@@ -147,7 +147,7 @@ async fn find_lagging_replica(client: &Client, previous: &ServerDetails) -> Resu
     if let Some(name) = current.lagging_volumes.iter().find(is_expected) {
         return Ok(Some(format!("its replica of volume {name:?} is not in sync")));
     }
-    for name in previous.volumes.iter().filter(is_expected).filter(|name| !current.volumes.contains(name)) {
+    for name in iter_departed_volumes(&previous.volumes, &current.volumes).filter(is_expected) {
         match client.api.get_volume(name).await {
             Ok(volume) if volume.health != Health::Healthy => {
                 return Ok(Some(format!("it no longer has its replica of volume {name:?}, which is not healthy")));
@@ -159,9 +159,28 @@ async fn find_lagging_replica(client: &Client, previous: &ServerDetails) -> Resu
     Ok(None)
 }
 
+/// Omits deleted volumes, which are listed as `NAME~ID` until their purge or restoration.
+fn iter_departed_volumes<'a>(previous: &'a [String], current: &[String]) -> impl Iterator<Item = &'a String> {
+    previous.iter().filter(|name| !current.contains(name) && tervol_api::validate_name(name).is_ok())
+}
+
+/// Keeps a mode that another command has set since the maintenance began.
 async fn restore_modes(client: &Client, servers: &[ServerStatus]) -> Result<()> {
-    for server in servers {
-        client.api.set_server_mode(&server.name, server.mode).await?;
+    for ServerStatus { name, mode, .. } in servers {
+        match client.api.get_server(name).await?.status.mode {
+            ServerMode::Maintenance => drop(client.api.set_server_mode(name, *mode).await?),
+            current if current != *mode => print_note(format_args!("{name} keeps mode={current} from another command")),
+            _ => {}
+        }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn query_no_deleted_volume_that_has_left_the_server() {
+        let previous = ["kept", "moved", "purged~7"].map(String::from);
+        assert_eq!(Vec::from_iter(super::iter_departed_volumes(&previous, &previous[..1])), ["moved"]);
+    }
 }

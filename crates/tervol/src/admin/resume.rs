@@ -66,7 +66,10 @@ impl ResumeCommand {
                 "--confirm has plan_id={confirmed_id:?}, which is not the ID of the current plan. Nothing has changed: \
                  read that plan, and confirm it with its ID"
             );
-            return Ok(());
+            if self.controllers_only {
+                return Ok(());
+            }
+            return ensure_no_failure(wait_until_available(client, BTreeSet::new(), &BTreeSet::new()).await?);
         }
         let plan = current.plan;
         if let Some(ControllerLock { absent_servers, changed_disk_servers, contradicting_servers }) = plan.lock.clone()
@@ -122,22 +125,43 @@ async fn resume_volumes(client: &Client, confirmed: &ResumptionPlan) -> Result<(
         failed_names.extend(result.is_err().then_some(name));
         print_line(result.unwrap_or_else(|error| format!("{name} stays unavailable: {error:#}")))?;
     }
-    let awaited_names = iter_volume_names(confirmed).filter(|name| !failed_names.contains(name)).collect();
-    let failure_count = failed_names.len() + wait_until_available(client, &awaited_names).await?;
+    let awaited_names = iter_volume_names(confirmed).cloned().collect();
+    ensure_no_failure(failed_names.len() + wait_until_available(client, awaited_names, &failed_names).await?)?;
+    print_line("No volume waits for an absent server")
+}
+
+fn ensure_no_failure(failure_count: usize) -> Result<()> {
     ensure!(
         failure_count == 0,
         "volume_count={failure_count} stay unavailable: start their servers, or see `tervol status`"
     );
-    print_line("No volume waits for an absent server")
+    Ok(())
 }
 
-/// Prints the volumes among `names` that are still unavailable after [`COPY_TIMEOUT`], and returns their number.
-async fn wait_until_available(client: &Client, names: &BTreeSet<&String>) -> Result<usize> {
+/// A volume with one in-sync replica is in no plan, although an interrupted command may have forced its recovery. It is
+/// added to `names`, because it stays unavailable for a moment after its second replica has joined.
+fn track_volume(names: &mut BTreeSet<String>, name: &str, states: &[ReplicaState]) -> bool {
+    if states.iter().filter(|state| **state == ReplicaState::InSync).count() < 2 {
+        names.insert(name.into());
+    }
+    names.contains(name)
+}
+
+/// Waits for the volumes that are among `names` or lack a second replica, but not for `failed_names`. Prints those that are
+/// still unavailable after [`COPY_TIMEOUT`], and returns their number.
+async fn wait_until_available(
+    client: &Client,
+    mut names: BTreeSet<String>,
+    failed_names: &BTreeSet<&String>,
+) -> Result<usize> {
     let spinner = create_spinner("Waiting for two in-sync replicas of each volume");
     let deadline = Instant::now() + COPY_TIMEOUT;
     let volumes = loop {
         let mut volumes = list_unavailable_volumes(client, None).await?;
-        volumes.retain(|volume| names.contains(&volume.name));
+        volumes.retain(|volume| {
+            let states = Vec::from_iter(volume.replicas.iter().map(|replica| replica.state));
+            track_volume(&mut names, &volume.name, &states) && !failed_names.contains(&volume.name)
+        });
         if volumes.is_empty() || Instant::now() >= deadline {
             break volumes;
         }
@@ -233,4 +257,16 @@ fn format_plan(IdentifiedPlan { plan_id, plan }: &IdentifiedPlan) -> String {
     lines.push("\nNothing has changed yet. If the servers can return, start them instead.".into());
     lines.push(format!("To continue without them: tervol recovery resume --confirm {plan_id}"));
     lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn await_unavailable_volume_with_one_replica_outside_the_plan() {
+        let mut names = BTreeSet::new();
+        let is_awaited = |count| track_volume(&mut names, "db", &vec![ReplicaState::InSync; count]);
+        assert_eq!([2, 1, 2].map(is_awaited), [false, true, true]);
+    }
 }

@@ -212,6 +212,21 @@ fn keep_maintenance_and_await_replacement_of_replica_lost_in_restart() -> Result
 }
 
 #[test]
+fn keep_mode_that_another_command_sets_during_restart() -> Result<()> {
+    let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    let server = &scenario.backups[0];
+    let mut restart = start_restart(&scenario, server, || Ok(()))?;
+    scenario.run_tervol(&["server", "cordon", server])?;
+    scenario.kill_node(server)?;
+    scenario.start_node(server)?;
+    wait_for_condition("the command has ended", || Ok(restart.try_wait()?.is_some()))?;
+    assert!(restart.wait()?.success());
+    assert_eq!(get_server_details(&scenario, server)?["mode"], "cordoned");
+    Ok(())
+}
+
+#[test]
 fn await_restart_of_server_that_has_crashed_before_the_program_ran() -> Result<()> {
     let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
     scenario.stop_load()?.check_no_errors()?;

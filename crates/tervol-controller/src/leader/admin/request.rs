@@ -9,7 +9,7 @@ use crate::leader::snapshot_groups::{GroupGoal, GroupRequest};
 use crate::leader::snapshots::{CloneGoal, SnapshotGoal};
 use crate::leader::view::ClusterView;
 use crate::leader::{Leader, StatusReader};
-use crate::state::{SnapshotCommand, SnapshotCommandKind, validate_name, validate_volume};
+use crate::state::{SnapshotCommand, SnapshotCommandKind, TokenAge, validate_name, validate_volume};
 use crate::{ClusterState, VolumeUpdate};
 use tervol_api::{
     ApiError, CloneRequest, CreateVolumeRequest, DeleteVolumeQuery, RebalanceStatus, RebuildLimits, RecoveryStatus,
@@ -60,6 +60,8 @@ pub enum AdminRequest {
     Rebalance,
     /// Like `request`, but a repetition has no effect and succeeds. `request` is `SetPrimary`, or is answered by `Done`.
     ExecuteOnce { idempotency_token: u64, request: Box<AdminRequest> },
+    /// Like the inner request, whose client has promised that its token is recent.
+    WithRecentToken(Box<AdminRequest>),
 }
 
 impl AdminRequest {
@@ -68,6 +70,21 @@ impl AdminRequest {
             Some(idempotency_token) => Self::ExecuteOnce { idempotency_token, request: Box::new(self) },
             None => self,
         }
+    }
+
+    /// Returns `None` unless a client has chosen the request's token.
+    fn find_token_age(&self) -> Option<TokenAge> {
+        let has_token = match self {
+            Self::WithRecentToken(request) => return request.find_token_age().map(|_| TokenAge::Recent),
+            Self::CreateVolume(request) => request.idempotency_token.is_some(),
+            Self::ChangeSnapshots { request, .. } => request.idempotency_token.is_some(),
+            Self::CloneVolume { request, .. } => request.idempotency_token.is_some(),
+            Self::ChangeSnapshotGroup { request, token } => {
+                token.is_some() && !matches!(request, GroupRequest::Delete { .. })
+            }
+            _ => matches!(self, Self::UpdateVolumeOnce { .. } | Self::RecoverOnce { .. } | Self::ExecuteOnce { .. }),
+        };
+        has_token.then_some(TokenAge::Unknown)
     }
 }
 
@@ -114,11 +131,20 @@ impl Leader {
         let build_recovery_goal = |name: &str, plan_id, token| {
             let record = find_volume(name)?;
             let order = self.recoveries.find_recovery_order(cluster, record, plan_id)?;
+            if record.config.held_regions.has_divergence() {
+                state.validate_resolution(record)?;
+            }
             let requires_flattening = self.recoveries.may_lack_origin_blocks(record, plan_id, &order);
             let (volume_id, update) = (record.config.volume_id, VolumeUpdate::Recover(order));
             Ok::<_, ApiError>(Goal::Update { volume_id, token, update, is_applied: false, requires_flattening })
         };
+        let token_age = request.find_token_age();
         let (goal, name) = match request {
+            AdminRequest::WithRecentToken(request) => {
+                let request_id = self.submit_admin_request(now, state, actor, *request)?;
+                self.operations.operations.entry(request_id).and_modify(|operation| operation.token_age = token_age);
+                return Ok(request_id);
+            }
             AdminRequest::ExecuteOnce { idempotency_token, request } => {
                 let token = Some(idempotency_token);
                 // The validation can fail after the first attempt, as that of a deletion does.
@@ -127,7 +153,10 @@ impl Leader {
                     return Ok(request_id);
                 }
                 let request_id = self.submit_admin_request(now, state, actor, *request)?;
-                self.operations.operations.entry(request_id).and_modify(|operation| operation.token = token);
+                self.operations
+                    .operations
+                    .entry(request_id)
+                    .and_modify(|operation| (operation.token, operation.token_age) = (token, token_age));
                 return Ok(request_id);
             }
             AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token, import_token }) => {
@@ -236,7 +265,7 @@ impl Leader {
         let deadline = now + self.timeouts.admin_operation;
         self.operations.insert_operation(
             request_id,
-            Operation { goal, name, actor, token: None, deadline, next_attempt_at: now, pending: None },
+            Operation { goal, name, actor, token: None, token_age, deadline, next_attempt_at: now, pending: None },
         );
         Ok(request_id)
     }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tervol_api::{AddControllerRequest, CONTROLLERS_HEADER, validate_node_name};
+use tervol_api::{AddControllerRequest, ApiError, CONTROLLERS_HEADER, GROWN_CLUSTER_HEADER, validate_node_name};
 use utoipa_axum::routes;
 
 use super::{ApiResult, Routes, SharedContext, confirm_leadership};
@@ -43,4 +43,19 @@ pub(super) async fn add_controllers_header(State(context): SharedContext, reques
         response.headers_mut().insert(CONTROLLERS_HEADER, value);
     }
     response
+}
+
+/// An emptied sole founder that hears no other controller founds a second cluster. A client that knows the added controllers
+/// must look for their leader instead, unless it recovers the controllers.
+pub(super) async fn refuse_client_of_grown_cluster(
+    State(context): SharedContext,
+    request: Request,
+    next: Next,
+) -> ApiResult {
+    let may_be_second_cluster = request.headers().contains_key(GROWN_CLUSTER_HEADER)
+        && !request.uri().path().starts_with("/v1/controller-recovery")
+        && context.members.list_nodes().len() == 1
+        && context.members.is_sole_configured_member()
+        && context.shared.lock().0.core.get_state().get_servers().is_empty();
+    if may_be_second_cluster { Err(ApiError::NotLeader) } else { Ok(next.run(request).await) }
 }

@@ -5,7 +5,8 @@ use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Routes, SharedContext, execute_request, read_state};
+use super::enforcement::AffectedVolumes;
+use super::{ApiResult, Context, Routes, SharedContext, execute_request, read_state};
 use crate::{AdminRequest, ClusterState, GroupRequest, ImportCommand, ImportStep, VolumeUpdate};
 use tervol_api::{
     AbortImportQuery, ApiError, FinishImportRequest, FinishedImport, IdentityQuery, StartImportRequest, VolumeIdentity,
@@ -20,8 +21,19 @@ pub(super) fn build_routes() -> Routes {
 }
 
 async fn execute_step(State(context): SharedContext, name: String, import_token: u64, step: ImportStep) -> ApiResult {
+    let is_finish = matches!(step, ImportStep::Finish(_));
     let update = VolumeUpdate::Import(ImportCommand { import_token, step });
-    execute_request(&context, AdminRequest::UpdateVolume { name, update }).await
+    let result = execute_request(&context, AdminRequest::UpdateVolume { name: name.clone(), update }).await;
+    if is_finish && result.is_ok() || matches!(result, Err(ApiError::ImportFinished { .. })) {
+        wait_for_completion(&context, vec![name]).await?;
+    }
+    result
+}
+
+/// A controller recovery without a directory learns only from the replicas that a volume is complete.
+async fn wait_for_completion(context: &Context, names: Vec<String>) -> Result<(), ApiError> {
+    let volumes = AffectedVolumes { attached: names, ..AffectedVolumes::default() };
+    volumes.wait_for_enforcement(context, "end of the import").await
 }
 
 /// Returns the IDs that a transfer requires of its NBD connections.
@@ -74,8 +86,10 @@ async fn finish_import(
 /// Marks 1 to 16 volumes as complete, or none unless each import still holds its volume.
 #[utoipa::path(post, path = "/v1/imports/completion", responses((status = OK, body = ())))]
 async fn finish_imports(State(context): SharedContext, Json(imports): Json<Vec<FinishedImport>>) -> ApiResult {
+    let names = imports.iter().map(|import| import.volume.clone()).collect();
     let request = GroupRequest::FinishImports(imports);
-    execute_request(&context, AdminRequest::ChangeSnapshotGroup { request, token: None }).await
+    let response = execute_request(&context, AdminRequest::ChangeSnapshotGroup { request, token: None }).await?;
+    wait_for_completion(&context, names).await.map(|()| response)
 }
 
 /// Ends an import's attachment and discards its writes. Refused unless the import still holds the volume.

@@ -42,6 +42,7 @@ use utoipa_axum::router::OpenApiRouter;
 pub(super) use self::cluster::add_runtime_status;
 pub use self::openapi::build_openapi;
 use super::context::Context;
+use crate::state::TokenAge;
 use crate::{AdminReply, AdminRequest, StatusReader};
 use tervol_api::ApiError;
 
@@ -94,11 +95,13 @@ pub(super) fn build_router(context: Arc<Context>) -> Router<Arc<Context>> {
     Router::from(collect_routes())
         .fallback((axum::http::StatusCode::NOT_FOUND, "no such route in API version v1, which is the only one"))
         .layer(middleware::from_fn_with_state(context.clone(), tenant_access::restrict_tenant))
+        .layer(middleware::from_fn(idempotency::read_token_header))
         .layer(middleware::map_response(convert_rejection))
         .layer(middleware::from_fn_with_state(context.clone(), acknowledgment::delay_response))
         .layer(middleware::from_fn_with_state(context.clone(), revocations::add_version_header))
         .layer(middleware::from_fn_with_state(context.clone(), controllers::add_controllers_header))
-        .layer(middleware::from_fn_with_state(context, revocations::record_client))
+        .layer(middleware::from_fn_with_state(context.clone(), revocations::record_client))
+        .layer(middleware::from_fn_with_state(context, controllers::refuse_client_of_grown_cluster))
         .layer(middleware::from_fn(authorization::authorize_request))
 }
 
@@ -167,6 +170,10 @@ async fn execute_checked_request(
     check_state: impl FnOnce(&crate::ClusterState) -> Result<(), ApiError>,
 ) -> ApiResult {
     confirm_leadership(context).await?;
+    let request = match idempotency::get_token_age() {
+        TokenAge::Recent => AdminRequest::WithRecentToken(request.into()),
+        TokenAge::Unknown => request,
+    };
     let (sender, receiver) = oneshot::channel();
     {
         let (mut locked, now) = context.shared.lock();

@@ -79,6 +79,7 @@ async fn update_volume(
         VolumeUpdate::CancelHandoff => Some("cancellation"),
         _ => None,
     };
+    let ends_multi_writer = update == VolumeUpdate::SetMultiWriter(false);
     let is_conditional = matches!(update, VolumeUpdate::EnsureToken { .. } | VolumeUpdate::DetachGateway { .. });
     let check_state = |state: &crate::ClusterState| {
         if is_conditional {
@@ -86,12 +87,21 @@ async fn update_volume(
         }
         check_volume_id(state, &name, query.volume_id)
     };
-    let response = execute_checked_request(&context, build_update_request(&name, update, token), check_state).await?;
+    let request = match (build_update_request(&name, update, token), query.idempotency_token) {
+        (request, None) => AdminRequest::WithRecentToken(request.into()),
+        (request, Some(_)) => request,
+    };
+    let response = execute_checked_request(&context, request, check_state).await?;
     if let Some(change) = enforced_change {
         let volume_id =
             context.shared.lock().0.core.get_state().find_volume(&name).map(|record| record.config.volume_id);
         let volumes = AffectedVolumes { scope: volume_id.map(AccessScope::Volume), ..AffectedVolumes::default() };
         volumes.wait_for_enforcement(&context, change).await?;
+    }
+    if ends_multi_writer {
+        // A controller recovery takes the setting from the primary.
+        let volumes = AffectedVolumes { attached: vec![name.clone()], ..AffectedVolumes::default() };
+        volumes.wait_for_enforcement(&context, "setting").await?;
     }
     match (token.filter(|_| issues_token), kept_gateway) {
         (Some(token), Some(gateway)) => {

@@ -24,7 +24,7 @@ convert_structs! {
     InventoryEntry {
         replica_id, volume_id, volume_name, sealed_epoch, can_vote, applied, last_position, size_bytes,
         attachment_generation, has_image, config, config_revision, has_unfinished_import, membership, timeline_id,
-    } added { lineage_id: tervol_protocol::LineageId::MIGRATED };
+    } added { lineage_id: tervol_protocol::LineageId::MIGRATED, uncommitted_snapshot_ids: Vec::new() };
 
     IoLimits { max_iops, max_bytes_per_second, is_sharing_disabled };
 

@@ -39,6 +39,7 @@ convert_structs! {
         tenants: Default::default(), snapshot_groups: Default::default(),
         cluster_version: tervol_protocol::ClusterVersion::FIRST,
         witnesses: Default::default(),
+        expired_tokens: Default::default(),
         volume_locks: Default::default(),
     };
 
@@ -73,7 +74,7 @@ convert_structs! {
     SnapshotCommand { kind, snapshot_name, content_id, token };
 
     SnapshotRecord { id, content_id, name, lsn, size_bytes, unix_milliseconds, retention, creation_token }
-    added { group: None };
+    added { group: None, saved_epoch: None };
 
     SnapshotRegistry {
         snapshots, last_operation_id, pending, completed_tokens, refused_token, undo_snapshot_id,

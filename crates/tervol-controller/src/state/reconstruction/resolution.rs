@@ -8,14 +8,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tervol_protocol::{
-    Epoch, ForcedRecovery, InventoryEntry, Learner, Lsn, Member, Position, REPLICA_COUNT, ReplicaId, Revision, Sharing,
-    TimelinePosition, VolumeConfig, VolumeId, VolumeName,
+    Epoch, ForcedRecovery, InventoryEntry, Learner, Member, Position, REPLICA_COUNT, ReplicaId, Revision, Sharing,
+    SnapshotId, SnapshotRef, TimelinePosition, VolumeConfig, VolumeId, VolumeName,
 };
 
 use super::history::History;
 use super::names::NameClaims;
 use super::{Reconstruction, ReportedReplica, ResolvedVolume};
-use crate::state::{ClusterState, Transaction, VolumeRecord};
+use crate::state::late_retry::RollbackHistory;
+use crate::state::{ClusterState, SnapshotRecord, Transaction, VolumeRecord};
 use tervol_api::EventKind;
 
 /// All that is known about a volume from before the recovery.
@@ -92,8 +93,16 @@ impl<'a> Evidence<'a> {
             || members.filter(|member| state.is_inventory_required(member.location.server_id)).count() >= 2
     }
 
-    /// The surviving record decides only if all headers are of server format 1.
-    fn has_unfinished_import(&self, history: &History) -> bool {
+    /// The surviving record decides only if all headers are of server format 1, or if it has an end that they have missed.
+    /// `trusts_later_end` requires that the replicas have every saved write of the import.
+    fn has_unfinished_import(&self, history: &History, trusts_later_end: bool) -> bool {
+        let has_later_end = |record: &VolumeRecord| {
+            record.import_token.is_none()
+                && self.reconstruction.is_ancestor(history.config_position, record.config.get_timeline_position())
+        };
+        if trusts_later_end && self.surviving_record.is_some_and(has_later_end) {
+            return false;
+        }
         let mut entries = self.replicas.iter().map(|replica| &replica.entry);
         let newest = entries.clone().find(|entry| entry.get_config_position() == history.config_position);
         let header_mark = newest.map(|entry| (entry.config_revision, entry.has_unfinished_import));
@@ -192,6 +201,22 @@ impl<'a> Evidence<'a> {
         self.find_newest_config().filter(|config| self.is_latest_config(config))
     }
 
+    /// Returns the snapshots that the best replica has not committed, unless the surviving controller proves them saved.
+    /// A primary that no inventory shows may have taken them again.
+    fn list_doubtful_snapshots(&self) -> BTreeSet<SnapshotId> {
+        let Some(ReportedReplica { entry, .. }) = self.replicas.first() else { return BTreeSet::new() };
+        let mut snapshot_ids = BTreeSet::from_iter(entry.uncommitted_snapshot_ids.iter().copied());
+        if let Some(record) = self.surviving_record {
+            record.registry.snapshots.iter().for_each(|snapshot| _ = snapshot_ids.remove(&snapshot.id));
+            let is_uncommitted = |snapshot: &&SnapshotRecord| {
+                snapshot.lsn > entry.applied.lsn || entry.uncommitted_snapshot_ids.contains(&snapshot.id)
+            };
+            let snapshots = record.iter_replaceable_snapshots(entry.last_position).filter(is_uncommitted);
+            snapshot_ids.extend(snapshots.map(|snapshot| snapshot.id));
+        }
+        snapshot_ids
+    }
+
     fn list_configured_ids(&self) -> Option<Vec<ReplicaId>> {
         let config = self.find_latest_config()?;
         let retained_ids = config.retained_replicas.iter().map(|replica| replica.replica_id);
@@ -281,20 +306,22 @@ impl<'a> Evidence<'a> {
         if is_confirmed {
             self.restore_writer(state, &mut config);
         }
+        config.is_multi_writer &= self.is_multi_writer_proved(&config) || !state.has_corrected_transitions();
         Some(config)
     }
 }
 
 impl VolumeRecord {
-    /// The members, whose logs end at `position`, may have other content under the ID of a snapshot after `commit_lsn`. A
-    /// sole member deletes it. That of several members is saved, and is registered as `recovered-ID`.
-    fn discard_uncommitted_snapshots(&mut self, commit_lsn: Lsn, position: Position) {
-        let snapshots = self.registry.snapshots.extract_if(.., |snapshot| snapshot.lsn > commit_lsn);
-        let snapshot_ids = Vec::from_iter(snapshots.map(|snapshot| tervol_protocol::SnapshotRef::from(snapshot.id)));
+    /// The members, whose logs end at `position`, may have other content under `snapshot_ids`. A sole member deletes
+    /// them. Those of several members are saved, and are registered as `recovered-ID`.
+    fn discard_uncommitted_snapshots(&mut self, snapshot_ids: BTreeSet<SnapshotId>, position: Position) {
+        self.registry.snapshots.retain(|snapshot| !snapshot_ids.contains(&snapshot.id));
         let config = &mut self.config;
         if config.members.len() == 1 && !snapshot_ids.is_empty() {
             let recovery = ForcedRecovery { epoch: config.epoch, position, damage: Default::default() };
-            config.recovery.get_or_insert(recovery).damage.snapshot_ids.extend(snapshot_ids);
+            let damaged_ids = &mut config.recovery.get_or_insert(recovery).damage.snapshot_ids;
+            damaged_ids.retain(|id| !snapshot_ids.iter().any(|other| *id == SnapshotRef::from(*other)));
+            damaged_ids.extend(snapshot_ids.into_iter().map(SnapshotRef::from));
         }
     }
 }
@@ -338,10 +365,12 @@ impl Transaction<'_> {
         let evidence = evidence.choose_history(replica_id)?;
         let mut history = evidence.history.clone()?;
         let generation = history.config_position.revision.get_generation();
-        let InventoryEntry { last_position: position, applied, .. } = evidence.replicas.first()?.entry;
+        let position = evidence.replicas.first()?.entry.last_position;
+        let doubtful_ids = evidence.list_doubtful_snapshots();
         let names = evidence.collect_names().into_iter().map(|(name, _)| name.to_string()).collect();
         let config = evidence.build_config(self.state, is_confirmed)?;
-        let has_unfinished_import = evidence.has_unfinished_import(&history);
+        let has_unfinished_import =
+            evidence.has_unfinished_import(&history, is_confirmed && self.state.has_corrected_transitions());
         let configured_ids =
             evidence.list_configured_ids().filter(|_| is_confirmed && self.state.has_corrected_transitions());
         let lost_token = evidence.find_lost_token(self.state, &config).filter(|_| is_confirmed);
@@ -369,18 +398,29 @@ impl Transaction<'_> {
         if let Some(surviving) = reconstruction.surviving_volumes.remove(&volume_id) {
             record.creation_token = surviving.creation_token;
             record.is_protected = surviving.is_protected;
-            let may_have_other_records = !is_confirmed && surviving.may_have_replaced_records(position);
             record.registry.snapshots = surviving.registry.snapshots;
+            // A pending operation may be a rollback that the replicas have executed.
+            let is_undo_current = is_registry_current && surviving.config.snapshot_operation.is_none();
+            if self.state.has_corrected_transitions() && is_undo_current {
+                record.registry.undo_snapshot_id = surviving.registry.undo_snapshot_id;
+            }
             if self.state.has_corrected_transitions() && !is_registry_current {
-                if may_have_other_records {
-                    record.discard_uncommitted_snapshots(applied.lsn, position);
-                }
                 self.renew_content_ids(&mut record);
             }
             // An intervening recovery may have shown a hidden snapshot to its users, as `recovered-ID`.
             let may_be_visible = surviving.config.revision.get_generation() < generation;
             for snapshot in &mut record.registry.snapshots {
                 snapshot.retention = snapshot.retention.filter(|_| !may_be_visible).map(|_| self.start_retention());
+            }
+        }
+        if self.state.has_corrected_transitions() {
+            if !is_confirmed {
+                record.discard_uncommitted_snapshots(doubtful_ids, position);
+            }
+            record.registry.rollbacks = RollbackHistory::from_forgotten_revision(self.state.revision);
+            if record.config.attachment.is_none() {
+                // Any writer or rollback may have followed that of a client which reconnects.
+                record.config.writer.first_revision = Some(self.state.revision);
             }
         }
         record.fences.fence_all_gateways(record.config.attachment.map(|holder| holder.gateway_id));

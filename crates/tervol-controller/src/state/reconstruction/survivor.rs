@@ -43,7 +43,8 @@ impl RecoveryCommand {
     pub fn prepend_imports(self, survivor: Option<&ClusterState>) -> Vec<Self> {
         let is_proved = matches!(self, Self::Start { proved_revision: Some(_), .. });
         let tenants = survivor.filter(|_| is_proved).map(|state| Self::ImportTenants(state.tenants.clone()));
-        survivor.into_iter().flat_map(ClusterState::list_import_commands).chain(tenants).chain([self]).collect()
+        let imports = survivor.into_iter().flat_map(|state| [state.list_token_imports(), state.list_import_commands()]);
+        imports.flatten().chain(tenants).chain([self]).collect()
     }
 }
 

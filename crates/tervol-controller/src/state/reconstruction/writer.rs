@@ -67,6 +67,14 @@ impl<'a> Evidence<'a> {
         }
     }
 
+    /// Returns false if an acknowledged `multi-writer off` may be missing. It needs a volume without a holder, and waits for
+    /// the primary. `config` is the recovered one.
+    pub fn is_multi_writer_proved(&self, config: &VolumeConfig) -> bool {
+        config.attachment.is_some()
+            || self.find_current_config().is_some()
+            || self.find_latest_config().is_some_and(|latest| self.has_running_primary(latest))
+    }
+
     /// Returns the token that the volume's writers needed last, if `config` has none.
     pub fn find_lost_token(&self, state: &ClusterState, config: &VolumeConfig) -> Option<IssuedToken> {
         let previous =

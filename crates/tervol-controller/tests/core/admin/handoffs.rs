@@ -575,3 +575,14 @@ fn change_first_revision_only_for_another_writer_or_a_rollback() {
         assert_eq!(fixture.get_config().writer.first_revision != previous_revision, expected, "index={index}");
     }
 }
+
+#[test]
+fn give_next_handoff_no_stamp_of_a_fenced_destination() {
+    let fixture = &mut create_pending_handoff();
+    finalize_upgrade(fixture);
+    attach_process(fixture, 2);
+    assert!(fixture.get_config().standby_writer.first_revision.is_some());
+    reserve_volume(fixture, 1, true);
+    set_handoff(fixture, Some(2)).unwrap();
+    assert_eq!(fixture.get_config().standby_writer.first_revision, None);
+}

@@ -1,10 +1,12 @@
 //! A request with a token takes effect once, even if its leader fails before the response.
 
-use tervol_api::RetentionSettings;
-use tervol_controller::{AdminReply, AdminRequest};
+use tervol_api::{ApiError, CreateVolumeRequest, EventKind, RetentionSettings, SnapshotRequest};
+use tervol_controller::{AdminReply, AdminRequest, Command, SnapshotCommandKind, VolumeUpdate};
 use tervol_protocol::*;
 
+use super::handoffs::finalize_upgrade;
 use crate::fixture::*;
+use crate::retention::{change_snapshots, finish_operation};
 
 fn build_handover(fixture: &Fixture, target: ServerId, token: u64) -> AdminRequest {
     let server = fixture.servers[&target].registration.name.clone();
@@ -60,9 +62,14 @@ fn record_token_with_the_effect_of_its_request() {
     assert_eq!(fixture.core.get_state().get_retention_settings().period_seconds, 200);
 }
 
+fn assert_expired(result: Result<AdminReply, ApiError>) {
+    assert!(result.as_ref().is_err_and(|error| error.to_string().contains("executed earlier")), "result={result:?}");
+}
+
 #[test]
-fn suppress_retry_within_8192_tokens() {
+fn suppress_retry_within_8192_tokens_and_refuse_it_later() {
     let mut fixture = Fixture::new(3);
+    finalize_upgrade(&mut fixture);
     let build_request = |period_seconds| {
         AdminRequest::SetRetention(RetentionSettings { period_seconds }).with_token(Some(period_seconds))
     };
@@ -70,18 +77,59 @@ fn suppress_retry_within_8192_tokens() {
         fixture.execute(build_request(period_seconds)).unwrap();
     }
     assert_eq!(fixture.core.get_state().get_retention_settings().period_seconds, 8192);
+    fixture.execute(build_request(8193)).unwrap();
+    assert_expired(fixture.execute(build_request(1)));
+    assert_eq!(fixture.core.get_state().get_retention_settings().period_seconds, 8193);
 }
 
 #[test]
-#[should_panic(expected = "the late retry has ended the protection")]
 fn execute_no_update_again_after_many_others() {
-    use tervol_controller::VolumeUpdate;
     let (mut fixture, _) = Fixture::with_volume(3);
+    finalize_upgrade(&mut fixture);
     let mut set_protection = |is_protected, idempotency_token| {
         let update = VolumeUpdate::SetProtection(is_protected);
         fixture.execute(AdminRequest::UpdateVolumeOnce { name: "db".into(), update, idempotency_token })
     };
     (1..=66).for_each(|token| drop(set_protection(token % 2 == 0, token).unwrap()));
-    _ = set_protection(false, 1);
+    assert_expired(set_protection(false, 1));
     assert!(fixture.get_status().is_protected, "the late retry has ended the protection");
+}
+
+#[test]
+fn execute_no_rollback_again_after_many_others() {
+    let mut fixture = Fixture::new(3);
+    finalize_upgrade(&mut fixture);
+    fixture.create_volume("db").unwrap();
+    change_snapshots(&mut fixture, SnapshotCommandKind::Create, "base").unwrap();
+    let mut roll_back = |token| {
+        let request =
+            SnapshotRequest { name: "base".into(), content_id: None, volume_id: None, idempotency_token: Some(token) };
+        let kind = SnapshotCommandKind::Rollback;
+        fixture.submit(AdminRequest::ChangeSnapshots { name: "db".into(), kind, request }).unwrap();
+        while finish_operation(&mut fixture).is_some() {}
+        fixture.core.poll_admin_reply().unwrap().1
+    };
+    (1..=257).chain([2]).for_each(|token| drop(roll_back(token).unwrap()));
+    assert_expired(roll_back(1));
+    assert_eq!(fixture.count_events(EventKind::RolledBack), 257);
+}
+
+#[test]
+fn create_no_volume_again_after_many_deletions() {
+    let mut fixture = Fixture::new(3);
+    finalize_upgrade(&mut fixture);
+    let build_request = |token| {
+        let (name, idempotency_token) = ("db".into(), Some(token));
+        AdminRequest::CreateVolume(CreateVolumeRequest {
+            name,
+            size_bytes: VOLUME_BYTES,
+            idempotency_token,
+            import_token: None,
+        })
+    };
+    for token in 1..=1025 {
+        fixture.execute(build_request(token)).unwrap();
+        fixture.commit(Command::DeleteVolume { volume_id: fixture.get_config().volume_id, with_snapshots: false });
+    }
+    assert_expired(fixture.execute(build_request(1)));
 }

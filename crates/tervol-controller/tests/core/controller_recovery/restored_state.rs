@@ -54,6 +54,7 @@ fn start_recovery(lost: &Fixture, survivor: Option<&ClusterState>, entries: &[(S
     for command in start.unwrap().prepend_imports(survivor) {
         fixture.commit(Command::Recover(command));
     }
+    fixture.commit(Command::StartTimeline { timeline_id: TimelineId(1) });
     fixture
 }
 
@@ -283,4 +284,97 @@ fn wait_for_no_server_whose_revocation_is_restored() {
     assert_eq!(fixture.core.get_state().find_required_server_count(), Some(2));
     send_inventory(&mut fixture, &entries[1], Vec::new());
     assert_eq!(fixture.get_config().members.len(), 2);
+}
+
+#[test]
+fn execute_no_request_of_the_directory_again() {
+    let mut lost = create_cluster();
+    let build_request = |is_protected, idempotency_token| {
+        let update = VolumeUpdate::SetProtection(is_protected);
+        AdminRequest::UpdateVolumeOnce { name: "db".into(), update, idempotency_token }
+    };
+    lost.execute(build_request(false, 1)).unwrap();
+    lost.execute(build_request(true, 2)).unwrap();
+    let mut fixture = recover_volume(&lost, Some(lost.core.get_state()), &list_entries(&lost));
+    fixture.servers.values_mut().for_each(|server| server.is_running = true);
+    fixture.run_for(TIMEOUT);
+    assert!(fixture.execute(build_request(false, 1)).unwrap_err().to_string().contains("executed earlier"));
+    fixture.execute(build_request(false, 3)).unwrap();
+}
+
+#[test]
+fn refuse_rollback_with_revision_from_before_the_recovery() {
+    let mut lost = create_cluster();
+    change_snapshots(&mut lost, SnapshotCommandKind::Create, "base").unwrap();
+    let fixture = recover_volume(&lost, Some(lost.core.get_state()), &list_entries(&lost));
+    let is_accepted = |source: &Fixture| {
+        let revision = Some(source.core.get_state().get_revision().0);
+        get_record(&fixture).validate_retry(SnapshotCommandKind::Rollback, "base", Some(1), revision).is_ok()
+    };
+    assert_eq!([&lost, &fixture].map(is_accepted), [false, true]);
+}
+
+/// A primary whose disk is lost may have taken the snapshot again. Two equal logs prove that it is saved.
+#[test]
+fn delete_uncommitted_snapshot_of_accepted_replica_without_directory() {
+    let lost = create_cluster();
+    let mut entries = list_entries(&lost);
+    entries.iter_mut().for_each(|(_, entry)| entry.uncommitted_snapshot_ids = vec![SnapshotId(7)]);
+    assert_eq!(recover_volume(&lost, None, &entries).get_config().recovery, None);
+    for survivor in [None, Some(lost.core.get_state())] {
+        let mut fixture = recover_volume(&lost, survivor, &entries[..1]);
+        fixture.commit(build_acceptance(lost.get_config().volume_id));
+        let damaged_ids = fixture.get_config().recovery.map(|recovery| recovery.damage.snapshot_ids);
+        assert_eq!(damaged_ids, Some(vec![SnapshotId(7).into()]));
+    }
+}
+
+#[test]
+fn restore_multi_writer_setting_only_with_proof() {
+    let mut lost = create_cluster();
+    update_volume(&mut lost, VolumeUpdate::SetMultiWriter(true));
+    let (stale_state, stale_entries) = (lost.core.get_state().clone(), list_entries(&lost));
+    assert!(recover_volume(&lost, None, &stale_entries).get_config().is_multi_writer);
+    assert!(recover_volume(&lost, Some(&stale_state), &stale_entries[1..]).get_config().is_multi_writer);
+    update_volume(&mut lost, VolumeUpdate::SetMultiWriter(false));
+    let mut restarted_entries = list_entries(&lost);
+    restarted_entries.iter_mut().for_each(|(_, entry)| entry.config = None);
+    for entries in [&restarted_entries, &stale_entries[1..]] {
+        assert!(!recover_volume(&lost, Some(&stale_state), entries).get_config().is_multi_writer);
+    }
+}
+
+#[test]
+fn supersede_earlier_writers_of_volume_without_holder() {
+    let lost = create_cluster();
+    let first_revision = recover_volume(&lost, None, &list_entries(&lost)).get_config().writer.first_revision;
+    assert!(first_revision > Some(lost.core.get_state().get_revision()), "first_revision={first_revision:?}");
+}
+
+#[test]
+fn keep_end_of_import_that_only_the_directory_has() {
+    let mut lost = create_cluster();
+    let mut entries = list_entries(&lost);
+    entries.iter_mut().for_each(|(_, entry)| entry.has_unfinished_import = true);
+    update_volume(&mut lost, VolumeUpdate::SetProtection(true));
+    let survivor = Some(lost.core.get_state());
+    assert!(!recover_volume(&lost, survivor, &entries).get_config().has_unfinished_import);
+    // A sole replica may lack the import's last writes.
+    let mut fixture = recover_volume(&lost, survivor, &entries[..1]);
+    fixture.commit(build_acceptance(lost.get_config().volume_id));
+    assert!(fixture.get_config().has_unfinished_import);
+}
+
+#[test]
+fn keep_undo_of_last_rollback_only_from_directory_with_latest_config() {
+    let mut lost = create_cluster();
+    change_snapshots(&mut lost, SnapshotCommandKind::Create, "base").unwrap();
+    change_snapshots(&mut lost, SnapshotCommandKind::ReversibleRollback, "base").unwrap();
+    let stale_state = lost.core.get_state().clone();
+    change_snapshots(&mut lost, SnapshotCommandKind::ReversibleRollback, "base").unwrap();
+    for (survivor, expected) in [(lost.core.get_state(), true), (&stale_state, false)] {
+        let fixture = recover_volume(&lost, Some(survivor), &list_entries(&lost));
+        let registry = serde_json::to_value(&get_record(&fixture).registry).unwrap();
+        assert_eq!(!registry["undo_snapshot_id"].is_null(), expected);
+    }
 }

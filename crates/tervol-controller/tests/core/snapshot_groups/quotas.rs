@@ -72,3 +72,18 @@ fn start_no_import_without_room_for_both_of_its_snapshots() {
         assert_eq!(finish_request(&mut fixture).is_ok(), limit == 3);
     }
 }
+
+#[test]
+fn grant_no_undo_allowance_for_a_purged_rollback() {
+    let mut fixture = start_group_rollback();
+    finish_request(&mut fixture).unwrap();
+    let get_last_name =
+        |fixture: &Fixture, name| get_record(fixture, name).registry.snapshots.last().unwrap().name.clone();
+    let purged_name = get_last_name(&fixture, VOLUMES[1]);
+    change_snapshots(&mut fixture, VOLUMES[1], Kind::Delete, &purged_name).unwrap();
+    set_snapshot_quota(&mut fixture, 3);
+    for expected in [true, false] {
+        let snapshot = get_last_name(&fixture, VOLUMES[0]);
+        assert_eq!(change_snapshots(&mut fixture, VOLUMES[0], Kind::ReversibleRollback, &snapshot).is_ok(), expected);
+    }
+}

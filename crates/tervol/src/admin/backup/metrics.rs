@@ -14,10 +14,20 @@ pub struct MetricsFile<'a> {
     pub path: &'a Path,
 }
 
-/// Yields the time of each volume of each backup, or 0 for an incomplete one.
-fn iter_times(catalog: &Catalog) -> impl Iterator<Item = (&VolumeBackup, u64)> {
+/// Ordered by `snapshot_id`, because the clock may have been ahead at an earlier backup.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct BackupTime {
+    snapshot_id: u64,
+    unix_seconds: u64,
+}
+
+/// Yields the time of each volume of each backup, or the default for an incomplete one.
+fn iter_times(catalog: &Catalog) -> impl Iterator<Item = (&VolumeBackup, BackupTime)> {
     catalog.backups.iter().flat_map(|backup| {
-        backup.volumes.iter().map(|volume| (volume, if backup.is_complete { backup.unix_seconds } else { 0 }))
+        backup.volumes.iter().map(|volume| {
+            let time = BackupTime { snapshot_id: volume.snapshot.snapshot_id, unix_seconds: backup.unix_seconds };
+            (volume, if backup.is_complete { time } else { BackupTime::default() })
+        })
     })
 }
 
@@ -26,11 +36,13 @@ impl MetricsFile<'_> {
     pub fn write_all_volumes(&self, catalog: &Catalog) -> Result<()> {
         let mut times = BTreeMap::new();
         for (volume, time) in iter_times(catalog) {
-            let last_time = times.entry((volume.cluster_id.to_string(), &volume.name)).or_insert(0);
+            let last_time = times.entry((volume.cluster_id.to_string(), &volume.name)).or_default();
             *last_time = time.max(*last_time);
         }
         self.write_samples(
-            times.iter().map(|((cluster, name), time)| self.format_sample(Some((catalog, cluster)), name, *time)),
+            times
+                .iter()
+                .map(|((cluster, name), time)| self.format_sample(Some((catalog, cluster)), name, time.unix_seconds)),
         )
     }
 
@@ -55,7 +67,7 @@ impl MetricsFile<'_> {
             self.format_sample(
                 Some((catalog, &identity.cluster_id)),
                 name,
-                times.map(|(_, time)| time).max().unwrap_or(0),
+                times.map(|(_, time)| time).max().unwrap_or_default().unix_seconds,
             )
         };
         self.write_samples(volumes.iter().map(build_sample))
@@ -79,5 +91,30 @@ impl MetricsFile<'_> {
             &String::from_iter([header].into_iter().chain(samples)),
         )?;
         Ok(std::fs::set_permissions(self.path, PermissionsExt::from_mode(0o644))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tervol_backup::{Key, Repository, SnapshotIdentity};
+
+    use super::*;
+
+    #[test]
+    fn report_time_of_latest_snapshot_although_an_earlier_one_is_future_dated() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let repository = Repository::create(&directory.path().to_string_lossy(), || Ok(Key::from_secret([1; 32])))?;
+        for (snapshot_id, unix_seconds) in [(1, 9000), (2, 100)] {
+            let snapshot = SnapshotIdentity { snapshot_id, ..Default::default() };
+            let volume = VolumeBackup { volume_id: snapshot_id, snapshot, ..Default::default() };
+            repository.start_backup(None, unix_seconds, &[volume], &[])?;
+        }
+        let mut catalog = repository.load_catalog()?;
+        catalog.backups.iter_mut().for_each(|backup| backup.is_complete = true);
+        let path = directory.path().join("backup.prom");
+        MetricsFile { path: &path }.write_all_volumes(&catalog)?;
+        let text = std::fs::read_to_string(path)?;
+        assert!(text.ends_with("} 100\n"), "text={text}");
+        Ok(())
     }
 }

@@ -95,7 +95,8 @@ impl RestoreCommand {
             }
             if !error.is::<DamagedObject>() && !error.is::<CreationRefusal>() && !error.is::<RemovedBackup>() {
                 return result
-                    .context(format!("the restore to {names} is incomplete; repeat the command to resume it"));
+                    .context(format!("the restore to {names} is incomplete; repeat the command to resume it. If the gateway of an earlier \
+                     attempt has failed, first run `tervol volume detach --force` for each volume"));
             }
             delete_targets(&targets, client).await;
         }

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
@@ -24,8 +24,17 @@ fn read_modification_time(file: &File) -> Result<(i64, i64)> {
     Ok(file.metadata().map(|metadata| (metadata.mtime(), metadata.mtime_nsec()))?)
 }
 
+/// The storage behind a device can change without its page cache, as when another host writes to it.
+fn drop_device_cache(file: &File) -> Result<()> {
+    if file.metadata()?.file_type().is_block_device() {
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).context("cannot drop the input's cache")?;
+    }
+    Ok(())
+}
+
 impl Input {
     pub fn new(file: File, size_bytes: u64) -> Result<Self> {
+        drop_device_cache(&file)?;
         Ok(Self { modification_time: read_modification_time(&file)?, file, size_bytes, digest: Mutex::new(0) })
     }
 
@@ -51,6 +60,7 @@ impl Input {
             anyhow::Ok(size_bytes == self.size_bytes && read_modification_time(&self.file)? == self.modification_time)
         };
         let check_content = || {
+            drop_device_cache(&self.file)?;
             let map = DataMap::from_file(&self.file, self.size_bytes)?;
             run_workers(WORKER_COUNT, map.iter_chunks(), || Ok(()), |(), chunk| self.read_chunk(chunk).map(drop))
                 .context("cannot read the input a second time")?;
@@ -63,7 +73,30 @@ impl Input {
 
 #[cfg(test)]
 mod tests {
+    use std::process::Command;
+
     use super::*;
+
+    /// Only root can create a loop device, so `scripts/test quick` skips this.
+    #[test]
+    fn fail_import_of_device_whose_storage_changes() -> Result<()> {
+        if !rustix::process::geteuid().is_root() {
+            return Ok(());
+        }
+        let storage = tempfile::NamedTempFile::new()?;
+        storage.as_file().write_all_at(&[1; 2 * BLOCK_SIZE], 0)?;
+        let output = Command::new("losetup").args(["--find", "--show"]).arg(storage.path()).output()?;
+        ensure!(output.status.success(), "output={output:?}");
+        let path = std::str::from_utf8(&output.stdout)?.trim();
+        let device = File::open(path);
+        // The kernel detaches an open device at its last close.
+        Command::new("losetup").args(["--detach", path]).status()?;
+        let input = Input::new(device?, 2 * BLOCK_SIZE as u64)?;
+        input.read_chunk(0..input.size_bytes)?;
+        storage.as_file().write_all_at(&[2], 0)?;
+        assert_eq!(input.check_unchanged().unwrap_err().to_string(), "the input was modified during the import");
+        Ok(())
+    }
 
     #[test]
     fn detect_a_change_that_keeps_the_modification_time() -> Result<()> {

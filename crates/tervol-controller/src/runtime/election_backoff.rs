@@ -1,0 +1,77 @@
+//! Delays this member's next campaign while elections take longer than Raft's fixed timeouts.
+//!
+//! An election flushes a vote at the candidate, at a voter, and at both again once it is won. With slow disks, each timeout
+//! would start a later term before that has ended.
+
+use std::time::{Duration, Instant};
+
+/// An election that succeeds saves this many votes at each member.
+const VOTES_PER_ELECTION: u32 = 2;
+/// The flushes of an election that can follow one of this member's.
+const REMAINING_FLUSH_COUNT: u32 = 3;
+const MAX_DOUBLING_COUNT: u32 = 2;
+/// Bounds the delay after a single stall of the disk.
+const MAX_TIMEOUT_COUNT: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct ElectionBackoff {
+    /// Since the last commit.
+    vote_count: u32,
+    last_vote: Option<SavedVote>,
+}
+
+struct SavedVote {
+    saved_at: Instant,
+    flush_duration: Duration,
+    /// From 1 to 2, so that two members do not campaign together.
+    random_factor: f64,
+}
+
+impl ElectionBackoff {
+    pub fn record_vote(&mut self, saved_at: Instant, flush_duration: Duration) {
+        self.vote_count = self.vote_count.saturating_add(1);
+        self.last_vote = Some(SavedVote { saved_at, flush_duration, random_factor: rand::random_range(1.0..2.0) });
+    }
+
+    /// A commit shows that an election has succeeded.
+    pub fn record_commit(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Repeated votes also delay a member whose own disk is fast.
+    pub fn may_campaign(&self, now: Instant, election_timeout: Duration) -> bool {
+        self.last_vote.as_ref().is_none_or(|vote| {
+            let doubling_count = self.vote_count.checked_sub(VOTES_PER_ELECTION + 1);
+            let backoff = doubling_count.map(|count| election_timeout * (1 << count.min(MAX_DOUBLING_COUNT)));
+            let delay = backoff.unwrap_or_default().max(vote.flush_duration * REMAINING_FLUSH_COUNT);
+            now >= vote.saved_at + delay.min(MAX_TIMEOUT_COUNT * election_timeout).mul_f64(vote.random_factor)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_millis(700);
+
+    #[test]
+    fn start_no_campaign_during_an_election_on_slow_disks() {
+        let (mut backoff, now, flush_duration) = (ElectionBackoff::default(), Instant::now(), TIMEOUT * 2);
+        backoff.record_vote(now, flush_duration);
+        assert_eq!([2, 6].map(|count| backoff.may_campaign(now + flush_duration * count, TIMEOUT)), [false, true]);
+        backoff.record_commit();
+        assert!(backoff.may_campaign(now, TIMEOUT));
+    }
+
+    #[test]
+    fn delay_member_with_fast_disk_only_after_repeated_votes_and_within_a_bound() {
+        let (mut backoff, now) = (ElectionBackoff::default(), Instant::now());
+        for vote_count in 1..100 {
+            backoff.record_vote(now, Duration::ZERO);
+            assert_eq!(backoff.may_campaign(now + TIMEOUT / 2, TIMEOUT), vote_count <= VOTES_PER_ELECTION);
+            assert!(backoff.may_campaign(now + TIMEOUT * 8, TIMEOUT));
+        }
+        assert!(!backoff.may_campaign(now + TIMEOUT * 3, TIMEOUT));
+    }
+}

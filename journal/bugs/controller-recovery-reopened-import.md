@@ -1,0 +1,14 @@
+# A controller recovery marked a finished restore as incomplete
+
+**Found by** a model tester.
+
+**How it showed.** `backup restore` succeeded just as the volume's three servers stopped. After a recovery from a current directory, the volume was an incomplete import for good.
+
+**Cause.** The replicas' headers had precedence over the directory's later record, and the command did not wait for any replica.
+
+**Fix.** For a confirmed volume, the directory's end counts if it follows the headers in one history. An accepted replica may lack the import's writes, so it keeps its mark. The end of an import
+also waits until the primary has it, for a recovery without a directory.
+
+**Cost.** An import ends one heartbeat later, and reports a timeout if its volume is unavailable by then.
+
+**Test.** `keep_end_of_import_that_only_the_directory_has`.
