@@ -5,11 +5,12 @@
 
 **Cause.** A new leader [assumes ended access](removal-of-access-skipped-former-holder.md) only for volumes with a record. A purge at the new leader lost that assumption too.
 
-**Fix.** While two servers that are not removed have not had their configs from this leader, it assumes that every known gateway can still use each of the last 1,024 deleted names. One such server has no quorum.
+**Fix.** From cluster version 7, the state keeps the servers of the last 1,024 purged volumes that have had an attachment or a snapshot. While two of them have not had their configs from this leader,
+it assumes that every known gateway can still use the volume. One such server has no quorum.
 
-**Rejected.** Recording each purged volume's servers would be exact, but protects no cluster before its finalization.
+**First attempt.** Without that record, the leader waited whenever any two servers had not reached it. That needs no finalization, but in a large cluster two servers are always offline, so every revocation would time out.
 
-**Cost.** If a volume was ever deleted, and two servers have been offline since before the leader's election, revocations of gateways and NBD clients, and removals of a matching grant, can time out until one returns or is removed.
-They stay stored. The removal of a grant that matches only older names does not wait.
+**Cost.** A cluster keeps the bug until its finalization, and for older purges. While two servers of such a volume have been offline since before the leader's election, a revocation of a gateway or an NBD client,
+or the removal of a matching grant, times out. It stays stored.
 
 **Test.** `await_servers_of_volume_that_an_earlier_leader_has_purged`.

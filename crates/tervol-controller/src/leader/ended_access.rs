@@ -3,7 +3,6 @@
 //! The state cannot tell: an attachment can end without a fence, and a later command can lift the fence.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use tervol_protocol::{GatewayId, ServerId, Timestamp, VolumeId};
 
@@ -29,7 +28,7 @@ pub struct EndedAccess {
     pub gateway_id: GatewayId,
     pub kind: AccessKind,
     /// The servers of the volume at `end_time`. They count only after a purge.
-    server_ids: Arc<[ServerId]>,
+    server_ids: Vec<ServerId>,
     end_time: Timestamp,
 }
 
@@ -105,28 +104,20 @@ impl StatusReader<'_> {
         recorded.cloned().chain(inherited).chain(purged).filter(|access| !self.is_end_enforced(access)).collect()
     }
 
-    /// Like [`Self::list_inherited_access`] for purged volumes. The state has neither their gateways nor their servers, so any
-    /// two servers that have not reached this leader may still serve one.
+    /// Like [`Self::list_inherited_access`] for the purged volumes, whose gateways the state lacks.
     fn list_purged_access(&self) -> Vec<EndedAccess> {
-        let end_time = Timestamp::default();
-        let server_ids = self.state.get_servers().keys().copied().filter(|id| self.lacks_configs(*id, end_time));
-        let unknown_access = EndedAccess {
-            // No volume has this ID.
-            volume_id: VolumeId(0),
-            volume_name: String::new(),
-            gateway_id: GatewayId(0),
-            kind: AccessKind::Attachment,
-            server_ids: server_ids.collect(),
-            end_time,
-        };
-        if self.is_end_enforced(&unknown_access) {
-            return Vec::new();
-        }
-        let (gateway_ids, mut entries) = (self.state.list_known_gateways(), Vec::new());
-        for name in self.state.list_deleted_names() {
-            let build_entry =
-                |&gateway_id| EndedAccess { volume_name: name.into(), gateway_id, ..unknown_access.clone() };
-            entries.extend(gateway_ids.iter().map(build_entry));
+        let (end_time, mut entries) = (Timestamp::default(), Vec::new());
+        for volume in self.state.iter_purged_volumes() {
+            if !self.is_deletion_delivered(Some(volume.volume_id), &volume.server_ids, end_time) {
+                entries.extend(self.state.list_known_gateways().into_iter().map(|gateway_id| EndedAccess {
+                    volume_id: volume.volume_id,
+                    volume_name: volume.name.clone(),
+                    gateway_id,
+                    kind: AccessKind::Attachment,
+                    server_ids: volume.server_ids.clone(),
+                    end_time,
+                }));
+            }
         }
         entries
     }
@@ -149,7 +140,7 @@ impl StatusReader<'_> {
         let record = self.state.get_volumes().get(&access.volume_id);
         let mut server_ids = match record {
             Some(record) => record.config.iter_locations().map(|location| location.server_id).collect(),
-            None => access.server_ids.to_vec(),
+            None => access.server_ids.clone(),
         };
         server_ids
             .retain(|id| self.state.get_servers().get(id).is_some_and(|server| server.mode != ServerMode::Removed));

@@ -245,6 +245,15 @@ impl Transaction<'_> {
         }))
     }
 
+    /// For the finalization of cluster version 7, before which [`Self::revoke_gateway`] has kept them.
+    pub(super) fn remove_revoked_readers(&mut self) {
+        let holders = self.state.access.revocations.keys().filter(|holder| self.state.is_holder_revoked(holder));
+        let names = holders.filter_map(|holder| holder.strip_suffix(".gateway"));
+        for gateway_id in Vec::from_iter(names.map(GatewayId::from_name)) {
+            self.remove_reader(gateway_id, |_, _| true);
+        }
+    }
+
     /// Returns `None` if no volume matches.
     fn release_volumes(
         &mut self,

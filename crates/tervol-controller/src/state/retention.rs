@@ -26,12 +26,12 @@ pub(super) struct RetentionState {
     pub deleted_creations: VecDeque<(String, u64)>,
     #[n(4)]
     pub name_fences: super::fence::NameFences,
-    /// The last ones that had snapshots, newest first. Empty below cluster version 7.
+    /// The last ones that have had a snapshot or an attachment, newest first. Empty below cluster version 7.
     #[cbor(n(5), default, skip_if = "VecDeque::is_empty")]
     pub purged_volumes: VecDeque<PurgedVolume>,
 }
 
-/// Lets the retry of a deletion wait for the servers that may still serve the volume's snapshots.
+/// Lets a removal of access, or the retry of a deletion, wait for the servers that may still serve the volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct PurgedVolume {
     #[n(0)]
@@ -40,6 +40,8 @@ pub(crate) struct PurgedVolume {
     pub volume_id: VolumeId,
     #[n(2)]
     pub server_ids: Vec<tervol_protocol::ServerId>,
+    #[n(3)]
+    pub has_snapshots: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

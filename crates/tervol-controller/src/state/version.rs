@@ -29,6 +29,9 @@ impl Transaction<'_> {
     pub(super) fn finalize_upgrade(&mut self, version: ClusterVersion) -> Option<()> {
         let previous_version = Some(self.state.cluster_version).filter(|previous| *previous < version)?;
         self.state.cluster_version = version;
+        if previous_version < ClusterVersion::CORRECTED_TRANSITIONS && self.state.has_corrected_transitions() {
+            self.remove_revoked_readers();
+        }
         self.state.cluster_id?;
         let detail = format!("cluster_version={version} previous_version={previous_version}");
         self.log_event(EventKind::UpgradeFinalized, None, None, detail);

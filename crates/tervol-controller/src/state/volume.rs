@@ -135,11 +135,18 @@ impl Transaction<'_> {
 
     /// Makes the servers delete the volume's replicas. The revision must already exceed that of its config.
     pub(super) fn unpublish_volume(&mut self, volume_id: VolumeId) -> Option<()> {
-        let VolumeRecord { config, registry, .. } = self.remove_volume(volume_id)?;
-        if self.state.has_corrected_transitions() && !registry.snapshots.is_empty() {
+        let record = self.remove_volume(volume_id)?;
+        let has_had_client = record.has_had_snapshot() || record.find_past_holders().is_none_or(|ids| !ids.is_empty());
+        let (config, has_snapshots) = (record.config, !record.registry.snapshots.is_empty());
+        if self.state.has_corrected_transitions() && has_had_client {
             let server_ids = config.iter_locations().map(|location| location.server_id).collect();
             let purged_volumes = &mut self.state.retention.purged_volumes;
-            purged_volumes.push_front(PurgedVolume { name: config.name.get_base_name().into(), volume_id, server_ids });
+            purged_volumes.push_front(PurgedVolume {
+                name: config.name.get_base_name().into(),
+                volume_id,
+                server_ids,
+                has_snapshots,
+            });
             purged_volumes.truncate(DELETED_CREATION_CAPACITY);
         }
         let origin = config.origin;
@@ -174,11 +181,6 @@ impl ClusterState {
     /// Newest first.
     pub(crate) fn iter_purged_volumes(&self) -> impl Iterator<Item = &PurgedVolume> {
         self.retention.purged_volumes.iter()
-    }
-
-    /// Returns the names of the last deleted volumes, whether or not those are purged.
-    pub(crate) fn list_deleted_names(&self) -> BTreeSet<&str> {
-        self.retention.deleted_creations.iter().map(|(name, _)| name.as_str()).collect()
     }
 
     pub(crate) fn is_creation_deleted(&self, name: &str, token: u64) -> bool {

@@ -170,10 +170,13 @@ fn keep_attachment_that_commits_before_unforced_removal() {
 
 #[test]
 fn await_servers_of_volume_that_an_earlier_leader_has_purged() {
-    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(5);
+    let (mut fixture, [_, backup, last_backup]) = Fixture::with_volume(5);
+    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
     let config = fixture.get_config();
-    // Both still permit the attachment.
-    [primary, backup].into_iter().for_each(|server_id| fixture.get_server(server_id).is_running = false);
+    // The other two replicas still permit the attachment. The servers without a replica do not matter.
+    for (server_id, server) in &mut fixture.servers {
+        server.is_running = *server_id == last_backup;
+    }
     fixture.commit(Command::RemoveGrant { gateway_id: config.attachment.unwrap().gateway_id, pattern: "*".into() });
     fixture.commit(Command::DeleteVolume { volume_id: config.volume_id, with_snapshots: false });
     fixture.commit(Command::AddGrant { gateway_id: GatewayId(1), gateway: "gateway-1".into(), pattern: "*".into() });
@@ -187,4 +190,19 @@ fn await_servers_of_volume_that_an_earlier_leader_has_purged() {
     assert!(has_unenforced_access(&mut fixture));
     fixture.get_server(backup).is_running = true;
     assert!(!has_unenforced_access(&mut fixture));
+}
+
+#[test]
+fn remove_revoked_reader_at_finalization() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    let volume_id = fixture.get_config().volume_id;
+    for gateway in ["h1", "h2"] {
+        let gateway_id = GatewayId::from_name(gateway);
+        fixture.commit(Command::AddGrant { gateway_id, gateway: gateway.into(), pattern: "db".into() });
+        fixture.commit(Command::AddReader { volume_id, gateway_id });
+    }
+    fixture.commit(Command::RevokeGateway { gateway: "h2".into(), min_serial: 1 });
+    assert_eq!(fixture.get_config().readers.len(), 2);
+    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
+    assert_eq!(fixture.get_config().readers, [GatewayId::from_name("h1")]);
 }

@@ -73,7 +73,9 @@ impl DeletedVolume {
         let record = state.find_volume(name).filter(|record| volume_id.is_none_or(|id| id == record.config.volume_id));
         // No volume has the ID 0, which stands for the last deleted one of this name.
         let is_requested = |id: VolumeId| volume_id.is_none_or(|requested| requested == id || requested.0 == 0);
-        let purged = state.iter_purged_volumes().find(|purged| purged.name == name && is_requested(purged.volume_id));
+        let purged = state
+            .iter_purged_volumes()
+            .find(|purged| purged.has_snapshots && purged.name == name && is_requested(purged.volume_id));
         let find_retained_record = || {
             let records = state.iter_retained_items(0).map(|item| item.record);
             records
