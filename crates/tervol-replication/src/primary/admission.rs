@@ -37,6 +37,7 @@ impl Primary {
 
     /// Sequences the writes that fit. Returns what the next one waits for.
     pub(super) fn admit_writes(&mut self, local: &mut LocalState, context: &mut Context) -> Option<Throttle> {
+        self.frontend.fence_ended_attachment(local, context);
         self.frontend.writes.resolve_edge_blocks(local, context);
         let retention_bytes = self.get_retention_bytes(context.server);
         let window_bytes = self.get_window_bytes(context.server, retention_bytes);

@@ -2,8 +2,9 @@
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    AttachmentGeneration, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody, Lsn, MAX_RANGE_BYTES,
-    MAX_STREAM_REQUESTS, MAX_TRANSFER_BYTES, Operation, OperationError, Position, RecordBody, StreamId,
+    Attachment, AttachmentGeneration, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody, Lsn,
+    MAX_RANGE_BYTES, MAX_STREAM_REQUESTS, MAX_TRANSFER_BYTES, Operation, OperationError, Position, RecordBody,
+    StreamId,
 };
 
 use super::reads::ReadQueue;
@@ -147,7 +148,21 @@ impl Frontend {
     /// Gives no further LSN to a request of a generation below `generation`.
     pub fn fence_gateways(&mut self, local: &mut LocalState, context: &mut Context, generation: AttachmentGeneration) {
         self.raise_generation(local, context, generation);
-        if let Some(stream) = self.stream.take_if(|stream| stream.id.generation < generation) {
+        self.fence_stream_if(context, |stream| stream.id.generation < generation);
+    }
+
+    /// Gives no further LSN to a request of an attachment that the config has ended.
+    pub fn fence_ended_attachment(&mut self, local: &LocalState, context: &mut Context) {
+        if self.writes.has_unsequenced_changes() && !mutation::is_enabled(Mutation::SkipAttachmentFencing) {
+            self.fence_stream_if(context, |stream| {
+                let attachment = Attachment { gateway_id: stream.gateway.gateway_id, generation: stream.id.generation };
+                !local.config.has_attachment(attachment)
+            });
+        }
+    }
+
+    fn fence_stream_if(&mut self, context: &mut Context, is_fenced: impl FnOnce(&mut Stream) -> bool) {
+        if let Some(stream) = self.stream.take_if(is_fenced) {
             stream.send(context, GuestReplyBody::Fenced);
             self.reads.clear();
             self.writes.clear();

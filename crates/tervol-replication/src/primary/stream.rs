@@ -48,7 +48,7 @@ pub(super) struct Stream {
     pub reply_count: u64,
     /// Every reply carries it.
     pub saved_lsn: Lsn,
-    gateway: GatewayShard,
+    pub gateway: GatewayShard,
     volume_id: VolumeId,
     /// The kind and the arrival time of each unanswered read and write, by request sequence.
     arrival_times: FxHashMap<u64, (LatencyKind, Timestamp)>,

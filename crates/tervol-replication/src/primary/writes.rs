@@ -96,6 +96,10 @@ impl WriteQueue {
         *self = Self { read_count: self.read_count, ..Self::default() };
     }
 
+    pub fn has_unsequenced_changes(&self) -> bool {
+        !self.ready.is_empty() || !self.waiting.is_empty()
+    }
+
     pub fn get_queued_bytes(&self) -> u64 {
         self.queued_bytes
     }

@@ -13,6 +13,7 @@ define_tests!(
     refuse_append_after_seal,
     withhold_read_of_deposed_primary,
     refuse_write_of_replaced_gateway,
+    drop_queued_writes_of_ended_attachment,
 );
 
 /// Leaves A connected only to gateway 0, and returns the next primary.
@@ -98,6 +99,26 @@ pub fn refuse_write_of_replaced_gateway(seed: u64) -> Outcome {
     assert_eq!(simulation.get_result(write), Some(Err(IoError::Fenced)));
     assert!(simulation.get_server_counters(a).fenced_guest_requests > 0);
     assert_eq!(simulation.read_block(new_client, 0)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+/// The primary's window holds one write, and no backup receives that until the attachment has ended.
+fn drop_queued_writes_of_ended_attachment(seed: u64) -> Outcome {
+    let mut config = SimulationConfig::new(seed);
+    config.replication_limits.window_bytes = tervol_protocol::BLOCK_BYTES;
+    let (mut simulation, old_client, [a, b, c]) = start_cluster(config)?;
+    let expected = simulation.write_block(old_client, 3)?;
+    let rules = [b, c].map(|backup| simulation.drop_appends_to(backup));
+    let writes = [0, 1, 2, 3].map(|block| simulation.submit_write(old_client, get_block_bytes(block)));
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.cut_link(Controller, Gateway(0), LinkFault::Drop);
+    assert!(simulation.request_forced_detach(0));
+    simulation.wait_until(TIMEOUT, "A fences the write", |simulation| simulation.get_result(writes[3]).is_some())?;
+    assert_eq!(simulation.find_primary(0), Some(a));
+    rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
+    simulation.run_for(simulation.get_config().failure_timeout)?;
+    let new_client = simulation.attach_volume(1, 0, true)?;
+    assert_eq!(simulation.read_block(new_client, 3)?, [expected]);
     simulation.finish().map(drop)
 }
 
