@@ -222,6 +222,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A fenced destination hung while it could not reach the controllers](bugs/fenced-destination-hung.md)
 - [The destination of a failed migration overwrote the guest at the next handoff](bugs/fenced-destination-wrote-in-next-handoff.md)
 - [A fenced pod and a reused device number](bugs/fenced-pod-and-reused-device-number.md)
+- [A primary executed a fenced gateway's queued writes](bugs/fenced-writes-stayed-queued.md)
 - [Old servers wrote into a new cluster's files](bugs/files-opened-by-path.md)
 - [With `force_attach`, `nbdinfo` ended another gateway's token](bugs/forced-connection-ended-token.md)
 - [Before the finalization, a forced recovery changed a snapshot under its `content_id`](bugs/forced-recovery-before-finalization-changed-snapshot.md)
@@ -374,6 +375,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A reload took a closed reader for a lost one](bugs/reload-marked-closed-reader-as-lost.md)
 - [A reload ran the old target of a symbolic link](bugs/reload-ran-old-link-target.md)
 - [A reload that removed the TLS listener closed its connections](bugs/reload-without-listener-closed-tls.md)
+- [A guest that ran through the upgrade from 0.3.0 escaped the check for superseded writers](bugs/reloaded-writer-had-no-record.md)
 - [A command that removes access succeeded while a former holder could still write](bugs/removal-of-access-skipped-former-holder.md)
 - [A removal of access did not wait for a purged volume](bugs/removal-of-access-skipped-purged-volume.md)
 - [`server remove` waited forever for a deleted volume](bugs/removal-waits-for-deleted-volume.md)
@@ -434,6 +436,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A revoked TLS client's writes took effect after the revocation had succeeded](bugs/revoked-client-wrote-after-revocation.md)
 - [Controllers accepted revoked credentials](bugs/revoked-credentials-accepted.md)
 - [A revocation succeeded while the gateway still read snapshots](bugs/revoked-gateway-reads-snapshots.md)
+- [A gateway that was revoked under 0.3.0 failed every revocation of an NBD client](bugs/revoked-reader-outlasted-finalization.md)
 - [A rollback ran while the client of a handoff's token was reconnecting](bugs/rollback-under-token-of-handoff.md)
 - [A restarted gateway gave away the volume of a running writer](bugs/running-writer-released.md)
 - [The scrub started at a random position after each restart](bugs/scrub-position-was-random.md)

@@ -11,3 +11,6 @@ could sign a serial that no revocation covers, so a connection is still closed i
 **Cost.** After a leak of the authority, the operator must also revoke the NBD clients' names to close their connections.
 
 **Tests.** `keep_nbd_connection_over_tls_across_rotation_of_authority` and `close_revoked_nbd_connection_of_dropped_authority`.
+
+**Second fix.** Another model tester lost a connection whose name had once been revoked. The check compared whole serials, whose high bits are the generation, so generation 1 always followed the gateway's generation 0.
+It now compares the dates, and separately requires a generation that a revocation has begun, because the next revocation would miss a later one. `keep_peer_of_dropped_authority_only_in_generation_that_has_begun` shows both.

@@ -199,6 +199,21 @@ async fn refuse_wrong_name_authority_and_message_kind() {
 }
 
 #[tokio::test]
+async fn keep_peer_of_dropped_authority_only_in_generation_that_has_begun() {
+    let [mut old_authority, new_authority] = [(); 2].map(|()| CertificateAuthority::generate().unwrap());
+    let identity = Identity::new("guest", Role::NbdClient);
+    let [current, future] = [1, 2].map(|generation| {
+        old_authority.set_min_generation(generation);
+        old_authority.issue_credentials(&identity, &[]).unwrap().get_certificate()
+    });
+    let gateway = new_authority.issue_credentials(&Identity::new("h1", Role::Gateway), &[]).unwrap();
+    let min_serial = tervol_transport::compute_generation_end(0);
+    gateway.merge_revocations([Revocation { holder: identity.get_holder(), min_serial, version: 1 }], 1);
+    let is_closed = |peer| futures::FutureExt::now_or_never(gateway.wait_for_revocation(peer)).is_some();
+    assert_eq!([&current, &future].map(is_closed), [false, true]);
+}
+
+#[tokio::test]
 async fn issue_valid_credentials_from_reloaded_authority() {
     let (authority, mut first, _) = start_servers().await;
     let directory = tempfile::tempdir().unwrap();

@@ -1,11 +1,11 @@
 //! Opens and ends the clients of volumes.
 
-use tervol_protocol::{ExportIds, ProcessId, Timestamp};
+use tervol_protocol::{ExportIds, ExportMode, ExportName, ProcessId, Timestamp};
 
 use super::GatewayCore;
-use crate::attachment::AttachedVolume;
+use crate::attachment::{AttachedVolume, WriteClaim};
 use crate::control_requests::WaitingClient;
-use crate::{ClientHistory, ClientId, ControlError, ExportRequest, GuestEvent, IoError, WriterStamp};
+use crate::{ClientHistory, ClientId, ClientProcess, ControlError, ExportRequest, GuestEvent, IoError, WriterStamp};
 
 impl GatewayCore {
     /// Joins this gateway's attachment of the volume, or requests one. A snapshot needs none. Answered by
@@ -116,6 +116,13 @@ impl GatewayCore {
         let volume = &self.volumes[self.clients.get(&client_id)?.as_ref().ok()?];
         volume.write_access.find_claim(client_id)?;
         Some(WriterStamp(volume.config.get_writer_record(!volume.is_holder()).first_revision))
+    }
+
+    /// Returns the volume's plain name and the client's process, if that writes without a token or a lock.
+    pub(crate) fn find_plain_writer(&self, client_id: ClientId) -> Option<(ExportName, ClientProcess)> {
+        let volume = &self.volumes[self.clients.get(&client_id)?.as_ref().ok()?];
+        let WriteClaim::Process(process) = volume.write_access.find_claim(client_id)? else { return None };
+        volume.lock_token.is_none().then(|| (ExportName::new(&volume.config.name, ExportMode::Plain), process))
     }
 
     pub(crate) fn is_client_fenced(&self, client_id: ClientId) -> bool {

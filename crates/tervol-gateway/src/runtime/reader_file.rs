@@ -108,6 +108,15 @@ impl ReaderEntry {
         })
     }
 
+    /// Returns the entry of a connection that a reload has kept open. Release 0.3.0 passes on none for a writer, or drops its stamp.
+    pub fn restore_client(core: &GatewayCore, client_id: ClientId, saved_entry: Option<Self>) -> Option<Self> {
+        let has_stamp = saved_entry.as_ref().is_some_and(|entry| entry.writer_stamp.is_some());
+        match core.find_plain_writer(client_id).filter(|_| !has_stamp) {
+            Some((name, process)) => Self::describe_client(core, client_id, &name, ClientPeer::Process(process)),
+            None => saved_entry,
+        }
+    }
+
     /// Returns false only if the connecting client `reader_id` is not that of this entry. A process writes only under its own ID.
     fn may_have_client(&self, reader_id: ReaderId) -> bool {
         match (reader_id, self.reader_id) {

@@ -109,7 +109,8 @@ impl Servers {
             let SavedConnection { socket, size_bytes, state, reader_entry } = saved;
             let export =
                 VolumeExport::restore(backend, &shards[shard_index], client_id, size_bytes, state.is_read_only());
-            if let Some(entry) = reader_entry {
+            let entry = ReaderEntry::restore_client(&shards[shard_index].lock_state().core, client_id, reader_entry);
+            if let Some(entry) = entry {
                 backend.reader_file.insert_client(client_id, entry);
             }
             nbd_connections.push(IdleConnection::restore(adopt_descriptor(socket)?, export, state)?);

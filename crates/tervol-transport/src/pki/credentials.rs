@@ -16,7 +16,7 @@ use tervol_protocol::{NodeId, Revocation};
 use super::material::TlsMaterial;
 use super::trust::Trust;
 use super::verifier;
-use super::{CertificateInfo, CredentialsError, Identity, Role, TrustError};
+use super::{CertificateInfo, CredentialsError, Identity, Role, SerialFields, TrustError};
 
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the effect of a clock change on the end of a connection.
@@ -182,15 +182,22 @@ impl Credentials {
     }
 
     /// Like [`Self::wait_for_refusal`], but the connection outlasts a rotation of the authority. That excludes a `peer`
-    /// that is dated after this process's new certificate: a leaked authority can sign a serial that no revocation covers.
+    /// that is dated after this process's new certificate, or whose generation has not begun: a leaked authority can sign a serial that no revocation covers.
     pub async fn wait_for_revocation(&self, peer: &CertificateInfo) -> TrustError {
         let check_peer = || match self.check_certificate(peer) {
-            Err(TrustError::UnknownAuthority { .. }) if peer.serial < self.get_certificate().serial => {
+            Err(TrustError::UnknownAuthority { .. }) if self.is_serial_plausible(peer) => {
                 self.trust.check_revocation(peer)
             }
             result => result,
         };
         self.wait_for_error(peer, check_peer).await
+    }
+
+    fn is_serial_plausible(&self, peer: &CertificateInfo) -> bool {
+        let min_serial = self.trust.get_enforced_min_serial(&peer.identity.get_holder());
+        let [peer, own, revocation] =
+            [peer.serial, self.get_certificate().serial, min_serial].map(SerialFields::decode_serial);
+        peer.generation <= revocation.generation && peer.issued_at_microseconds < own.issued_at_microseconds
     }
 
     /// Until the result is dropped, this process acknowledges no revocation of `peer`, because its requests may still take effect.

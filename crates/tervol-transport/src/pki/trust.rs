@@ -86,13 +86,17 @@ impl Trust {
         self.changes.send_replace(());
     }
 
+    /// Returns the lowest serial of `holder` that neither a received nor a restored revocation covers.
+    pub fn get_enforced_min_serial(&self, holder: &str) -> u64 {
+        let state = self.read_state();
+        state.get_min_serial(holder).max(state.restored_min_serials.get(holder).copied().unwrap_or(0))
+    }
+
     pub fn check_revocation(
         &self,
         CertificateInfo { identity, serial, .. }: &CertificateInfo,
     ) -> Result<(), TrustError> {
-        let state = self.read_state();
-        let holder = identity.get_holder();
-        if *serial < state.get_min_serial(&holder) || Some(serial) < state.restored_min_serials.get(&holder) {
+        if *serial < self.get_enforced_min_serial(&identity.get_holder()) {
             return Err(TrustError::Revoked { identity: identity.clone(), serial: *serial });
         }
         Ok(())

@@ -63,6 +63,27 @@ fn discard_saved_writer_after_forced_detach() -> Result<()> {
     Ok(())
 }
 
+/// A reload passes on no record of a connection with `+force`, as release 0.3.0 does for every writer.
+#[test]
+fn restrict_superseded_writer_that_a_reload_has_inherited_without_record() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let _lost_writer = cluster.connect_export("db+force")?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    // Its handshake follows a save of all records.
+    drop(connect_reader(&uri)?);
+    cluster.kill_node("gateway-1")?;
+    run_line(&cluster, "volume detach db --force")?;
+    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    cluster.start_node("gateway-1")?;
+    wait_until(TIMEOUT, || write_from_other_process(&uri))?;
+    wait_until_detached(&cluster, "db")?;
+    assert!(NbdClient::connect(&uri)?.write_at(0, &[3; 4096]).is_err(), "the superseded process has written");
+    cluster.close();
+    Ok(())
+}
+
 pub(super) fn replace_snapshot(cluster: &LocalCluster) -> Result<()> {
     run_line(cluster, "snapshot delete db nightly")?;
     run_line(cluster, "snapshot create db nightly").map(drop)
