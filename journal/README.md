@@ -173,6 +173,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A new copy of a dispute's minority served the wrong block](bugs/copy-of-minority-was-served.md)
 - [A wrong primary and its copy overwrote the only intact replica](bugs/copy-outvoted-intact-replica.md)
 - [Retained clones got a new clone refused](bugs/creation-refused-during-purge.md)
+- [The CSI driver and `volume map` ended an operator's access](bugs/csi-ended-access-of-operator.md)
 - [Each damaged block ended a rebuild session](bugs/damage-ended-rebuild-sessions.md)
 - [A damaged block hid a divergent one](bugs/damage-hid-divergence.md)
 - [Other damage in a disputed region kept it undecided](bugs/damage-kept-dispute-undecided.md)
@@ -206,6 +207,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The status did not say how to end an election's wait](bugs/election-wait-not-explained.md)
 - [An emptied founder started a second cluster](bugs/emptied-founder-started-second-cluster.md)
 - [A volume stayed attached after a controller recovery](bugs/empty-controllers-answered-a-detach.md)
+- [Kubernetes never published a volume again after its token had ended](bugs/ended-token-was-never-published-again.md)
 - [Writes failed with ENOSPC although retained items could be purged](bugs/enospc-before-purge.md)
 - [A gap in the history hid a former member's saved write](bugs/eviction-in-history-gap.md)
 - [An eviction that was sent to paused controllers blocked I/O later](bugs/eviction-with-paused-controllers-blocked-writes.md)
@@ -272,6 +274,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A killed client over TLS holds its volume](bugs/killed-tls-client-holds-volume.md)
 - [A controller recovery listed the last copy of acknowledged data as `obsolete`](bugs/last-copy-listed-as-obsolete.md)
 - [A late conditional detach fenced a later guest with a plain name](bugs/late-detach-fenced-plain-guest.md)
+- [A late publish or `volume map` took a volume](bugs/late-publish-reserved-volume.md)
 - [A late retry repeated a rollback](bugs/late-retry-repeated-a-rollback.md)
 - [A leader's crash lost a rotation](bugs/leader-crash-lost-rotation.md)
 - [A leader that servers or a gateway could not reach kept leading](bugs/leader-that-nodes-cannot-reach.md)
@@ -315,6 +318,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Trims of 512 bytes used up the reserve of a full disk](bugs/partial-trims-fill-reserve.md)
 - [The partial trims of many volumes could use up the reserve of a full disk](bugs/partial-trims-of-many-volumes.md)
 - [A gateway and a replica in one partition read a deleted snapshot](bugs/partitioned-gateway-reads-deleted-snapshot.md)
+- [A pod on a returning node hung on a deleted volume](bugs/pod-hung-on-deleted-volume.md)
 - [A pod got a volume that an operator had mapped on its node](bugs/pod-shared-token-of-operator.md)
 - [An unrelated pod kept a volume on its node](bugs/private-mount-blocked-unstage.md)
 - [A short connection released the volume of a guest that had yet to reconnect](bugs/probe-releases-absent-writer.md)
@@ -384,6 +388,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A repair turned transient read errors into permanent damage](bugs/repair-discarded-unreadable-index-frame.md)
 - [A repair discarded unreadable metadata that it did not replace](bugs/repair-discarded-unreadable-metadata.md)
 - [A retried forced detach fenced the next guest, and a retried cancellation reported a takeover](bugs/repeated-attachment-commands.md)
+- [A CSI clone grew when it was requested again with a greater size](bugs/repeated-csi-clone-grew.md)
 - [No command confirmed a grant removal that had timed out](bugs/repeated-grant-removal-does-not-wait.md)
 - [A repeated removal of several grants waited only for the first](bugs/repeated-grant-removal-skips-patterns.md)
 - [After a controller recovery, a returning disk made its server refuse the controllers](bugs/repeated-inventory-sealed-later-volumes.md)

@@ -1,9 +1,20 @@
 # A pod got a volume that an operator had mapped on its node
 
-A model tester scheduled a pod beside an open `volume map` device. Both wrote.
+A model tester scheduled a pod beside an open `volume map` device. Both wrote. Conversely, `volume map` printed a pod's device.
 
 **Cause.** `keeps_token` returns any required token of the gateway, and nothing recorded who had asked for it.
 
-**Fix.** From cluster version 7, the controllers record which tokens were issued without `keeps_token`. The driver refuses to publish with such a token, and its unpublish leaves it. Marking the driver's own tokens instead was rejected: an upgrade or a controller recovery would then make the token of a running pod foreign. So a token from before either event is still shared.
+**First fix.** From cluster version 7, the controllers record which tokens were issued without `keeps_token`. The driver's unpublish leaves such a token. Marking only the driver's own tokens was rejected: an upgrade would then make
+the token of a running pod foreign. A token from before the finalization or a controller recovery was still shared.
 
-**Test.** `neither_share_nor_end_token_of_operator`.
+**Second fix.** The two calls need opposite defaults. A publish must refuse a token of unknown origin, and an unpublish must end it. So the driver's own tokens are marked too, by 24 bits of the update token that the leader chooses for `keeps_token`.
+That field is part of the config at cluster version 6, and outlasts a recovery. A publish returns only a marked token, and `volume map` returns no device that has one. The token that a recovery substitutes for a lost one has its own mark, and a publish replaces it.
+
+Refusing an unknown token only while it has a connection was rejected, because it misses an idle guest. Marking an operator's tokens in the same way was rejected, because a retry across leaders of both releases would attach twice.
+
+**Cost.** A repeated publish is refused for a token of 0.3.0. The attacher repeats one only if it has not recorded the result, so no pod has that token, and deleting the waiting pod ends it.
+
+**Still open.** An unpublish ends an operator's token from before the finalization or a recovery, because it may be that of a pod of 0.3.0.
+
+**Tests.** `neither_share_nor_end_token_of_operator`, `publish_no_token_of_operator_from_before_finalization_or_recovery`, `keep_origin_of_restored_token_and_replace_only_a_substitute`, `skip_device_of_fenced_pod_in_volume_map`.
+`end_no_token_of_operator_from_before_finalization_or_recovery` is an expected failure.

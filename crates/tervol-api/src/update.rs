@@ -34,6 +34,9 @@ pub struct AttachRequest {
     /// Whether to return a required token that `gateway` already has, instead of ending it. It needs `is_token_only`, without force.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_token: bool,
+    /// The volume's `update_id`. If that has changed, the request neither ends nor issues a token.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub update_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -66,6 +66,9 @@ pub struct VolumeStatus {
     pub needs_recovery: bool,
     pub rebuilds: Vec<RebuildStatus>,
     pub attachment: Option<AttachmentStatus>,
+    /// Identifies the last request that changed the volume's size, settings or attachment, or that was conditional. It is 0 before the first.
+    #[serde(default)]
+    pub update_id: Option<u64>,
     /// The only gateway that may attach the volume without force.
     pub reserved_gateway: Option<String>,
     /// The gateway that may read the volume and take it over.
@@ -157,6 +160,20 @@ pub struct TokenStatus {
     /// Whether a request without `keeps_token` has issued it. False for a token from before cluster version 7.
     #[serde(default)]
     pub is_exclusive: bool,
+    /// `None` if the leader has release 0.3.0.
+    #[serde(default)]
+    pub origin: Option<TokenOrigin>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenOrigin {
+    /// A request with `keeps_token` has issued it.
+    Kept,
+    /// A controller recovery has substituted it for a lost token. No client has it.
+    Recovery,
+    /// Another request or release 0.3.0 has issued it.
+    Other,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

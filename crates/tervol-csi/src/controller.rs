@@ -84,6 +84,8 @@ impl Controller for ControllerService {
         let capabilities = [
             CreateDeleteVolume,
             PublishUnpublishVolume,
+            ListVolumes,
+            ListVolumesPublishedNodes,
             CreateDeleteSnapshot,
             ListSnapshots,
             CloneVolume,
@@ -121,9 +123,11 @@ impl Controller for ControllerService {
     ) -> Result<Response<ControllerPublishVolumeResponse>> {
         let request = request.into_inner();
         let name = request.volume_id.clone();
-        self.locks
-            .run_operation("ControllerPublishVolume", name, publication::publish_volume(self.clone(), request))
-            .await
+        let capability = publication::validate_publication(&request)?;
+        // This read ends with the call. In an abandoned operation, it could follow the unpublish that must invalidate it.
+        let volume = self.get_volume(&name).await?;
+        let operation = publication::publish_volume(self.clone(), volume, capability, request);
+        self.locks.run_operation("ControllerPublishVolume", name, operation).await
     }
 
     async fn controller_unpublish_volume(
@@ -167,8 +171,8 @@ impl Controller for ControllerService {
         snapshots::list_snapshots(self, request.into_inner()).await.map(Response::new)
     }
 
-    async fn list_volumes(&self, _: Request<ListVolumesRequest>) -> Result<Response<ListVolumesResponse>> {
-        report_unimplemented("ListVolumes")
+    async fn list_volumes(&self, request: Request<ListVolumesRequest>) -> Result<Response<ListVolumesResponse>> {
+        volumes::list_volumes(self, request.into_inner()).await.map(Response::new)
     }
 
     async fn controller_modify_volume(

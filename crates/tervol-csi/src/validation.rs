@@ -93,6 +93,12 @@ pub fn parse_capacity_range(range: Option<&CapacityRange>) -> Result<RangeInclus
     Ok(sizes)
 }
 
+/// 0 means no limit.
+pub fn parse_max_entries(max_entries: i32) -> Result<usize> {
+    let result = usize::try_from(max_entries).map(|count| if count == 0 { usize::MAX } else { count });
+    result.map_err(|_| Status::invalid_argument(format!("max_entries={max_entries} is negative")))
+}
+
 /// A misspelled parameter must not yield an unencrypted volume. Kubernetes adds parameters with a prefix of its own.
 pub fn check_parameter_names(parameters: &HashMap<String, String>, expected: &[&str]) -> Result<()> {
     match parameters.keys().find(|name| !name.starts_with("csi.storage.k8s.io/") && !expected.contains(&name.as_str()))

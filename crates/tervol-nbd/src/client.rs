@@ -150,6 +150,11 @@ impl NbdClient {
         Self::connect_with_options(uri, |_| Vec::new())
     }
 
+    /// Sends NBD_OPT_INFO first, whose refusal can be more specific.
+    pub fn connect_after_info(uri: &str) -> Result<Self, ClientError> {
+        Self::connect_with_options(uri, |export| vec![(OPT_INFO, handshake::encode_export_request(export))])
+    }
+
     /// `build_options` returns, for the export's name, the options to send before NBD_OPT_GO.
     fn connect_with_options(uri: &str, build_options: impl FnOnce(&str) -> OptionList) -> Result<Self, ClientError> {
         let (endpoint, export) = parse_uri(uri).ok_or_else(|| ClientError::InvalidUri { uri: uri.to_owned() })?;

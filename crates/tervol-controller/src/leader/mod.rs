@@ -220,11 +220,13 @@ impl Leader {
         {
             self.servers.confirm_member(member.location.server_id, proposal.volume_id);
         }
-        if let (Command::Attach(crate::state::AttachCommand { gateway_id, boot_id, request_id, .. }), Some(result)) =
-            (command, applied.attach_result)
-        {
-            let reply = ControlCommand::AttachResult { boot_id: *boot_id, request_id: *request_id, result };
-            self.outbox.send(NodeId::Gateway(*gateway_id), reply);
+        if let (Command::Attach(attach), Some(result)) = (command, applied.attach_result) {
+            // Unlike an unknown name, an ended token is final, so a device can fail its requests.
+            let has_ended = || attach.token.is_some_and(|token| self.gate.is_volume_deleted(state, token));
+            let ended_error = || tervol_protocol::AttachError::TokenEnded { name: attach.name.clone() };
+            let result = result.map_err(|error| if has_ended() { ended_error() } else { error });
+            let reply = ControlCommand::AttachResult { boot_id: attach.boot_id, request_id: attach.request_id, result };
+            self.outbox.send(NodeId::Gateway(attach.gateway_id), reply);
         }
         let Self { timeouts, servers, outbox, .. } = self;
         let context = &mut LeaderContext { now, timeouts, state, servers, outbox };

@@ -98,6 +98,13 @@ impl ServerGate {
         self.validate_state(state).and(self.validate_creation(state)).is_err() || state.count_unresolved_volumes() > 0
     }
 
+    /// Whether the volume of `token` has been deleted. While a recovery is open, a late server may still report it.
+    pub(super) fn is_volume_deleted(&self, state: &ClusterState, token: tervol_protocol::AttachmentToken) -> bool {
+        let is_state_complete = || !state.is_recovery_open() && !self.are_volumes_missing(state);
+        token.cluster_id == state.get_cluster_id()
+            && state.get_volumes().get(&token.volume_id).map_or_else(is_state_complete, crate::VolumeRecord::is_deleted)
+    }
+
     /// Returns why servers or volumes are missing from the state, if any are.
     pub(super) fn describe_problem(&self, state: &ClusterState) -> Option<String> {
         if let Some(lock) = &self.lock {

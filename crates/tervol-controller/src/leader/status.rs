@@ -263,6 +263,7 @@ impl<'a> StatusReader<'a> {
             gateway: self.state.find_gateway_name(issued.gateway_id).map(str::to_owned),
             is_required: issued.is_required,
             is_exclusive: record.is_token_exclusive(issued.token),
+            origin: Some(crate::state::get_token_origin(issued)),
         })
     }
 
@@ -334,6 +335,7 @@ impl<'a> StatusReader<'a> {
                 .collect(),
             is_out_of_space: view.is_out_of_space(),
             limits: config.limits,
+            update_id: Some(record.update_token),
             reserved_gateway: record.reserved_gateway.clone(),
             handoff_gateway: record.handoff_gateway.clone(),
             token: self.describe_token(record, false),

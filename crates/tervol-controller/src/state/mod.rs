@@ -77,6 +77,7 @@ pub use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::{compute_read_quorum, compute_write_quorum};
 use tervol_api::{Event, EventKind, RebuildLimits, SpaceLimits};
 pub(crate) use tervol_api::{validate_grant, validate_name, validate_snapshot_name};
+pub(crate) use token::{get_token_origin, tag_update_token};
 
 /// A new field takes a tag above all others, because `skip_if` omits only trailing fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

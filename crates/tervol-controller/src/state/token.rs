@@ -1,10 +1,37 @@
 //! Issues attachment tokens.
 
+use tervol_api::TokenOrigin;
 use tervol_protocol::{AttachmentToken, GatewayId, IssuedToken, Revision};
 
 use super::{Transaction, VolumeRecord};
 
+/// The high bits of the update token of a `VolumeUpdate::EnsureToken`. `IssuedToken::update_token` is the only field that can
+/// record a token's origin at every cluster version and across a controller recovery.
+const KEPT_TAG: u64 = 0x6b_6570;
+const TAG_SHIFT: u32 = 40;
+/// The update token of a token that a controller recovery has substituted for a lost one.
+pub(super) const RECOVERY_UPDATE_TOKEN: u64 = u64::MAX;
+
+/// Returns the update token with which `VolumeUpdate::EnsureToken` issues a token of `TokenOrigin::Kept`.
+pub(crate) fn tag_update_token(update_token: u64) -> u64 {
+    KEPT_TAG << TAG_SHIFT | update_token >> (u64::BITS - TAG_SHIFT)
+}
+
+pub(crate) fn get_token_origin(issued: IssuedToken) -> TokenOrigin {
+    match issued.update_token {
+        RECOVERY_UPDATE_TOKEN => TokenOrigin::Recovery,
+        update_token if update_token >> TAG_SHIFT == KEPT_TAG => TokenOrigin::Kept,
+        _ => TokenOrigin::Other,
+    }
+}
+
 impl VolumeRecord {
+    /// Whether `VolumeUpdate::EnsureToken` has no effect.
+    pub(crate) fn has_token_to_keep(&self) -> bool {
+        let token = self.config.writer.token;
+        token.is_some_and(|issued| issued.is_required && get_token_origin(issued) != TokenOrigin::Recovery)
+    }
+
     /// Whether a request without `keeps_token` is known to have issued `token`, so that it belongs to one particular client.
     pub(crate) fn is_token_exclusive(&self, token: AttachmentToken) -> bool {
         self.first_exclusive_token.is_some_and(|revision| revision <= token.revision)

@@ -302,7 +302,7 @@ impl Transaction<'_> {
                 return self.publish_with_fences(record);
             }
             VolumeUpdate::EnsureToken { gateway } => {
-                if record.config.writer.is_token_required() {
+                if record.has_token_to_keep() {
                     return self.publish_volume(record);
                 }
                 self.reserve_volume(&mut record, gateway, false, true);

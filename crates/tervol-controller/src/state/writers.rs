@@ -87,7 +87,7 @@ impl ClusterState {
         match update {
             // Cancelling the handoff instead would fence a running guest without force.
             VolumeUpdate::Attach { is_forced: false, .. } => record.refuse_pending_handoff(),
-            VolumeUpdate::EnsureToken { .. } if !config.writer.is_token_required() => record.refuse_pending_handoff(),
+            VolumeUpdate::EnsureToken { .. } if !record.has_token_to_keep() => record.refuse_pending_handoff(),
             // Before cluster version 7, it would also end the destination's token.
             VolumeUpdate::DetachGateway { gateway, token_id, .. }
                 if !self.has_corrected_transitions() && !record.has_other_writer(gateway, *token_id) =>

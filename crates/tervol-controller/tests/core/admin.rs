@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-mod handoffs;
+pub mod handoffs;
 pub mod retries;
 mod writer_model;
 

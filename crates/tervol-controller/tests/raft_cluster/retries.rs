@@ -118,7 +118,13 @@ async fn refuse_retried_update_of_replaced_volume() {
 }
 
 fn build_attach_request(gateway: &str, is_forced: bool) -> tervol_api::AttachRequest {
-    tervol_api::AttachRequest { gateway: gateway.into(), is_forced, is_token_only: false, keeps_token: false }
+    tervol_api::AttachRequest {
+        gateway: gateway.into(),
+        is_forced,
+        is_token_only: false,
+        keeps_token: false,
+        update_id: None,
+    }
 }
 
 #[tokio::test]

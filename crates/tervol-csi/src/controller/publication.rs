@@ -1,15 +1,17 @@
 //! A volume is published to a node while that node's gateway has its token.
 //!
-//! Both requests are conditional in the controllers, so one that arrives late cannot end the token of a running pod.
+//! Both requests are conditional in the controllers, so one that arrives late neither ends the token of a running pod
+//! nor reserves the volume for an earlier node.
 
 use bpfman_csi::v1::*;
-use tervol_api::{AttachRequest, TokenStatus, VolumeStatus, validate_name};
+use tervol_api::client::ClientError;
+use tervol_api::{ApiError, AttachRequest, TokenOrigin, TokenStatus, VolumeStatus, validate_name};
 use tonic::{Result, Status};
 
 use super::volumes::reserve_journal_space;
 use super::{ControllerService, convert_error, ignore_not_found};
 use crate::names::EXPORT_NAME_KEY;
-use crate::validation::{parse_capability, require_field};
+use crate::validation::{Capability, parse_capability, require_field};
 
 fn find_holder(volume: &VolumeStatus) -> Option<&str> {
     (volume.reserved_gateway.as_deref())
@@ -17,48 +19,104 @@ fn find_holder(volume: &VolumeStatus) -> Option<&str> {
         .or_else(|| volume.attachment.as_ref()?.gateway.as_deref())
 }
 
-pub async fn publish_volume(
-    service: ControllerService,
-    request: ControllerPublishVolumeRequest,
-) -> Result<ControllerPublishVolumeResponse> {
-    let ControllerPublishVolumeRequest { volume_id, node_id, volume_capability, readonly, .. } = request;
-    require_field("node_id", &node_id)?;
-    let capability = parse_capability(volume_capability.as_ref())?.map_err(Status::invalid_argument)?;
-    if readonly {
+/// A token without an origin is from a leader of release 0.3.0, which may have issued it for the driver.
+fn may_publish_token(token: &TokenStatus) -> bool {
+    token.is_required && token.origin != Some(TokenOrigin::Other)
+}
+
+/// Whether a pod may have `token`. The origin of one that release 0.3.0 has issued is unknown.
+fn may_be_published(token: &TokenStatus) -> bool {
+    token.is_required && !token.is_exclusive
+}
+
+/// Returns `None` once the token has ended, so that the orchestrator publishes the volume again.
+pub fn find_published_node(volume: &VolumeStatus) -> Option<String> {
+    let token = volume.token.as_ref()?;
+    token.gateway.clone().filter(|_| may_be_published(token) && token.origin != Some(TokenOrigin::Recovery))
+}
+
+pub fn validate_publication(request: &ControllerPublishVolumeRequest) -> Result<Capability> {
+    require_field("node_id", &request.node_id)?;
+    let capability = parse_capability(request.volume_capability.as_ref())?.map_err(Status::invalid_argument)?;
+    if request.readonly {
         return Err(Status::invalid_argument("readonly=true needs the capability PUBLISH_READONLY"));
     }
-    let volume = service.get_volume(&volume_id).await?;
+    Ok(capability)
+}
+
+pub async fn publish_volume(
+    service: ControllerService,
+    volume: VolumeStatus,
+    capability: Capability,
+    request: ControllerPublishVolumeRequest,
+) -> Result<ControllerPublishVolumeResponse> {
+    let ControllerPublishVolumeRequest { volume_id, node_id, volume_capability, .. } = request;
     validate_name(&node_id).map_err(|_| Status::not_found(format!("node_id={node_id:?} is not a gateway's name")))?;
     if let Some(holder) = find_holder(&volume).filter(|holder| *holder != node_id) {
         return Err(Status::failed_precondition(format!("volume_id={volume_id:?} is published to node_id={holder:?}")));
     }
-    if !capability.is_read_only {
-        reserve_journal_space(&service, &volume, volume_capability.as_slice()).await?;
-    }
-    let request = AttachRequest { gateway: node_id.clone(), is_forced: false, is_token_only: true, keeps_token: true };
+    let check_token = |token: &TokenStatus| {
+        let message = format!("another client of node_id={node_id:?} has the token of volume_id={volume_id:?}");
+        if may_publish_token(token) { Ok(()) } else { Err(Status::failed_precondition(message)) }
+    };
+    volume.token.iter().try_for_each(check_token)?;
+    let (gateway, update_id) = (node_id.clone(), volume.update_id);
+    let request = AttachRequest { gateway, is_forced: false, is_token_only: true, keeps_token: true, update_id };
     let token = service.api.attach_volume(&volume_id, &request).await.map_err(convert_error)?.token;
     let token = (token.filter(|token| token.gateway == Some(request.gateway)))
-        .ok_or_else(|| Status::aborted(format!("another request has ended the token of volume_id={volume_id:?}")))?;
-    if token.is_exclusive {
-        let message = format!("another client of node_id={node_id:?} has the token of volume_id={volume_id:?}");
-        return Err(Status::failed_precondition(message));
+        .ok_or_else(|| Status::aborted(format!("another request has changed volume_id={volume_id:?}")))?;
+    check_token(&token)?;
+    // Last, because a resize changes `update_id`.
+    if !capability.is_read_only {
+        reserve_journal_space(&service, &volume, volume_capability.as_slice()).await?;
     }
     Ok(ControllerPublishVolumeResponse { publish_context: [(EXPORT_NAME_KEY.into(), token.export_name)].into() })
 }
 
-/// Always forced, because the call does not say whether the node has unstaged the volume or is lost.
+/// Ends a token by force, because the call does not say whether the node has unstaged the volume or is lost. Without a token,
+/// the request only invalidates a late publish and waits for an earlier detach, so it must not fence a client with a plain name.
 pub async fn unpublish_volume(
     service: ControllerService,
     volume: Option<VolumeStatus>,
     node_id: String,
 ) -> Result<ControllerUnpublishVolumeResponse> {
-    // The driver never publishes a volume with an exclusive token.
-    let is_foreign = |token: &TokenStatus| token.is_exclusive && token.is_required;
-    if let Some(volume) = volume.filter(|volume| !volume.token.as_ref().is_some_and(is_foreign)) {
-        let gateway = if node_id.is_empty() { find_holder(&volume) } else { Some(&*node_id) };
-        if let Some(gateway) = gateway.filter(|gateway| validate_name(gateway).is_ok()) {
-            ignore_not_found(service.api.detach_gateway(&volume, gateway, true).await.map_err(convert_error))?;
+    let response = ControllerUnpublishVolumeResponse {};
+    let Some(volume) = volume.filter(|volume| volume.token.as_ref().is_none_or(may_be_published)) else {
+        return Ok(response);
+    };
+    let gateway = if node_id.is_empty() { find_holder(&volume) } else { Some(&*node_id) };
+    let Some(gateway) = gateway.filter(|gateway| validate_name(gateway).is_ok()) else { return Ok(response) };
+    let detached_volume = match service.api.detach_gateway(&volume, gateway, volume.token.is_some()).await {
+        Err(ClientError::Api(ApiError::VolumeInUse { .. })) => None,
+        result => ignore_not_found(result.map_err(convert_error))?,
+    };
+    // A late publish has committed between the read and the detach.
+    if detached_volume.as_ref().and_then(find_published_node).is_some_and(|node_id| node_id == gateway) {
+        return Err(Status::aborted(format!("another request has published volume_id={:?}", volume.name)));
+    }
+    Ok(response)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn publish_no_token_of_operator_from_before_finalization_or_recovery() {
+        let (export_name, gateway) = (String::new(), None);
+        let token = TokenStatus { export_name, gateway, is_required: true, is_exclusive: false, origin: None };
+        for (origin, expected) in [(Some(TokenOrigin::Other), false), (Some(TokenOrigin::Kept), true), (None, true)] {
+            assert_eq!(may_publish_token(&TokenStatus { origin, ..token.clone() }), expected, "origin={origin:?}");
         }
     }
-    Ok(ControllerUnpublishVolumeResponse {})
+
+    #[test]
+    fn end_no_token_of_operator_from_before_finalization_or_recovery() -> anyhow::Result<()> {
+        let (export_name, origin) = (String::new(), Some(TokenOrigin::Other));
+        let token = TokenStatus { export_name, gateway: None, is_required: true, is_exclusive: false, origin };
+        tervol_harness::known_issue::expect_known_failure("an unpublish ends the token", || {
+            anyhow::ensure!(!may_be_published(&token), "an unpublish ends the token");
+            Ok(())
+        })
+    }
 }

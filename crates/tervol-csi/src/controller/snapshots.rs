@@ -9,7 +9,7 @@ use tonic::{Result, Status};
 
 use super::{ControllerService, convert_error, ignore_not_found};
 use crate::names::{encode_snapshot_name, is_clone_snapshot};
-use crate::validation::{check_parameter_names, require_field};
+use crate::validation::{check_parameter_names, parse_max_entries, require_field};
 
 fn describe_snapshot(volume_id: &str, snapshot: &SnapshotStatus) -> Snapshot {
     Snapshot {
@@ -76,8 +76,7 @@ pub async fn list_snapshots(
     request: ListSnapshotsRequest,
 ) -> Result<ListSnapshotsResponse> {
     let ListSnapshotsRequest { max_entries, starting_token, source_volume_id, snapshot_id, .. } = request;
-    let max_entries = usize::try_from(max_entries)
-        .map_err(|_| Status::invalid_argument(format!("max_entries={max_entries} is negative")))?;
+    let max_entries = parse_max_entries(max_entries)?;
     let start = (service.prefix.split_snapshot_id(&starting_token).or(starting_token.is_empty().then_some(("", ""))))
         .ok_or_else(|| Status::aborted(format!("starting_token={starting_token:?} is invalid")))?;
     let mut volume_ids = if !source_volume_id.is_empty() {
@@ -96,7 +95,7 @@ pub async fn list_snapshots(
         snapshots.sort_by(|left, right| left.name.cmp(&right.name));
         let snapshots = snapshots.iter().map(|snapshot| describe_snapshot(&volume_id, snapshot));
         for snapshot in snapshots.filter(|snapshot| snapshot_id.is_empty() || snapshot.snapshot_id == snapshot_id) {
-            if max_entries > 0 && entries.len() == max_entries {
+            if entries.len() == max_entries {
                 return Ok(ListSnapshotsResponse { entries, next_token: snapshot.snapshot_id });
             }
             entries.push(list_snapshots_response::Entry { snapshot: Some(snapshot) });

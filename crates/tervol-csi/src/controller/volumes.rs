@@ -1,4 +1,4 @@
-//! The creation, expansion and deletion of volumes.
+//! The creation, expansion, listing and deletion of volumes.
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
@@ -7,11 +7,13 @@ use bpfman_csi::v1::*;
 use tervol_api::VolumeStatus;
 use tonic::{Code, Result, Status};
 
+use super::publication::find_published_node;
 use super::snapshots::get_snapshot;
 use super::{ControllerService, convert_error, ignore_not_found};
 use crate::names::{self, format_clone_snapshot_name, is_clone_snapshot};
 use crate::validation::{
-    FileSystem, check_parameter_names, parse_capability, parse_capacity_range, report_missing_field, require_field,
+    FileSystem, check_parameter_names, parse_capability, parse_capacity_range, parse_max_entries, report_missing_field,
+    require_field,
 };
 
 const DEFAULT_SIZE_BYTES: u64 = 1 << 30;
@@ -88,6 +90,15 @@ fn has_source(volume: &VolumeStatus, source: Option<Source>) -> bool {
         && parent.snapshot.as_ref().is_none_or(|name| name == source.snapshot_name.unwrap_or(&clone_snapshot_name))
 }
 
+/// An interrupted call can leave a clone at the size of its source. Every call ends with a resize, which sets `update_id`.
+fn is_unfinished_clone(volume: &VolumeStatus) -> bool {
+    volume.parent.is_some() && volume.update_id.is_none_or(|update_id| update_id == 0)
+}
+
+fn get_target_bytes(volume: &VolumeStatus) -> u64 {
+    volume.pending_size_bytes.unwrap_or(volume.size_bytes)
+}
+
 pub async fn create_volume(service: ControllerService, request: CreateVolumeRequest) -> Result<CreateVolumeResponse> {
     require_field("name", &request.name)?;
     if let Some(reason) = find_unsupported_capability(&request.volume_capabilities)? {
@@ -108,9 +119,9 @@ pub async fn create_volume(service: ControllerService, request: CreateVolumeRequ
     let is_new_volume = existing_volume.is_none();
     let volume = match (existing_volume, source) {
         (Some(volume), _) if !has_source(&volume, source) => return Err(report_conflict("another source")),
-        // An interrupted call can leave a clone at the size of its source.
         (Some(volume), _)
-            if volume.size_bytes > *sizes.end() || source.is_none() && volume.size_bytes < *sizes.start() =>
+            if volume.size_bytes > *sizes.end()
+                || !is_unfinished_clone(&volume) && get_target_bytes(&volume) < *sizes.start() =>
         {
             return Err(report_conflict(&format!("size_bytes={}", volume.size_bytes)));
         }
@@ -191,14 +202,14 @@ fn is_refused<T>(result: &Result<T>) -> bool {
 
 /// Returns the new size.
 async fn grow_volume(service: &ControllerService, volume: &VolumeStatus, sizes: &RangeInclusive<u64>) -> Result<i64> {
-    let size_bytes = volume.pending_size_bytes.unwrap_or(volume.size_bytes).max(*sizes.start());
+    let size_bytes = get_target_bytes(volume).max(*sizes.start());
     if size_bytes > *sizes.end() {
         return Err(Status::out_of_range(format!(
             "size_bytes={size_bytes} cannot shrink to limit_bytes={}",
             sizes.end()
         )));
     }
-    if size_bytes > volume.size_bytes {
+    if size_bytes > volume.size_bytes || is_unfinished_clone(volume) {
         service.api.resize_volume(&volume.name, size_bytes).await.map_err(convert_error)?;
     }
     Ok(size_bytes as i64)
@@ -231,6 +242,27 @@ pub async fn delete_volume(service: ControllerService, request: DeleteVolumeRequ
         service.api.delete_volume(&name, false, false).await.map_err(convert_error)
     };
     ignore_not_found(deletion.await).map(|_| DeleteVolumeResponse {})
+}
+
+/// Sorts by name. A page token is the ID of the page's first volume, which need not exist any more.
+pub async fn list_volumes(service: &ControllerService, request: ListVolumesRequest) -> Result<ListVolumesResponse> {
+    let ListVolumesRequest { max_entries, starting_token } = request;
+    let max_entries = parse_max_entries(max_entries)?;
+    if !starting_token.is_empty() && !service.prefix.contains_volume(&starting_token) {
+        return Err(Status::aborted(format!("starting_token={starting_token:?} is invalid")));
+    }
+    let volumes = service.api.list_volumes().await.map_err(convert_error)?.into_iter();
+    let mut volumes =
+        volumes.filter(|volume| service.prefix.contains_volume(&volume.name) && volume.name >= starting_token);
+    let describe_volume = |volume: VolumeStatus| list_volumes_response::Entry {
+        status: Some(list_volumes_response::VolumeStatus {
+            published_node_ids: Vec::from_iter(find_published_node(&volume)),
+            volume_condition: None,
+        }),
+        volume: Some(Volume { capacity_bytes: volume.size_bytes as i64, volume_id: volume.name, ..Default::default() }),
+    };
+    let entries = volumes.by_ref().take(max_entries).map(describe_volume).collect();
+    Ok(ListVolumesResponse { entries, next_token: volumes.next().map(|volume| volume.name).unwrap_or_default() })
 }
 
 pub async fn validate_capabilities(

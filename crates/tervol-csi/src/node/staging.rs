@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use bpfman_csi::v1::*;
-use tervol_nbd::client::AllocationClient;
+use tervol_nbd::client::{AllocationClient, ClientError, NbdClient};
 use tervol_protocol::{ExportMode, ExportName};
 use tonic::Status;
 
@@ -34,7 +34,10 @@ pub fn stage_volume(service: &NodeService, request: NodeStageVolumeRequest) -> R
 
     // This connection proves that the token is current, and hence that any other has ended.
     let uri = tervol_nbd::format_export_uri(&service.gateway_socket, export_name);
-    let mut allocation_client = AllocationClient::connect(&uri)?;
+    let mut allocation_client = AllocationClient::connect(&uri).map_err(|error| {
+        // The token of a deleted volume has ended too, but the specification requires `NotFound`.
+        NbdClient::connect_after_info(&uri).err().filter(ClientError::is_unknown_export).unwrap_or(error)
+    })?;
     let mut volume = MappedVolume::find_volume(volume_id);
     if let Some(stale_volume) = volume.take_if(|volume| volume.device.get_export_name() != export_name) {
         remove_volume(service, &stale_volume, staging_path)?;

@@ -319,8 +319,107 @@ async fn end_unpublish_whose_caller_has_gone() -> Result<()> {
     request.set_timeout(std::time::Duration::from_millis(200));
     assert_status(fixture.controller.controller_unpublish_volume(request).await, Code::Cancelled, "");
     // An operation that still ran would read a later token, and makes every other call fail with `Aborted`.
-    assert_status(fixture.publish_volume("csi.db", "").await, Code::InvalidArgument, "node_id");
+    assert_status(fixture.expand_volume("csi.db", -1).await, Code::InvalidArgument, "negative");
     controllers.iter().try_for_each(|name| fixture.cluster.resume_node(name))?;
+    fixture.cluster.close()
+}
+
+#[tokio::test]
+async fn reserve_no_volume_in_publish_whose_caller_has_gone() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", MIB, "none", None)).await?;
+    let controllers = fixture.cluster.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| fixture.cluster.pause_node(name))?;
+    let mut request = tonic::Request::new(ControllerPublishVolumeRequest {
+        volume_id: "csi.db".into(),
+        node_id: "gateway-1".into(),
+        volume_capability: Some(build_capability(RAW, Mode::SingleNodeWriter)),
+        ..Default::default()
+    });
+    request.set_timeout(std::time::Duration::from_millis(200));
+    assert_status(fixture.controller.controller_publish_volume(request).await, Code::Cancelled, "");
+    // An operation that still ran would read the volume after its unpublish, and makes every other call fail with `Aborted`.
+    assert_status(fixture.expand_volume("csi.db", -1).await, Code::InvalidArgument, "negative");
+    controllers.iter().try_for_each(|name| fixture.cluster.resume_node(name))?;
+
+    // The request of a publish that has read the volume in time.
+    let api = fixture.cluster.create_api_client()?;
+    let update_id = poll_until(async || Ok(api.get_volume("csi.db").await?)).await?.update_id;
+    let gateway = "gateway-1".into();
+    let request =
+        tervol_api::AttachRequest { gateway, is_forced: false, is_token_only: true, keeps_token: true, update_id };
+    fixture.unpublish_volume("csi.db", "gateway-1").await?;
+    assert_eq!(poll_until(async || Ok(api.attach_volume("csi.db", &request).await?)).await?.token, None);
+    fixture.publish_volume("csi.db", "gateway-2").await?;
+    fixture.cluster.close()
+}
+
+/// Returns the volumes of each page, with their nodes.
+async fn list_publications(fixture: &mut Fixture) -> tonic::Result<Vec<String>> {
+    let (mut request, mut pages) = (ListVolumesRequest { max_entries: 2, ..Default::default() }, Vec::new());
+    loop {
+        let page = call_twice(async || fixture.controller.list_volumes(request.clone()).await).await?;
+        let format_entry = |entry: list_volumes_response::Entry| {
+            format!("{}={}", entry.volume.unwrap().volume_id, entry.status.unwrap().published_node_ids.concat())
+        };
+        pages.push(Vec::from_iter(page.entries.into_iter().map(format_entry)).join(" "));
+        if page.next_token.is_empty() {
+            return Ok(pages);
+        }
+        request.starting_token = page.next_token;
+    }
+}
+
+#[tokio::test]
+async fn list_node_of_volume_only_until_its_token_has_ended() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    for (name, node_id) in [("a", "gateway-1"), ("b", "gateway-2"), ("c", "gateway-1")] {
+        let volume = fixture.create_volume(build_create_request(name, MIB, "none", None)).await?;
+        fixture.publish_volume(&volume.volume_id, node_id).await?;
+    }
+    fixture.cluster.run_tervol(&["volume", "detach", "csi.a", "--force"])?;
+    fixture.cluster.run_tervol(&["volume", "attach", "csi.c", "--gateway", "gateway-1", "--token-only"])?;
+    assert_eq!(list_publications(&mut fixture).await?, ["csi.a= csi.b=gateway-2", "csi.c="]);
+    open_volume(&mut fixture, "csi.a").await?.write_at(0, b"data")?;
+    assert_eq!(list_publications(&mut fixture).await?, ["csi.a=gateway-1 csi.b=gateway-2", "csi.c="]);
+    let request = ListVolumesRequest { starting_token: "invalid".into(), ..Default::default() };
+    assert_status(fixture.controller.list_volumes(request).await, Code::Aborted, "starting_token");
+    fixture.cluster.close()
+}
+
+#[tokio::test]
+async fn refuse_greater_size_only_for_finished_clone() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", MIB, "none", None)).await?;
+    fixture.create_snapshot("csi.db", "first").await?;
+    // As after a call that was interrupted before its resize.
+    fixture.cluster.run_tervol(&["volume", "clone", "csi.db@first", "csi.interrupted"])?;
+    for (name, source_id, size_bytes) in
+        [("restored", "csi.db@first", MIB), ("clone", "csi.db", 2 * MIB), ("interrupted", "csi.db@first", 2 * MIB)]
+    {
+        let build_request = |size_bytes| build_create_request(name, size_bytes, "none", Some(source_id));
+        assert_eq!(fixture.create_volume(build_request(size_bytes)).await?.capacity_bytes, size_bytes);
+        assert_status(fixture.create_volume(build_request(3 * MIB)).await, Code::AlreadyExists, "size_bytes");
+    }
+    fixture.cluster.close()
+}
+
+#[tokio::test]
+async fn end_neither_plain_writer_nor_unused_token_of_operator() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    for name in ["plain", "unused"] {
+        fixture.create_volume(build_create_request(name, MIB, "none", None)).await?;
+    }
+    let plain_uri = fixture.cluster.run_tervol(&["volume", "uri", "csi.plain", "--gateway", "gateway-1"])?;
+    let mut client = NbdClient::connect(plain_uri.trim())?;
+    client.write_at(0, b"first")?;
+    let token_uri = fixture.cluster.run_tervol(&["volume", "attach", "csi.unused", "--gateway", "gateway-1"])?;
+    for volume_id in ["csi.plain", "csi.unused"] {
+        assert_status(fixture.publish_volume(volume_id, "gateway-1").await, Code::FailedPrecondition, volume_id);
+        fixture.unpublish_volume(volume_id, "gateway-1").await?;
+    }
+    client.write_at(0, b"kept")?;
+    NbdClient::connect(token_uri.trim())?.write_at(0, b"kept")?;
     fixture.cluster.close()
 }
 

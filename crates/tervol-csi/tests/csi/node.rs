@@ -276,6 +276,7 @@ async fn skip_device_of_fenced_pod_in_volume_map() -> Result<()> {
     node.fixture.create_volume(build_create_request("other", MIB, "none", None)).await?;
     let volume = &node.provision_volume(build_create_request("db", MIB, "none", None), RAW).await?;
     node.mount_volume(volume, "/pods/a").await?;
+    node.guest.run_command("tervol volume map csi.db 2>&1 | grep -e 'is in use' -e 'another client has the token'")?;
     node.fixture.cluster.kill_node("gateway-1")?;
     node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
     node.fixture.cluster.start_node("gateway-1")?;
@@ -460,9 +461,8 @@ async fn fail_requests_of_deleted_volume_on_returning_node() -> Result<()> {
     let verdict = node
         .guest
         .run_command("until grep -e 'csi.db.*does not exist' -e disconnected /tmp/log; do sleep 0.1; done")?;
-    tervol_harness::known_issue::expect_known_failure("the device's requests wait", || {
-        anyhow::ensure!(verdict.contains("the device's requests fail"), "{verdict}");
-        Ok(())
-    })?;
-    node.fixture.cluster.close()
+    anyhow::ensure!(verdict.contains("the device's requests fail"), "{verdict}");
+    node.unstage_volume(volume).await?;
+    node.guest.run_command("while ls /sys/block/nbd*/backend; do sleep 0.1; done")?;
+    node.finish()
 }

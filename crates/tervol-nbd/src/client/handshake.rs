@@ -21,7 +21,7 @@ pub(super) fn negotiate_export(
     check_field("option_magic", read_u64(reader)?, OPTION_MAGIC)?;
     let _handshake_flags: [u8; 2] = read_array(reader)?;
     writer.write_all(&FLAG_FIXED_NEWSTYLE.to_be_bytes())?;
-    options.push((OPT_GO, [encode_string(export), 0u16.to_be_bytes().into()].concat()));
+    options.push((OPT_GO, encode_export_request(export)));
     let mut export_info = None;
     for (option, data) in options {
         let fields: [&[u8]; 4] =
@@ -61,6 +61,11 @@ fn read_option_reply(reader: &mut impl Read, option: u32) -> Result<(u32, Vec<u8
     let mut payload = vec![0; length as usize];
     reader.read_exact(&mut payload)?;
     Ok((reply_type, payload))
+}
+
+/// Returns the data of NBD_OPT_INFO or NBD_OPT_GO.
+pub(super) fn encode_export_request(export: &str) -> Vec<u8> {
+    [encode_string(export), 0u16.to_be_bytes().into()].concat()
 }
 
 pub(super) fn encode_string(text: &str) -> Vec<u8> {

@@ -68,6 +68,7 @@ impl AttachmentCommand {
                     is_forced: force,
                     is_token_only: token_only,
                     keeps_token: false,
+                    update_id: None,
                 };
                 let export_name = get_export_name(api.attach_volume(&name, &request).await?.token)?;
                 print_note(format_args!("Attached {name} to {gateway}"));

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tervol_api::client::ClientError;
-use tervol_api::{ApiError, AttachRequest, TokenStatus, VolumeStatus};
+use tervol_api::{ApiError, AttachRequest, TokenOrigin, TokenStatus, VolumeStatus};
 use tervol_device::{Device, Driver, is_mapper_running};
 use tervol_protocol::{ExportMode, ExportName, SNAPSHOT_SEPARATOR, format_snapshot_name};
 
@@ -127,7 +127,9 @@ async fn map_snapshot(client: &Client, driver: &Driver, volume: &str, snapshot: 
 
 async fn map_volume(client: &Client, driver: &Driver, name: &str, gateway: &str, is_forced: bool) -> Result<Device> {
     let volume = client.api.get_volume(name).await?;
-    if let Some(device) = refresh_device(&volume)? {
+    // A device with such a token belongs to a pod.
+    let is_published = volume.token.as_ref().is_some_and(|token| token.origin == Some(TokenOrigin::Kept));
+    if !is_published && let Some(device) = refresh_device(&volume)? {
         return Ok(device);
     }
     if let Some(attachment) = volume.attachment.filter(|_| !is_forced) {
@@ -140,11 +142,16 @@ async fn map_volume(client: &Client, driver: &Driver, name: &str, gateway: &str,
     let token_path = Path::new(TOKEN_DIRECTORY).join(&volume.name);
     let is_own = |token: &TokenStatus| fs::read_to_string(&token_path).is_ok_and(|text| text == token.export_name);
     ensure!(
-        is_forced || volume.token.is_none_or(|token| !token.is_required || is_own(&token)),
+        is_forced || volume.token.is_none_or(|token| is_own(&token)),
         "another client has the token of volume {name:?}: run `tervol volume detach {name}`, or pass --force"
     );
-    let request = AttachRequest { gateway: gateway.into(), is_forced, is_token_only: true, keeps_token: false };
-    let export_name = super::attachment::get_export_name(client.api.attach_volume(name, &request).await?.token)?;
+    // The checks above do not cover a token that is issued after the read.
+    let update_id = volume.update_id.filter(|_| !is_forced);
+    let request =
+        AttachRequest { gateway: gateway.into(), is_forced, is_token_only: true, keeps_token: false, update_id };
+    let token = client.api.attach_volume(name, &request).await?.token;
+    let export_name =
+        token.with_context(|| format!("another command has changed volume {name:?}: try again"))?.export_name;
     let uri = client.format_volume_uri(&export_name, Some(gateway))?;
     let result = fs::create_dir_all(TOKEN_DIRECTORY).with_context(|| format!("cannot create {TOKEN_DIRECTORY}"));
     let result = result.and_then(|()| replace_file(&token_path, &export_name));

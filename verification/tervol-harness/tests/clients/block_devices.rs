@@ -194,8 +194,11 @@ fn map_snapshot_again_after_its_device_has_failed() -> Result<()> {
 fn map_volume_with_token_only_if_this_machine_had_it() -> Result<()> {
     let Machine { mut guest, _relays, cluster } = start_cluster()?;
     let guest = &mut guest;
-    guest.run_command("tervol volume create db --size 1MiB; tervol volume attach db --token-only")?;
-    check_refusal(guest, "tervol volume map db", "another client has the token")?;
+    guest.run_command("tervol volume create db --size 1MiB")?;
+    for command in ["tervol volume attach db", "tervol volume attach db --token-only"] {
+        guest.run_command(command)?;
+        check_refusal(guest, "tervol volume map db", "another client has the token")?;
+    }
     // As at a reboot, the device goes and its token stays.
     guest.run_command("tervol volume map db --force; tervol mapper --remove-devices")?;
     guest.run_command("until tervol volume show db --json | grep '\"attachment\": null'; do sleep 0.1; done")?;

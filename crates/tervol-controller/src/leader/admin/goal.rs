@@ -15,18 +15,45 @@ use tervol_api::{ApiError, RebuildLimits, RetentionSettings, ServerMode, SpaceLi
 
 /// A request with its names resolved, so that it never affects a later volume or attachment of the same name.
 pub(super) enum Goal {
-    Create { content: InitialContent, token: u64 },
+    Create {
+        content: InitialContent,
+        token: u64,
+    },
     Snapshot(SnapshotGoal),
     Group(GroupGoal),
-    Delete { volume_id: VolumeId, with_snapshots: bool, is_purged: bool },
-    Restore { volume_id: VolumeId, retention_id: u64 },
-    Purge { retention_id: u64 },
+    Delete {
+        volume_id: VolumeId,
+        with_snapshots: bool,
+        is_purged: bool,
+    },
+    Restore {
+        volume_id: VolumeId,
+        retention_id: u64,
+    },
+    Purge {
+        retention_id: u64,
+    },
     SetRetention(RetentionSettings),
-    Handover { volume_id: VolumeId, server_id: ServerId, server_name: String },
-    Update { volume_id: VolumeId, token: u64, update: VolumeUpdate, is_applied: bool, requires_flattening: bool },
+    Handover {
+        volume_id: VolumeId,
+        server_id: ServerId,
+        server_name: String,
+    },
+    Update {
+        volume_id: VolumeId,
+        token: u64,
+        update: VolumeUpdate,
+        is_applied: bool,
+        requires_flattening: bool,
+        /// If the volume has had another update since this one, `update` has no effect.
+        update_id: Option<u64>,
+    },
     SetLimits(RebuildLimits),
     SetSpaceLimits(SpaceLimits),
-    SetMode { server_id: ServerId, mode: ServerMode },
+    SetMode {
+        server_id: ServerId,
+        mode: ServerMode,
+    },
 }
 
 pub(super) enum InitialContent {
@@ -151,7 +178,7 @@ impl Goal {
             Goal::Update { volume_id, token, update: VolumeUpdate::Import(ref command), .. } => {
                 super::import::choose_import_step(cluster, name, volume_id, token, command)?
             }
-            Goal::Update { volume_id, token, ref update, is_applied, requires_flattening } => {
+            Goal::Update { volume_id, token, ref update, is_applied, requires_flattening, update_id } => {
                 let record = cluster
                     .state
                     .find_live_volume(volume_id)
@@ -159,7 +186,10 @@ impl Goal {
                 match *update {
                     _ if !is_applied && !record.recent_update_tokens.contains(&token) => {
                         cluster.state.validate_gateway(&record.config.name, update)?;
-                        if record.is_update_obsolete(update) {
+                        let keeps_token =
+                            matches!(update, VolumeUpdate::EnsureToken { .. }) && record.has_token_to_keep();
+                        let is_late = update_id.is_some_and(|id| id != record.update_token) && !keeps_token;
+                        if is_late || record.is_update_obsolete(update) {
                             return Ok(finish_with_volume(record));
                         }
                         record.validate_update(update, cluster.state.has_corrected_transitions())?;

@@ -58,6 +58,8 @@ pub enum AdminRequest {
     SetServerMode { name: String, mode: ServerMode },
     /// Starts one round of moves or handovers, and is answered by `Rebalance` at once.
     Rebalance,
+    /// Like `request`, an update, but it has no effect unless `update_id` is the volume's last update.
+    ExecuteAfterUpdate { update_id: u64, request: Box<AdminRequest> },
     /// Like `request`, but a repetition has no effect and succeeds. `request` is `SetPrimary`, or is answered by `Done`.
     ExecuteOnce { idempotency_token: u64, request: Box<AdminRequest> },
     /// Like the inner request, whose client has promised that its token is recent.
@@ -76,6 +78,7 @@ impl AdminRequest {
     fn find_token_age(&self) -> Option<TokenAge> {
         let has_token = match self {
             Self::WithRecentToken(request) => return request.find_token_age().map(|_| TokenAge::Recent),
+            Self::ExecuteAfterUpdate { request, .. } => return request.find_token_age(),
             Self::CreateVolume(request) => request.idempotency_token.is_some(),
             Self::ChangeSnapshots { request, .. } => request.idempotency_token.is_some(),
             Self::CloneVolume { request, .. } => request.idempotency_token.is_some(),
@@ -126,7 +129,14 @@ impl Leader {
                 state.validate_resolution(record)?;
             }
             let volume_id = record.config.volume_id;
-            Ok::<_, ApiError>(Goal::Update { volume_id, token, update, is_applied: false, requires_flattening: false })
+            Ok::<_, ApiError>(Goal::Update {
+                volume_id,
+                token,
+                update,
+                is_applied: false,
+                requires_flattening: false,
+                update_id: None,
+            })
         };
         let build_recovery_goal = |name: &str, plan_id, token| {
             let record = find_volume(name)?;
@@ -136,13 +146,29 @@ impl Leader {
             }
             let requires_flattening = self.recoveries.may_lack_origin_blocks(record, plan_id, &order);
             let (volume_id, update) = (record.config.volume_id, VolumeUpdate::Recover(order));
-            Ok::<_, ApiError>(Goal::Update { volume_id, token, update, is_applied: false, requires_flattening })
+            Ok::<_, ApiError>(Goal::Update {
+                volume_id,
+                token,
+                update,
+                is_applied: false,
+                requires_flattening,
+                update_id: None,
+            })
         };
         let token_age = request.find_token_age();
         let (goal, name) = match request {
             AdminRequest::WithRecentToken(request) => {
                 let request_id = self.submit_admin_request(now, state, actor, *request)?;
                 self.operations.operations.entry(request_id).and_modify(|operation| operation.token_age = token_age);
+                return Ok(request_id);
+            }
+            AdminRequest::ExecuteAfterUpdate { update_id: expected_id, request } => {
+                let request_id = self.submit_admin_request(now, state, actor, *request)?;
+                if let Some(Operation { goal: Goal::Update { update_id, .. }, .. }) =
+                    self.operations.operations.get_mut(&request_id)
+                {
+                    *update_id = Some(expected_id);
+                }
                 return Ok(request_id);
             }
             AdminRequest::ExecuteOnce { idempotency_token, request } => {

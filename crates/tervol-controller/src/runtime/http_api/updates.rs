@@ -11,6 +11,7 @@ use super::enforcement::{AccessScope, AffectedVolumes};
 use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
+use crate::state::tag_update_token;
 use crate::{AdminRequest, VolumeUpdate};
 use tervol_api::{
     ApiError, AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest,
@@ -61,15 +62,26 @@ fn build_update_request(name: &str, update: VolumeUpdate, token: Option<u64>) ->
 }
 
 async fn update_volume(
+    context: SharedContext,
+    name: Path<String>,
+    update: VolumeUpdate,
+    query: TokenQuery,
+) -> ApiResult {
+    update_volume_after(context, name, update, query, None).await
+}
+
+async fn update_volume_after(
     State(context): SharedContext,
     Path(name): Path<String>,
     update: VolumeUpdate,
     query: TokenQuery,
+    update_id: Option<u64>,
 ) -> ApiResult {
     let is_attach = matches!(update, VolumeUpdate::Attach { .. });
     let kept_gateway = if let VolumeUpdate::EnsureToken { gateway } = &update { Some(gateway.clone()) } else { None };
     let issues_token = is_attach || kept_gateway.is_some() || matches!(update, VolumeUpdate::SetHandoff { .. });
     let token = bind_token(query.idempotency_token, &update).or(issues_token.then(rand::random));
+    let token = if kept_gateway.is_some() { token.map(tag_update_token) } else { token };
     let enforced_change = match update {
         VolumeUpdate::Attach { .. }
         | VolumeUpdate::EnsureToken { .. }
@@ -90,6 +102,10 @@ async fn update_volume(
     let request = match (build_update_request(&name, update, token), query.idempotency_token) {
         (request, None) => AdminRequest::WithRecentToken(request.into()),
         (request, Some(_)) => request,
+    };
+    let request = match update_id {
+        Some(update_id) => AdminRequest::ExecuteAfterUpdate { update_id, request: request.into() },
+        None => request,
     };
     let response = execute_checked_request(&context, request, check_state).await?;
     if let Some(change) = enforced_change {
@@ -232,7 +248,7 @@ async fn attach_volume(
     Query(query): Query<TokenQuery>,
     Json(request): Json<AttachRequest>,
 ) -> ApiResult {
-    let AttachRequest { gateway, is_forced, is_token_only, keeps_token } = request;
+    let AttachRequest { gateway, is_forced, is_token_only, keeps_token, update_id } = request;
     let update = match keeps_token {
         false => VolumeUpdate::Attach { gateway, is_forced, is_token_only },
         true if is_token_only && !is_forced => VolumeUpdate::EnsureToken { gateway },
@@ -240,7 +256,7 @@ async fn attach_volume(
             reason: "keeps_token needs is_token_only, and excludes is_forced".into(),
         })?,
     };
-    update_volume(context, name, update, query).await
+    update_volume_after(context, name, update, query, update_id).await
 }
 
 /// Ends a volume's reservation, token and handoff. Refused while a gateway holds the volume, unless forced.

@@ -4,6 +4,7 @@ use tervol_protocol::{AttachmentToken, IssuedToken, ReplicaId, Revision, VolumeC
 
 use super::ReportedReplica;
 use super::resolution::Evidence;
+use crate::state::token::RECOVERY_UPDATE_TOKEN;
 use crate::state::{ClusterState, Transaction, VolumeRecord};
 
 impl<'a> Evidence<'a> {
@@ -88,6 +89,6 @@ impl Transaction<'_> {
     /// `issued` may have ended. A token that no client has keeps plain names read-only until the next attach or detach.
     pub(super) fn replace_lost_token(&mut self, record: &mut VolumeRecord, issued: IssuedToken) {
         let token = AttachmentToken { revision: Revision(self.allocate_id()), ..issued.token };
-        record.config.writer.token = Some(IssuedToken { token, update_token: record.update_token, ..issued });
+        record.config.writer.token = Some(IssuedToken { token, update_token: RECOVERY_UPDATE_TOKEN, ..issued });
     }
 }

@@ -586,3 +586,59 @@ fn give_next_handoff_no_stamp_of_a_fenced_destination() {
     set_handoff(fixture, Some(2)).unwrap();
     assert_eq!(fixture.get_config().standby_writer.first_revision, None);
 }
+
+#[test]
+fn issue_no_token_after_another_update() {
+    let gateway = format_gateway_name(1);
+    for update in [VolumeUpdate::EnsureToken { gateway: gateway.clone() }, build_attach(1, false)] {
+        let fixture = &mut create_fixture();
+        let build_request = |fixture: &Fixture| AdminRequest::ExecuteAfterUpdate {
+            update_id: fixture.get_status().update_id.unwrap(),
+            request: AdminRequest::UpdateVolume { name: "db".into(), update: update.clone() }.into(),
+        };
+        let late_request = build_request(fixture);
+        let detach = VolumeUpdate::DetachGateway { gateway: gateway.clone(), token_id: None, is_forced: false };
+        update_volume(fixture, detach).unwrap();
+        fixture.execute(late_request.clone()).unwrap();
+        let status = fixture.get_status();
+        assert_eq!((status.token, status.reserved_gateway), (None, None), "update={update:?}");
+
+        fixture.execute(build_request(fixture)).unwrap();
+        let expected = fixture.get_config().writer.token.unwrap();
+        fixture.execute(late_request).unwrap();
+        assert_eq!(fixture.get_config().writer.token, Some(expected), "update={update:?}");
+    }
+}
+
+#[test]
+fn report_end_of_token_of_deleted_volume_only_in_its_cluster() {
+    for is_purged in [false, true] {
+        let fixture = &mut create_fixture();
+        update_volume(fixture, build_attach(1, false)).unwrap();
+        let token = fixture.get_config().writer.token.unwrap().token;
+        update_volume(fixture, VolumeUpdate::Detach { is_forced: true }).unwrap();
+        let query = tervol_api::DeleteVolumeQuery { is_purged, ..Default::default() };
+        fixture.execute(AdminRequest::DeleteVolume { name: "db".into(), query }).unwrap();
+        let foreign_token = AttachmentToken { cluster_id: ClusterId(token.cluster_id.0 ^ 1), ..token };
+        for (token, expected) in [
+            (Some(token), AttachError::TokenEnded { name: "db".into() }),
+            (Some(foreign_token), AttachError::UnknownVolume { name: "db".into() }),
+            (None, AttachError::UnknownVolume { name: "db".into() }),
+        ] {
+            assert_eq!(find_attach_error(fixture, 1, token), Some(expected), "is_purged={is_purged}");
+        }
+    }
+}
+
+pub(crate) fn find_attach_error(
+    fixture: &mut Fixture,
+    index: u64,
+    token: Option<AttachmentToken>,
+) -> Option<AttachError> {
+    fixture.sent.clear();
+    request_attachment(fixture, index, token, false);
+    fixture.sent.iter().find_map(|(_, command)| match command {
+        ControlCommand::AttachResult { result, .. } => result.clone().err(),
+        _ => None,
+    })
+}

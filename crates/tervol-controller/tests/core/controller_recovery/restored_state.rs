@@ -139,6 +139,38 @@ fn keep_token_of_disconnected_guest_only_from_current_directory() {
 }
 
 #[test]
+fn keep_origin_of_restored_token_and_replace_only_a_substitute() {
+    use tervol_api::TokenOrigin;
+    let mut lost = create_cluster();
+    let issued = issue_token(&mut lost, true);
+    let entries = list_entries(&lost);
+    for (survivor, expected) in [(Some(lost.core.get_state()), TokenOrigin::Other), (None, TokenOrigin::Recovery)] {
+        let fixture = &mut recover_volume(&lost, survivor, &entries);
+        let status = fixture.get_status().token.unwrap();
+        assert_eq!(status.origin, Some(expected));
+        let gateway = "hypervisor".to_owned();
+        fixture.commit(Command::AddGrant {
+            gateway_id: issued.gateway_id,
+            gateway: gateway.clone(),
+            pattern: "*".into(),
+        });
+        update_volume(fixture, VolumeUpdate::EnsureToken { gateway });
+        let is_kept = fixture.get_status().token.unwrap().export_name == status.export_name;
+        assert_eq!(is_kept, expected == TokenOrigin::Other);
+    }
+}
+
+#[test]
+fn report_no_end_of_token_whose_volume_a_recovery_may_still_find() {
+    let mut lost = create_cluster();
+    let token = issue_token(&mut lost, true).token;
+    let fixture = &mut recover_volume(&lost, None, &list_entries(&lost));
+    let token = AttachmentToken { volume_id: VolumeId(token.volume_id.0 + 1), ..token };
+    let error = crate::admin::handoffs::find_attach_error(fixture, 1, Some(token));
+    assert!(matches!(error, Some(AttachError::NotGranted { .. })), "error={error:?}");
+}
+
+#[test]
 fn restore_revocation_that_only_servers_have() {
     let lost = create_cluster();
     let entries = list_entries(&lost);
