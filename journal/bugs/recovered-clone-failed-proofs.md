@@ -18,3 +18,7 @@ recovery's command would make controllers of different versions diverge.
 **Second fix**, by a model fixer, after a model tester's reading. The recovered clone kept its `ancestor_ids`, and passed them to its own clones. Their learners then inherited the missing blocks from an
 ancestor. From cluster version 7 on, a clone of a flattened volume has no ancestors, so it shares only its origin's snapshot.
 `rebuild_child_of_clone_that_lacks_blocks_of_its_ancestor` counted three digest mismatches without that.
+
+A model tester then showed a worse form on real processes. A server that was absent at the child's creation counts as a former member, so its difference held most of the child's regions, and reads failed with EIO.
+A former member now inherits from no ancestor, which also protects children from before the finalization. The cost is that it copies the image if its server lacks the origin's snapshot.
+`catch_up_absent_member_of_such_a_child_before_finalization` is the test.

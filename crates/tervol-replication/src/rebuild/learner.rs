@@ -256,7 +256,10 @@ fn inherit_local_snapshot(local: &mut LocalState, context: &mut Context) {
     let root_id =
         local.log.get_applied_state().catalog.find_root_snapshot().map(|snapshot| snapshot.id.get_content_id());
     let origin_id = local.config.origin.map(|origin| origin.snapshot_id);
-    let mut snapshot_ids = root_id.into_iter().chain(origin_id).chain(local.config.ancestor_ids.iter().rev().copied());
+    // A forced recovery may have dropped blocks of an ancestor, and a former member's difference would count as a divergence.
+    let was_member = local.config.find_learner(local.replica_id).is_some_and(|learner| learner.was_member);
+    let ancestor_ids = local.config.ancestor_ids.iter().rev().copied().filter(|_| !was_member);
+    let mut snapshot_ids = root_id.into_iter().chain(origin_id).chain(ancestor_ids);
     if let Some(lsn) = snapshot_ids.find_map(|snapshot_id| context.io.inherit_snapshot(snapshot_id)) {
         context.server.counters.cloned_replicas += 1;
         local.coverage.verified_watermarks = vec![Watermark { end_region: END_REGION, lsn }];

@@ -31,6 +31,7 @@ define_tests!(
     hold_stale_block_before_promoting_its_copy,
     keep_session_while_unconverted_members_are_compared,
     refuse_stale_block_of_sole_member,
+    read_unconverted_block_beside_slow_backup,
     drain_member_before_its_conversion,
     read_unconverted_blocks_after_loss_of_requests_to_peers,
 );
@@ -297,6 +298,18 @@ fn refuse_stale_block_of_sole_member(seed: u64) -> Outcome {
     let read = simulation.submit_read(client, 0..512);
     let outcome = expect_io_error(&mut simulation, read).map_err(|violation| anyhow::anyhow!("{violation}"));
     expect_known_failure("corrupt read", || outcome).unwrap();
+    Ok(())
+}
+
+/// A known issue: C has confirmed the block, but the read also waits for B's disk.
+fn read_unconverted_block_beside_slow_backup(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_without_conversion(seed)?;
+    simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::Repair
+    });
+    let read = simulation.submit_read(client, get_block_bytes(0));
+    let outcome = simulation.wait_for_success(TIMEOUT, read).map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("timeout: operation=", || outcome).unwrap();
     Ok(())
 }
 

@@ -14,6 +14,7 @@ define_tests!(
     discard_no_block_of_former_member_by_default,
     heal_clone_that_lacks_blocks_of_its_origin,
     rebuild_child_of_clone_that_lacks_blocks_of_its_ancestor,
+    catch_up_absent_member_of_such_a_child_before_finalization,
     heal_origin_that_lacks_blocks_of_its_clone,
     choose_no_member_with_shortened_log_by_default,
     keep_saved_data_despite_damage_to_the_sole_member
@@ -179,16 +180,16 @@ fn discard_no_block_of_former_member_by_default(seed: u64) -> Outcome {
 }
 
 fn heal_clone_that_lacks_blocks_of_its_origin(seed: u64) -> Outcome {
-    recover_incomplete_copy_of_shared_blocks(seed, 1, 1)?.0.finish().map(drop)
+    recover_incomplete_copy_of_shared_blocks(SimulationConfig::new(seed), 1, 1)?.0.finish().map(drop)
 }
 
 fn heal_origin_that_lacks_blocks_of_its_clone(seed: u64) -> Outcome {
-    recover_incomplete_copy_of_shared_blocks(seed, 1, 0)?.0.finish().map(drop)
+    recover_incomplete_copy_of_shared_blocks(SimulationConfig::new(seed), 1, 0)?.0.finish().map(drop)
 }
 
 /// The child's learner starts while its server has the ancestors' snapshots, but not that of the recovered clone.
 fn rebuild_child_of_clone_that_lacks_blocks_of_its_ancestor(seed: u64) -> Outcome {
-    let (mut simulation, c) = recover_incomplete_copy_of_shared_blocks(seed, 2, 2)?;
+    let (mut simulation, c) = recover_incomplete_copy_of_shared_blocks(SimulationConfig::new(seed), 2, 2)?;
     simulation.change_snapshots(2, Kind::Create, "recovered")?;
     let child = simulation.clone_volume(2, "recovered")?;
     simulation.wait_until_healthy(TIMEOUT)?;
@@ -209,15 +210,34 @@ fn rebuild_child_of_clone_that_lacks_blocks_of_its_ancestor(seed: u64) -> Outcom
     simulation.finish().map(drop)
 }
 
+/// The child has ancestors, and its replica on C counts as a former member, so a difference would hold its regions.
+fn catch_up_absent_member_of_such_a_child_before_finalization(seed: u64) -> Outcome {
+    let initial_cluster_version = tervol_protocol::ClusterVersion(6);
+    let config = SimulationConfig { initial_cluster_version, ..SimulationConfig::new(seed) };
+    let (mut simulation, c) = recover_incomplete_copy_of_shared_blocks(config, 2, 2)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.run_for(TIMEOUT / 20)?;
+    simulation.change_snapshots(2, Kind::Create, "recovered")?;
+    let child = simulation.clone_volume(2, "recovered")?;
+    let source_id = simulation.get_volume_config(2).volume_id;
+    let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.get_kind() == MessageKind::StartRebuild && envelope.message.find_volume_id() == Some(source_id)
+    });
+    simulation.start_server(c);
+    simulation.wait_until(TIMEOUT, "the child is rebuilt", |simulation| simulation.is_healthy(child))?;
+    assert_eq!(simulation.get_count("server.digest_mismatches"), 0);
+    simulation.disable_rule(rule);
+    simulation.finish().map(drop)
+}
+
 /// Each further volume is a clone of the previous one. `volume` is recovered from C, which lacks shared blocks that the next
 /// learners' servers have. Returns C too.
 fn recover_incomplete_copy_of_shared_blocks(
-    seed: u64,
+    config: SimulationConfig,
     clone_count: usize,
     volume: usize,
 ) -> Outcome<(Simulation, usize)> {
-    let (mut simulation, client, [a, b, c]) =
-        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig { server_count: 3, ..config })?;
     simulation.release_client(client);
     for source in 0..clone_count {
         simulation.change_snapshots(source, Kind::Create, "origin")?;
