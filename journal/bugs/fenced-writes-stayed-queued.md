@@ -9,3 +9,5 @@
 **Cost.** One comparison for each batch of writes.
 
 **Test.** The simulator's `drop_queued_writes_of_ended_attachment`.
+
+The new rule also drops the queued write of the rollback's scenario, so the mutation `SkipRollbackFencing` now removes both.

@@ -153,7 +153,10 @@ impl Frontend {
 
     /// Gives no further LSN to a request of an attachment that the config has ended.
     pub fn fence_ended_attachment(&mut self, local: &LocalState, context: &mut Context) {
-        if self.writes.has_unsequenced_changes() && !mutation::is_enabled(Mutation::SkipAttachmentFencing) {
+        // A rollback follows the end of the attachment, so this rule would hide the removal of its fence.
+        let is_skipped =
+            [Mutation::SkipAttachmentFencing, Mutation::SkipRollbackFencing].into_iter().any(mutation::is_enabled);
+        if self.writes.has_unsequenced_changes() && !is_skipped {
             self.fence_stream_if(context, |stream| {
                 let attachment = Attachment { gateway_id: stream.gateway.gateway_id, generation: stream.id.generation };
                 !local.config.has_attachment(attachment)
