@@ -93,6 +93,8 @@ pub(crate) struct Primary {
     snapshot_operation: Option<snapshots::SequencedOperation>,
     handover: Option<Handover>,
     handover_time: Option<Timestamp>,
+    /// The start of the handover that has waited for a backup behind `overflow_lsn`.
+    delayed_handover_time: Option<Timestamp>,
     paced_time: Option<Timestamp>,
     heartbeat_interval: Option<u64>,
     /// The retained log as `ServerState::memory` counts it.
@@ -142,6 +144,7 @@ impl Primary {
             snapshot_operation: None,
             handover: None,
             handover_time: None,
+            delayed_handover_time: None,
             paced_time: None,
             heartbeat_interval: None,
             accounted_bytes,
@@ -430,8 +433,15 @@ impl Primary {
                 && peer.is_healthy_backup(server)
                 && peer.link.acknowledged_lsn == local.log.get_last_lsn()
         });
-        // The target could not catch up such a backup, and would evict it.
-        let is_ready = is_ready && !membership::has_backup_behind(&self.peers, self.overflow_lsn);
+        // The target may have to evict such a backup. That is better than no handover, so only one attempt waits for it.
+        if is_ready
+            && !server.is_disk_full
+            && membership::has_backup_behind(&self.peers, self.overflow_lsn)
+            && self.delayed_handover_time.is_none_or(|time| Some(time) == self.handover_time)
+        {
+            self.delayed_handover_time = self.handover_time;
+            return;
+        }
         if is_ready && local.header.unreported_regions.is_empty() && (!handover.is_reported || is_heartbeat) {
             handover.is_reported = true;
             let volume_id = local.header.volume_id;

@@ -14,6 +14,7 @@ define_tests!(
     hand_over_to_new_member_whose_config_was_late,
     hand_over_to_rejoined_backup_while_other_backup_lags,
     hand_over_to_backup_that_has_exceeded_its_memory_budget,
+    hand_over_although_other_backup_stays_behind,
 );
 
 /// Also lets all followers learn what is committed, and which records they may release.
@@ -132,5 +133,18 @@ fn hand_over_to_backup_that_has_exceeded_its_memory_budget(seed: u64) -> Outcome
     simulation.run_for(2 * SETTLE_DURATION)?;
     simulation.disable_rule(drop_rule);
     simulation.wait_until(TIMEOUT, "B leads volume 0", |simulation| simulation.find_primary(0) == Some(b))?;
+    finish_without_eviction(simulation, b)
+}
+
+/// A cannot tell that B has kept the records that C lacks. The handover must not wait for C's eviction.
+fn hand_over_although_other_backup_stays_behind(seed: u64) -> Outcome {
+    let mut config = SimulationConfig::new(seed);
+    config.replication_limits.window_bytes = 32 << 10;
+    let (mut simulation, client, [_, b, c]) = start_cluster(config)?;
+    let drop_rule = simulation.drop_appends_to(c);
+    simulation.write_blocks(client, 0..16)?;
+    simulation.move_primary(b)?;
+    assert!(simulation.list_members(0).contains(&c));
+    simulation.disable_rule(drop_rule);
     finish_without_eviction(simulation, b)
 }
