@@ -192,6 +192,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A deleted volume took its successor's name in a controller recovery](bugs/deleted-volume-took-name-after-restore.md)
 - [A deleted volume waited for an absent server, and no command showed it](bugs/deleted-volume-waited-invisibly.md)
 - [A purge made servers ignore other volumes' configs](bugs/deletion-made-servers-ignore-configs.md)
+- [`volume delete` and `volume detach` were refused just after the guest had exited](bugs/deletion-overtook-release.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
 - [The guest of a discarded volume continued on its successor](bugs/discarded-volume-left-no-fence.md)
 - [Three short disk stalls throttled a server's rebuilds for 15 s](bugs/disk-stalls-throttled-rebuilds.md)
@@ -289,6 +290,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Long read errors made a sole member discard its metadata](bugs/long-read-errors-discarded-metadata.md)
 - [A sole member could not repair a damaged index frame from an evicted replica](bugs/lost-index-frame-needed-current-peer.md)
 - [Lost table pages on a backup throttled its whole shard](bugs/lost-table-pages-throttled-the-wal.md)
+- [`server maintenance` counted offline witnesses as remaining](bugs/maintenance-counted-offline-witnesses.md)
 - [Servers that were safe to stop took the witnesses' quorum with them](bugs/maintenance-stopped-witness-quorum.md)
 - ["Safe to stop" while the remaining replicas could not reach each other](bugs/maintenance-with-a-cut-link.md)
 - [A growing manifest blocked deletions on a full disk](bugs/manifest-growth-blocks-deletions.md)
@@ -332,6 +334,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Purged rollbacks raised the allowance of `undo-rollback`](bugs/purged-rollback-raised-quota.md)
 - [After a restore, a purged volume took the name of a live one](bugs/purged-volume-kept-name-after-restore.md)
 - [The test of priority queues depended on one placement](bugs/queue-test-depended-on-placement.md)
+- [Without a quorum, the error listed only the controllers' addresses](bugs/quorum-error-named-no-controller.md)
 - [Groups and imports exceeded quotas, and a quota blocked an undo](bugs/quotas-missed-pending-and-hidden-snapshots.md)
 - [Rate-limited volumes filled the gateway's memory](bugs/rate-limited-volumes-fill-gateway-memory.md)
 - [Reads failed although their blocks had intact copies](bugs/read-errors-despite-intact-copies.md)
@@ -404,6 +407,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`volume resolve` changed a snapshot under its `content_id`](bugs/resolution-changed-base-snapshot.md)
 - [`server restart` failed when a deleted volume was purged meanwhile](bugs/restart-failed-at-purge.md)
 - [A restart lost the epochs that showed a former member's write to be committed](bugs/restart-lost-epoch-history.md)
+- [`server restart` missed a start on a new disk](bugs/restart-missed-new-disk.md)
 - [A server's restart purged deleted volumes](bugs/restart-purged-retained-items.md)
 - [A member that restarts without an eviction does not read its blocks (kept)](bugs/restarted-member-is-not-read.md)
 - [`server restart` undid a `server remove`](bugs/restart-undid-removal.md)
@@ -443,6 +447,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A revocation succeeded while the gateway still read snapshots](bugs/revoked-gateway-reads-snapshots.md)
 - [A gateway that was revoked under 0.3.0 failed every revocation of an NBD client](bugs/revoked-reader-outlasted-finalization.md)
 - [A rollback ran while the client of a handoff's token was reconnecting](bugs/rollback-under-token-of-handoff.md)
+- [A running import lost the room for its snapshot](bugs/running-import-lost-its-quota.md)
 - [A restarted gateway gave away the volume of a running writer](bugs/running-writer-released.md)
 - [The scrub started at a random position after each restart](bugs/scrub-position-was-random.md)
 - [The scrub started at the first block after each restart](bugs/scrub-restarted-at-first-block.md)

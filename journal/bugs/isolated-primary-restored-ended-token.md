@@ -9,9 +9,13 @@ headers were ignored.
 **Fix.** The holder's config must be at least as new as every header.
 
 **Rejected.** Comparing the servers' positions: only witnesses store every revision. Waiting for the primary at each end of a token: the detach of an
-idle volume would fail while it is unavailable. What is left to try is a confirmation by the gateway that it still has the attachment.
+idle volume would fail while it is unavailable.
 
-**Cost.** One case stays open: without a current directory, the token returns if every reporting replica has missed the release. No successor can have
-written then, because the primary would have refused it. `restore_no_token_whose_end_no_replica_has_seen` is an expected failure.
+**Second fix.** Without a current directory, the token still returned if every reporting replica had missed the release. The inventories then equal those of a running guest, so the recovery cannot tell.
+But the end of a token need only wait until the primary has seen the *release*, which for an idle volume happened long ago. A released attachment with a token now counts as ended access, for which an
+attach, a detach and a handoff already wait. A confirmation by the gateway was not built: it needs a new state for the time until it arrives.
 
-**Test.** `restore_no_token_from_primary_that_a_header_contradicts`.
+**Cost.** If a guest with a token disconnects while its volume is unavailable, the next attach or detach times out, and stays stored.
+
+**Tests.** `restore_no_token_from_primary_that_a_header_contradicts`, `acknowledge_no_end_of_token_before_the_primary_has_seen_the_release`. The latter replaces an expected failure that required the
+recovery alone to tell, for an end that no client had seen acknowledged.

@@ -10,8 +10,10 @@ labels.
 **Fix.** The summary has the extended delay and the outage that earlier leaders have recorded, as a lower bound. A placement counts an offline server
 as offline, whatever else excludes it. The page names the other facts.
 
-**Cost.** None. A new leader still shows no offline gateway for its first 6 s, because it cannot tell one from a gateway that has yet to report:
-`keep_warning_of_offline_gateway_across_leaders` is an expected failure.
+A new leader also showed no offline gateway for its first 6 s, because it cannot tell one from a gateway that has yet to report. From cluster version 7, the leader
+records the offline holders, and its successor shows those until they report (`keep_warning_of_offline_gateway_across_leaders`).
+
+**Cost.** One log entry per change of that list.
 
 **Test.** `state_the_wait_for_a_server_in_maintenance`, `keep_duration_of_outage_across_leaders`, `count_every_offline_server_of_a_blocked_rebuild`,
 `name_the_cause_of_reduced_redundancy_with_three_replicas`, `explain_replicas_and_link_no_event_of_deleted_volume`,

@@ -17,7 +17,6 @@ Model testers and model fixers noted these. None has a test.
 - In recorded histories, requests took up to 16 s under faults, and one took 6.9 s without a fault on a loaded machine.
 - In one random run, a snapshot vanished that no recovery plan had named. The tester's checker may have been wrong.
 - One migration under QEMU 7.2's emulator corrupted the guest's kernel. With 8 KiB more guest memory, 150 passed.
-- Once, at a high load, `volume delete` was refused as attached just after a disconnection. It then passed 150 times.
 - Once, `status` said `healthy` just after three full servers had restarted. The scenario `report_no_health_while_full_servers_restart` does not reproduce it.
   One possible cause is fixed: a registration cleared the server's full flag until its next heartbeat.
 - In two recorded histories with many creations and deletions, rebalancing had not ended after 110 s.

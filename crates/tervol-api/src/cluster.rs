@@ -77,6 +77,8 @@ pub struct ControllerStatus {
 pub const CONTROLLERS_HEADER: &str = "tervol-added-controllers";
 /// A request has this header if its client has ever received [`CONTROLLERS_HEADER`].
 pub const GROWN_CLUSTER_HEADER: &str = "tervol-grown-cluster";
+/// Each response lists `NAME=API_ADDRESS` of all controllers in this header, separated by commas.
+pub const CONTROLLER_NAMES_HEADER: &str = "tervol-controller-names";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -11,7 +11,7 @@ mod timeouts;
 pub mod web;
 
 pub use controller::{AuthorityReport, ControllerCore, ControllerOptions};
-pub use leader::{AdminReply, AdminRequest, GroupRequest, StatusReader};
+pub use leader::{AccessKind, AdminReply, AdminRequest, GroupRequest, StatusReader};
 pub use state::{
     Applied, AttachCommand, BalanceScope, CloneCommand, ClusterState, Command, ElectionCause, ElectionKind,
     GroupMembership, ImportCommand, ImportCompletion, ImportStep, MemberCommand, MoveCause, PurgeCause,

@@ -5,7 +5,10 @@ use tervol_protocol::ClusterInfo;
 use tervol_transport::ClusterInfoFile;
 
 use super::{ApiClient, ClientError};
-use crate::{AddControllerRequest, ApiError, CONTROLLERS_HEADER, FinalizeRequest, UpgradeStatus, validate_node_name};
+use crate::{
+    AddControllerRequest, ApiError, CONTROLLER_NAMES_HEADER, CONTROLLERS_HEADER, FinalizeRequest, UpgradeStatus,
+    validate_node_name,
+};
 
 const MAX_ADDRESS_COUNT: usize = 64;
 
@@ -53,6 +56,19 @@ impl ApiClient {
         {
             tracing::warn!(%error, "cannot store the addresses of the added controllers");
         }
+    }
+
+    pub(super) fn record_controller_names(&self, response: &Response) {
+        if let Some(header) = response.headers().get(CONTROLLER_NAMES_HEADER).and_then(|value| value.to_str().ok()) {
+            let pairs = header.split(',').filter_map(|entry| entry.split_once('='));
+            *self.names.lock().expect("no task panics while it holds the names") =
+                pairs.map(|(name, address)| (address.into(), name.into())).collect();
+        }
+    }
+
+    pub(super) fn describe_controller(&self, address: &str) -> String {
+        let names = self.names.lock().expect("no task panics while it holds the names");
+        names.get(address).map_or_else(|| address.into(), |name| format!("{name} at {address}"))
     }
 
     fn add_addresses(&self, new_addresses: &[String]) {

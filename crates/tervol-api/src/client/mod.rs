@@ -13,6 +13,7 @@ mod tenants;
 mod updates;
 mod volumes;
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -58,6 +59,8 @@ pub struct ApiClient {
     http: reqwest::Client,
     /// Only grows, so that `leader_index` stays valid.
     addresses: Arc<Mutex<Vec<String>>>,
+    /// By address, from the last response of any controller.
+    names: Arc<Mutex<BTreeMap<String, String>>>,
     leader_index: Arc<AtomicUsize>,
     /// Whether a response, to this process or an earlier one, has listed added controllers.
     has_cluster_grown: Arc<AtomicBool>,
@@ -76,6 +79,7 @@ impl ApiClient {
         Ok(Self {
             http,
             addresses: Arc::new(addresses.into()),
+            names: Arc::default(),
             leader_index: Arc::default(),
             has_cluster_grown: Arc::default(),
             leader_timeout: DEFAULT_LEADER_TIMEOUT,
@@ -150,7 +154,7 @@ impl ApiClient {
                 }
                 match execute_request(self, add_parameters(request), read_body).await {
                     Ok((Err(error @ (ApiError::NotLeader | ApiError::Overloaded)), _)) => {
-                        causes.push(format!("{address}: {error}"))
+                        causes.push(format!("{}: {error}", self.describe_controller(address)))
                     }
                     Ok((result, revocation_version)) => {
                         self.leader_index.store(index, Ordering::Relaxed);
@@ -166,7 +170,7 @@ impl ApiClient {
                     }
                     Err(RequestError::Transport(error)) => {
                         tls_error_count += usize::from(is_tls_error(&error));
-                        causes.push(format!("{address}: {}", describe_root_cause(&error)));
+                        causes.push(format!("{}: {}", self.describe_controller(address), describe_root_cause(&error)));
                     }
                 }
             }
@@ -198,6 +202,7 @@ async fn execute_request<T, Body: Future<Output = reqwest::Result<T>>>(
 ) -> Result<(Result<T, ApiError>, u64), RequestError> {
     let response = request.send().await.map_err(RequestError::Transport)?;
     client.record_added_controllers(&response);
+    client.record_controller_names(&response);
     let version = response.headers().get(REVOCATION_VERSION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
     // `is_decode` is also true for a truncated body.
     let classify_error = |error: reqwest::Error| match error.source() {

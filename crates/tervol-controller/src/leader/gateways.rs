@@ -6,7 +6,7 @@ use std::time::Duration;
 use tervol_protocol::{BootId, ControlCommand, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, Timestamp};
 
 use super::StatusReader;
-use crate::{ClusterState, VolumeRecord};
+use crate::{ClusterState, Command, VolumeRecord};
 use tervol_api::GatewayStatus;
 
 /// A running gateway reports at least once in this time.
@@ -26,12 +26,50 @@ struct GatewayObservation {
 #[derive(Default)]
 pub(super) struct GatewayTable {
     observations: BTreeMap<GatewayId, GatewayObservation>,
+    next_record_at: Timestamp,
 }
 
 impl GatewayTable {
     pub fn iter_online_ids(&self, now: Timestamp) -> impl Iterator<Item = GatewayId> {
         let entries = self.observations.iter();
         entries.filter(move |(_, gateway)| now - gateway.report_time < SILENCE_TIMEOUT).map(|(id, _)| *id)
+    }
+
+    /// Visits the volumes only if a gateway with a grant is offline. Until a running gateway must have reported to the leader
+    /// since `start_time`, only those that an earlier leader has recorded count.
+    fn count_volumes_of_offline_holders(
+        &self,
+        now: Timestamp,
+        start_time: Timestamp,
+        state: &ClusterState,
+    ) -> Vec<(GatewayId, usize)> {
+        let is_silent =
+            |id: &GatewayId| now - start_time >= SILENCE_TIMEOUT || state.get_offline_gateway_ids().contains(id);
+        let silent_ids = state.iter_gateway_names().map(|(gateway_id, _)| gateway_id).filter(is_silent);
+        let mut counts = BTreeMap::from_iter(silent_ids.map(|gateway_id| (gateway_id, 0)));
+        self.iter_online_ids(now).for_each(|gateway_id| _ = counts.remove(&gateway_id));
+        if !counts.is_empty() {
+            for attachment in state.get_volumes().values().filter_map(|record| record.config.attachment) {
+                counts.entry(attachment.gateway_id).and_modify(|volume_count| *volume_count += 1);
+            }
+        }
+        counts.into_iter().filter(|(_, volume_count)| *volume_count > 0).take(MAX_OFFLINE_GATEWAY_COUNT).collect()
+    }
+
+    /// Returns a command if the offline gateways that hold volumes have changed.
+    pub fn collect_offline_gateways(
+        &mut self,
+        now: Timestamp,
+        start_time: Timestamp,
+        state: &ClusterState,
+    ) -> Option<Command> {
+        if now < self.next_record_at || !state.has_corrected_transitions() {
+            return None;
+        }
+        self.next_record_at = now + GATEWAY_REPORT_INTERVAL;
+        let counts = self.count_volumes_of_offline_holders(now, start_time, state);
+        let gateway_ids = Vec::from_iter(counts.into_iter().map(|(gateway_id, _)| gateway_id));
+        (gateway_ids != state.get_offline_gateway_ids()).then_some(Command::RecordOfflineGateways(gateway_ids))
     }
 
     /// Returns the `AttachmentList` if it is requested, unless the attachments may be those of a second running process.
@@ -62,18 +100,10 @@ impl GatewayTable {
 }
 
 impl StatusReader<'_> {
-    /// Visits the volumes only if a gateway with a grant is offline.
     pub(super) fn count_volumes_of_offline_gateways(&self) -> BTreeMap<String, usize> {
-        let mut gateways: BTreeMap<_, _> =
-            self.state.iter_gateway_names().map(|(gateway_id, name)| (gateway_id, (name, 0))).collect();
-        self.leader.gateways.iter_online_ids(self.now).for_each(|gateway_id| _ = gateways.remove(&gateway_id));
-        if !gateways.is_empty() && self.get_leadership_duration() >= SILENCE_TIMEOUT {
-            for attachment in self.state.get_volumes().values().filter_map(|record| record.config.attachment) {
-                gateways.entry(attachment.gateway_id).and_modify(|(_, volume_count)| *volume_count += 1);
-            }
-        }
-        let holders = gateways.into_values().filter(|(_, volume_count)| *volume_count > 0);
-        holders.take(MAX_OFFLINE_GATEWAY_COUNT).map(|(name, volume_count)| (name.to_owned(), volume_count)).collect()
+        let start_time = self.leader.servers.get_start_time();
+        let counts = self.leader.gateways.count_volumes_of_offline_holders(self.now, start_time, self.state);
+        counts.into_iter().filter_map(|(id, count)| Some((self.state.find_gateway_name(id)?.into(), count))).collect()
     }
 
     /// Returns the gateways that have a grant or are online, sorted by name.

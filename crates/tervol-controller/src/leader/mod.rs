@@ -75,7 +75,7 @@ use tervol_api::ApiError;
 
 pub(crate) use self::activity::HISTORY_DURATION;
 pub use self::admin::{AdminReply, AdminRequest};
-pub(crate) use self::ended_access::{AccessKind, EndedAccess};
+pub use self::ended_access::{AccessKind, EndedAccess};
 pub use self::snapshot_groups::GroupRequest;
 pub use self::status::StatusReader;
 
@@ -265,6 +265,9 @@ impl Leader {
             self.outbox.propose(command);
         }
         if let Some(command) = self.servers.collect_outages(now, state) {
+            self.outbox.propose(command);
+        }
+        if let Some(command) = self.gateways.collect_offline_gateways(now, self.servers.get_start_time(), state) {
             self.outbox.propose(command);
         }
         self.propose_purges(now, state);

@@ -163,9 +163,9 @@ impl<'a> StatusReader<'a> {
         });
         let unclaimed_blocker =
             find_unclaimed_blocker(self.state, server_id).or_else(|| find_retained_blocker(self.state, server_id));
-        let stop_blocker = stop_blocker
-            .or(unclaimed_blocker.clone())
-            .or_else(|| super::witnesses::find_witness_blocker(self.state, server_id));
+        let stop_blocker = stop_blocker.or(unclaimed_blocker.clone()).or_else(|| {
+            super::witnesses::find_witness_blocker(self.leader.observe_cluster(self.now, self.state), server_id)
+        });
         let placement_error = placement_error.or(unclaimed_blocker).or_else(|| {
             let mut views = volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id]));
             views.find_map(|view| find_move_blocker(&view, record.mode))

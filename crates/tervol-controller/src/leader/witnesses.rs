@@ -56,11 +56,13 @@ pub(super) fn collect_blocking_witnesses(cluster: ClusterView) -> BTreeSet<Serve
 }
 
 /// Returns why no change could be acknowledged once `server_id` and the servers that entered maintenance before it have stopped.
-pub(super) fn find_witness_blocker(state: &ClusterState, server_id: ServerId) -> Option<String> {
+pub(super) fn find_witness_blocker(cluster: ClusterView, server_id: ServerId) -> Option<String> {
+    let state = cluster.state;
     let own = state.get_servers().get(&server_id).filter(|server| server.mode == ServerMode::Maintenance)?;
     let is_remaining = |id: ServerId| {
         let other = &state.get_servers()[&id];
-        other.mode != ServerMode::Maintenance || other.mode_revision > own.mode_revision
+        cluster.servers.get_observation(id).is_online()
+            && (other.mode != ServerMode::Maintenance || other.mode_revision > own.mode_revision)
     };
     let mut sets = [state.collect_witness_ids(), state.get_witnesses().previous_ids.clone()].into_iter();
     sets.any(|witness_ids| witness_ids.contains(&server_id) && !has_write_quorum(state, &witness_ids, is_remaining))
@@ -112,11 +114,11 @@ fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> B
     // With two lost witnesses, the online ones would be no read quorum.
     let lost_count = usize::from(candidates.len() < MIN_WITNESS_COUNT);
     lost_ids.truncate(lost_count.max(compute_min_set_size(cluster.state).saturating_sub(candidates.len())));
-    // Servers in maintenance are expected to stop, which must leave a write quorum.
+    // Servers in maintenance are expected to stop, which must leave a write quorum without the lost ones.
     while let Some(index) = lost_ids.iter().rposition(is_in_maintenance)
         && let set_size = candidates.len() + lost_ids.len()
         && set_size > REPLICA_COUNT
-        && set_size - lost_ids.iter().filter(|id| is_in_maintenance(id)).count() < compute_write_quorum(set_size)
+        && candidates.len() < compute_write_quorum(set_size)
     {
         lost_ids.remove(index);
     }

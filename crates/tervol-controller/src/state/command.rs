@@ -417,6 +417,9 @@ pub enum Command {
     /// How long each lost server has been lost, for the next leader. The leader corrects the effect of a stale one.
     #[n(50)]
     RecordOutages(#[n(0)] Vec<(ServerId, std::time::Duration)>),
+    /// Replaces the silent holders of volumes, which the next leader shows at once. Needs cluster version 7.
+    #[n(140)]
+    RecordOfflineGateways(#[n(0)] Vec<GatewayId>),
     /// Executes `command` unless the request with the idempotency token `token` is completed. Its effect completes it.
     #[n(51)]
     ExecuteOnce {

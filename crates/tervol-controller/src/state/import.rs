@@ -251,6 +251,8 @@ impl Transaction<'_> {
             ImportStep::Start(request) => {
                 record.registry.is_unwritten_by_import |= record.import_token.is_none();
                 record.import_token = Some(command.import_token);
+                record.registry.reserving_import_token =
+                    record.import_token.filter(|_| self.state.has_corrected_transitions());
                 record.config.pending_size_bytes =
                     Some(request.size_bytes).filter(|size_bytes| *size_bytes > record.config.size_bytes);
             }

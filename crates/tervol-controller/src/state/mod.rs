@@ -46,7 +46,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{ClusterId, ClusterVersion, Revision, ServerId, VolumeId};
+use tervol_protocol::{ClusterId, ClusterVersion, GatewayId, Revision, ServerId, VolumeId};
 
 pub use self::attachment::AttachCommand;
 pub use self::clone::CloneCommand;
@@ -149,6 +149,8 @@ pub struct ClusterState {
     tenants: BTreeMap<String, tervol_api::TenantQuota>,
     #[cbor(n(45), default, skip_if = "tervol_protocol::encoding::is_default")]
     expired_tokens: expired_tokens::ExpiredTokens,
+    #[cbor(n(46), default, skip_if = "Vec::is_empty")]
+    offline_gateway_ids: Vec<GatewayId>,
 }
 
 impl ClusterState {
@@ -182,6 +184,10 @@ impl ClusterState {
 
     pub(crate) fn get_outages(&self) -> &[(ServerId, Duration)] {
         &self.outages
+    }
+
+    pub(crate) fn get_offline_gateway_ids(&self) -> &[GatewayId] {
+        &self.offline_gateway_ids
     }
 
     pub(crate) fn get_pending_balance(&self) -> Option<BalanceScope> {

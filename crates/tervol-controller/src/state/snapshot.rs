@@ -46,6 +46,9 @@ pub struct SnapshotRegistry {
     pub(super) is_unwritten_by_import: bool,
     #[cbor(n(7), default, skip_if = "tervol_protocol::encoding::is_default")]
     pub(super) rollbacks: super::late_retry::RollbackHistory,
+    /// The last import that has started with room for its snapshot. Unset before cluster version 7.
+    #[n(8)]
+    pub(super) reserving_import_token: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

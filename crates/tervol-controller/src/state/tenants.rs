@@ -15,14 +15,22 @@ fn adds_snapshot(command: &SnapshotCommand) -> bool {
 }
 
 impl VolumeRecord {
-    /// Includes a pending resize and a pending snapshot.
+    /// Whether an import holds room for the snapshot that ends it: its own, or the hidden one of a rollback.
+    fn has_reserved_snapshot(&self) -> bool {
+        let is_used = self.registry.pending.as_ref().is_some_and(|command| command.kind == SnapshotCommandKind::Create);
+        self.import_token.is_some() && self.import_token == self.registry.reserving_import_token && !is_used
+    }
+
+    /// Includes a pending resize, a pending snapshot and that of a running import.
     fn compute_usage(&self, state: &ClusterState) -> TenantUsage {
         let has_pending_snapshot = self.registry.pending.as_ref().is_some_and(adds_snapshot)
             || state.has_corrected_transitions() && self.find_barrier_snapshot().is_some();
         TenantUsage {
             provisioned_bytes: self.config.get_target_size_bytes(),
             volume_count: 1,
-            snapshot_count: self.registry.snapshots.len() as u64 + u64::from(has_pending_snapshot),
+            snapshot_count: self.registry.snapshots.len() as u64
+                + u64::from(has_pending_snapshot)
+                + u64::from(self.has_reserved_snapshot()),
         }
     }
 
@@ -78,10 +86,8 @@ impl ClusterState {
             )
         };
         let add_snapshot = |volume_id, command| {
-            Some((
-                self.volumes.get(volume_id).filter(|_| adds_snapshot(command))?.config.name.get_base_name(),
-                ONE_SNAPSHOT,
-            ))
+            let record = self.volumes.get(volume_id).filter(|record| !record.has_reserved_snapshot())?;
+            adds_snapshot(command).then(|| (record.config.name.get_base_name(), ONE_SNAPSHOT))
         };
         let apply_update = |record: &'a VolumeRecord, update: &VolumeUpdate| {
             let add_growth = |size_bytes: u64, snapshot_count| TenantUsage {
@@ -95,10 +101,13 @@ impl ClusterState {
                     // An import needs room for its own snapshot, and for the hidden one of its rollback.
                     ImportStep::Start(request) if self.has_corrected_transitions() => {
                         let has_rollback = request.should_roll_back && request.base_snapshot_id.is_some();
-                        add_growth(request.size_bytes, 1 + u64::from(has_rollback && self.is_retention_enabled(record)))
+                        let hidden_count = u64::from(has_rollback && self.is_retention_enabled(record));
+                        add_growth(request.size_bytes, u64::from(!record.has_reserved_snapshot()) + hidden_count)
                     }
                     ImportStep::Start(request) => add_growth(request.size_bytes, 0),
-                    ImportStep::Finish(request) if request.snapshot.is_some() => ONE_SNAPSHOT,
+                    ImportStep::Finish(request) if request.snapshot.is_some() && !record.has_reserved_snapshot() => {
+                        ONE_SNAPSHOT
+                    }
                     _ => return None,
                 },
                 _ => return None,

@@ -159,6 +159,10 @@ impl Transaction<'_> {
                 self.state.outages.clone_from(outages);
                 Some(())
             }
+            Command::RecordOfflineGateways(gateway_ids) => {
+                self.state.offline_gateway_ids.clone_from(gateway_ids);
+                Some(())
+            }
             Command::SetPendingBalance(scope) => {
                 self.state.pending_balance = *scope;
                 Some(())

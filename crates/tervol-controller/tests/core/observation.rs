@@ -227,9 +227,10 @@ fn show_offline_gateway_in_title_and_row() {
 }
 
 #[test]
-#[should_panic(expected = "the new leader shows no warning")]
 fn keep_warning_of_offline_gateway_across_leaders() {
     let (mut fixture, _) = Fixture::with_volume(3);
+    let version = tervol_protocol::ClusterVersion::CORRECTED_TRANSITIONS;
+    fixture.commit(tervol_controller::Command::FinalizeUpgrade { version });
     fixture.run_for(TIMEOUT * 10);
     assert_eq!(read_status(&fixture).get_cluster_status().list_warnings().len(), 1);
     fixture.replace_leader();

@@ -60,3 +60,21 @@ fn give_three_racks_equal_witness_counts() {
         assert_eq!(Vec::from_iter(rack_counts.into_values()), [5, 5, 5], "host_count={host_count}");
     }
 }
+
+#[test]
+fn count_no_offline_witness_toward_the_remaining_write_quorum() {
+    for (dead_count, expected) in [(3, true), (4, false)] {
+        let mut fixture = Fixture::new(6);
+        fixture.run_for(TIMEOUT * 3);
+        let server_ids = Vec::from_iter(fixture.servers.keys().copied());
+        server_ids[..dead_count].iter().for_each(|server_id| fixture.kill_server(*server_id));
+        fixture.run_for(TIMEOUT * 30);
+        set_mode(&mut fixture, server_ids[5], ServerMode::Maintenance).unwrap();
+        fixture.run_for(TIMEOUT * 3);
+        assert_eq!(get_details(&fixture, server_ids[5]).stop_blocker.is_none(), expected, "dead_count={dead_count}");
+        fixture.kill_server(server_ids[5]);
+        fixture.run_for(TIMEOUT * 3);
+        let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
+        assert_eq!(status.witness_problem.is_none(), expected, "dead_count={dead_count}");
+    }
+}

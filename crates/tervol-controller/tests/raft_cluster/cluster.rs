@@ -123,16 +123,20 @@ impl Cluster {
         self.build_client(&self.issue_credentials("admin", Role::Admin))
     }
 
+    pub async fn start_network(&self, name: &str, role: Role) -> Network {
+        let options = NetworkOptions {
+            credentials: self.issue_credentials(name, role),
+            listen_address: None,
+            source_ip: None,
+            controller_addresses: self.configs.values().map(|config| config.listen_address.to_string()).collect(),
+            failure_timeout: FAILURE_TIMEOUT,
+        };
+        Network::start(options).await.unwrap()
+    }
+
     pub async fn start_servers(&self, client: &ApiClient) {
         for name in ["server-1", "server-2", "server-3"] {
-            let options = NetworkOptions {
-                credentials: self.issue_credentials(name, Role::Server),
-                listen_address: None,
-                source_ip: None,
-                controller_addresses: self.configs.values().map(|config| config.listen_address.to_string()).collect(),
-                failure_timeout: FAILURE_TIMEOUT,
-            };
-            tokio::spawn(run_mock_server(name, Network::start(options).await.unwrap()));
+            tokio::spawn(run_mock_server(name, self.start_network(name, Role::Server).await));
         }
         wait_until(async || client.get_status().await.unwrap().online_server_count == 3).await;
     }

@@ -237,7 +237,6 @@ async fn retry_after_an_attempt_that_outlasts_the_leader_timeout() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the error names no stopped controller")]
 async fn name_stopped_controllers_without_quorum() {
     let mut cluster = Cluster::start();
     let client = cluster.build_admin_client();

@@ -13,6 +13,7 @@ use tervol_api::client::{ApiClient, ClientError};
 use tervol_api::{
     ApiError, RetentionSettings, RevocationEntry, ServerMode, SpaceLimits, UnclaimedState, UnclaimedVolume,
 };
+use tervol_protocol::{BootId, ControlRequest, Lane, Message, NodeId};
 use tervol_transport::{CertificateAuthority, Identity, Role, get_current_serial};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -347,4 +348,43 @@ async fn confirm_refused_acceptance_only_of_a_volume_that_was_unconfirmed() {
         let volume = UnclaimedVolume { volume_id, name, state, is_history_ambiguous: false, servers, replica_ids };
         assert_eq!(client.accept_unconfirmed_volume(&volume, None).await.is_ok(), expected, "state={state}");
     }
+}
+
+#[tokio::test]
+async fn wait_for_release_before_refusing_deletion_or_detach() {
+    let cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    cluster.start_servers(&client).await;
+    client.create_volume("db", 1 << 20).await.unwrap();
+    client.add_grant("h1", "db").await.unwrap();
+    let mut network = cluster.start_network("h1", Role::Gateway).await;
+    let request = ControlRequest::Attach {
+        boot_id: BootId(1),
+        request_id: 1,
+        name: "db".into(),
+        is_forced: false,
+        instance: Default::default(),
+        lock_token: None,
+        token: None,
+        released_generation: None,
+    };
+    tokio::spawn(async move {
+        loop {
+            network.send(NodeId::Controller, Lane::Foreground, Message::ControlRequest(request.clone().into()));
+            let receive_events = async {
+                loop {
+                    network.receive_events(&mut Vec::new()).await;
+                }
+            };
+            _ = tokio::time::timeout(FAILURE_TIMEOUT / 10, receive_events).await;
+        }
+    });
+    wait_until(async || client.get_volume("db").await.unwrap().attachment.is_some()).await;
+    let start_time = std::time::Instant::now();
+    assert!(matches!(
+        unwrap_api_error(client.delete_volume("db", false, false).await),
+        ApiError::VolumeAttached { .. }
+    ));
+    assert!(matches!(unwrap_api_error(client.detach_volume("db", false).await), ApiError::VolumeInUse { .. }));
+    assert!(start_time.elapsed() >= FAILURE_TIMEOUT, "each request waits for half of the failure timeout");
 }

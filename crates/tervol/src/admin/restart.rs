@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tervol_api::client::ClientError;
-use tervol_api::{ApiError, Health, ServerDetails, ServerMode, ServerStatus};
+use tervol_api::{ApiError, EventKind, EventQuery, Health, ServerDetails, ServerMode, ServerStatus};
 
 use super::Client;
 use crate::output::{create_spinner, print_line, print_note};
@@ -103,6 +103,8 @@ impl RestartCommand {
         for server in servers {
             boot_generations.insert(&server.name, client.api.get_server(&server.name).await?.status.boot_generation);
         }
+        let last_events = client.api.list_events(&EventQuery { limit: 1, ..EventQuery::default() }).await?;
+        let last_sequence = last_events.last().map_or(0, |event| event.sequence);
         let (program, arguments) = self.command.split_first().expect("clap requires the command");
         let status = Command::new(program)
             .args(arguments)
@@ -113,7 +115,17 @@ impl RestartCommand {
         ensure!(status.success(), "program={program:?} has failed with {status}");
         self.wait_for_servers(servers, async |server| {
             let current = client.api.get_server(&server.name).await?.status;
-            let has_restarted = current.is_online && current.boot_generation != boot_generations[&server.name];
+            // A new disk counts its starts from 1 again. The event alone may have left the log.
+            let query = EventQuery {
+                server: Some(server.name.clone()),
+                kind: Some(EventKind::ServerRegistered.to_string()),
+                after: last_sequence,
+                limit: 1,
+                ..EventQuery::default()
+            };
+            let has_restarted = current.is_online
+                && (current.boot_generation != boot_generations[&server.name]
+                    || !client.api.list_events(&query).await?.is_empty());
             Ok((!has_restarted).then(|| "it has not started again".into()))
         })
         .await

@@ -185,13 +185,7 @@ fn keep_maintenance_and_await_replacement_of_replica_lost_in_restart() -> Result
     let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
     scenario.stop_load()?.check_no_errors()?;
     let server = &scenario.backups[0];
-    // The new disk must have another boot generation.
-    scenario.kill_node(server)?;
-    scenario.start_node(server)?;
-    wait_for_condition("the server has caught up", || {
-        let details = get_server_details(&scenario, server)?;
-        Ok(details["boot_generation"] == 2 && details["lagging_volumes"] == serde_json::json!([]))
-    })?;
+    // The new disk has the same boot generation as this one.
     scenario.run_tervol(&["server", "maintenance", server])?;
     let mut restart = start_restart(&scenario, server, || Ok(()))?;
     scenario.kill_node(server)?;

@@ -4,7 +4,10 @@ use axum::Json;
 use axum::extract::{Path, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tervol_api::{AddControllerRequest, ApiError, CONTROLLERS_HEADER, GROWN_CLUSTER_HEADER, validate_node_name};
+use tervol_api::{
+    AddControllerRequest, ApiError, CONTROLLER_NAMES_HEADER, CONTROLLERS_HEADER, GROWN_CLUSTER_HEADER,
+    validate_node_name,
+};
 use utoipa_axum::routes;
 
 use super::{ApiResult, Routes, SharedContext, confirm_leadership};
@@ -36,6 +39,10 @@ async fn remove_controller(State(context): SharedContext, Path(name): Path<Strin
 pub(super) async fn add_controllers_header(State(context): SharedContext, request: Request, next: Next) -> Response {
     let mut response = next.run(request).await;
     let nodes = context.members.list_nodes();
+    let names = Vec::from_iter(nodes.values().map(|node| format!("{}={}", node.name, node.api_address)));
+    if let Ok(value) = names.join(",").parse() {
+        response.headers_mut().insert(CONTROLLER_NAMES_HEADER, value);
+    }
     // The list replaces the client's. It has the founders too, because those of a recovery may have been added once.
     let has_added_node = nodes.values().any(|node| node.node_address.is_some());
     let addresses = Vec::from_iter(nodes.into_values().map(|node| node.api_address)).join(",");

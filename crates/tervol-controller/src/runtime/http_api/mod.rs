@@ -16,6 +16,7 @@ mod openapi;
 mod page;
 mod partial_update;
 mod rebuilds;
+mod release;
 mod retention;
 mod revocations;
 mod servers;
@@ -170,6 +171,7 @@ async fn execute_checked_request(
     check_state: impl FnOnce(&crate::ClusterState) -> Result<(), ApiError>,
 ) -> ApiResult {
     confirm_leadership(context).await?;
+    release::wait_for_release(context, &request).await;
     let request = match idempotency::get_token_age() {
         TokenAge::Recent => AdminRequest::WithRecentToken(request.into()),
         TokenAge::Unknown => request,

@@ -40,6 +40,7 @@ convert_structs! {
         cluster_version: tervol_protocol::ClusterVersion::FIRST,
         witnesses: Default::default(),
         expired_tokens: Default::default(),
+        offline_gateway_ids: Vec::new(),
         volume_locks: Default::default(),
     };
 
@@ -79,7 +80,7 @@ convert_structs! {
     SnapshotRegistry {
         snapshots, last_operation_id, pending, completed_tokens, refused_token, undo_snapshot_id,
         is_unwritten_by_import,
-    } added { rollbacks: Default::default() };
+    } added { rollbacks: Default::default(), reserving_import_token: None };
 
     Timelines { ids_by_first_revision, pending_gap_id } removed { has_format_5_rules };
 

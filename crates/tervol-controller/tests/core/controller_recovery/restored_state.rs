@@ -1,6 +1,6 @@
 //! What a recovery restores of a volume's state, and what it must not restore from stale evidence.
 
-use tervol_controller::{ClusterState, SnapshotCommandKind, VolumeRecord, VolumeUpdate};
+use tervol_controller::{AccessKind, ClusterState, SnapshotCommandKind, VolumeRecord, VolumeUpdate};
 
 use super::*;
 use crate::retention::change_snapshots;
@@ -295,12 +295,28 @@ fn restore_no_token_from_primary_that_a_header_contradicts() {
     assert!(!recover_volume(&lost, None, &entries).get_config().writer.has_token(ended.token));
 }
 
+/// A request that ends a token is acknowledged only once its volume has no unenforced `AccessKind::Attachment`.
 #[test]
-#[should_panic(expected = "the ended token has returned")]
-fn restore_no_token_whose_end_no_replica_has_seen() {
-    let (lost, ended, stale_entries) = replace_released_token();
-    let writer = recover_volume(&lost, None, &stale_entries).get_config().writer;
-    assert!(!writer.has_token(ended.token), "the ended token has returned");
+fn acknowledge_no_end_of_token_before_the_primary_has_seen_the_release() {
+    let mut lost = create_cluster();
+    let ended = issue_token(&mut lost, false);
+    let generation = lost.attach(NodeId::Gateway(ended.gateway_id), 1, false).unwrap().unwrap().generation;
+    lost.run_for(TIMEOUT);
+    let (mut entries, volume_id) = (list_entries(&lost), lost.get_config().volume_id);
+    let is_acknowledged = |fixture: &Fixture| {
+        let accesses = fixture.core.read_status(fixture.now).unwrap().list_unenforced_access(Some(volume_id));
+        accesses.iter().all(|access| access.kind != AccessKind::Attachment)
+    };
+    lost.servers.values_mut().for_each(|server| server.is_running = false);
+    lost.commit(Command::Detach { volume_id, generation });
+    let released_entry = list_entries(&lost).remove(0);
+    issue_token(&mut lost, true);
+    assert!(!is_acknowledged(&lost), "the end of the token is acknowledged, although no replica has seen the release");
+    lost.get_server(entries[0].0).is_running = true;
+    lost.run_for(TIMEOUT / 2);
+    assert!(is_acknowledged(&lost));
+    entries[0] = released_entry;
+    assert!(!recover_volume(&lost, None, &entries).get_config().writer.has_token(ended.token));
 }
 
 #[test]

@@ -87,3 +87,31 @@ fn grant_no_undo_allowance_for_a_purged_rollback() {
         assert_eq!(change_snapshots(&mut fixture, VOLUMES[0], Kind::ReversibleRollback, &snapshot).is_ok(), expected);
     }
 }
+
+#[test]
+fn keep_room_for_the_snapshot_of_a_running_import() {
+    let mut fixture = create_fixture(3);
+    change_snapshots(&mut fixture, VOLUMES[0], Kind::Create, "base").unwrap();
+    set_snapshot_quota(&mut fixture, 2);
+    let attachment_generation = lock_volume(&mut fixture, VOLUMES[0], 1);
+    let VolumeRecord { config, registry, .. } = get_record(&fixture, VOLUMES[0]);
+    let start = ImportStep::Start(StartImportRequest {
+        volume_id: config.volume_id,
+        attachment_generation: Some(attachment_generation),
+        size_bytes: VOLUME_BYTES,
+        base_snapshot_id: Some(registry.snapshots[0].id.0),
+        should_roll_back: false,
+        snapshot_name: "target".into(),
+    });
+    let execute_step = |fixture: &mut Fixture, step| {
+        let update = VolumeUpdate::Import(ImportCommand { import_token: 1, step });
+        fixture.submit(AdminRequest::UpdateVolume { name: VOLUMES[0].into(), update }).unwrap();
+        finish_request(fixture).unwrap();
+    };
+    execute_step(&mut fixture, start);
+    let result = change_snapshots(&mut fixture, VOLUMES[1], Kind::Create, "other");
+    assert!(matches!(result, Err(ApiError::QuotaExceeded { .. })), "result={result:?}");
+    let snapshot = serde_json::from_value(serde_json::json!({"name": "target", "content_id": 1})).unwrap();
+    execute_step(&mut fixture, ImportStep::Finish(tervol_api::FinishImportRequest { attachment_generation, snapshot }));
+    assert_eq!(get_record(&fixture, VOLUMES[0]).registry.snapshots.len(), 2);
+}

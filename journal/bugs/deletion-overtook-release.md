@@ -1,0 +1,11 @@
+# `volume delete` and `volume detach` were refused just after the guest had exited
+
+**Found by** a model tester, in 3 and 1 of 30 runs on a loaded machine. It had been seen once before.
+
+**Cause.** The gateway gives up its attachment after the client has gone. Only a rollback waited for that.
+
+**Fix.** Both requests wait up to half the failure timeout for the attachment's end, as a rollback does.
+
+**Cost.** A true refusal takes that long. A slower release is still refused.
+
+**Test.** `wait_for_release_before_refusing_deletion_or_detach`.
