@@ -9,6 +9,7 @@
 **Fix.** For a confirmed volume, the directory's end counts if it follows the headers in one history. An accepted replica may lack the import's writes, so it keeps its mark. The end of an import
 also waits until the primary has it, for a recovery without a directory.
 
-**Cost.** An import ends one heartbeat later, and reports a timeout if its volume is unavailable by then.
+**Cost.** An import ends one heartbeat later, and reports a timeout if its volume is unavailable by then. A model tester found that a restore then called itself incomplete;
+it now states that its volumes are complete. No test covers that message or the wait.
 
 **Test.** `keep_end_of_import_that_only_the_directory_has`.

@@ -75,7 +75,10 @@ impl ExpiredTokens {
     fn validate_key(&self, key: u64, age: TokenAge) -> Result<(), ApiError> {
         let is_set = |(index, mask)| self.filter_words.get(index).is_some_and(|word: &u64| word & mask != 0);
         let reason = if self.exact_keys.contains(&key) {
-            "a request with this idempotency_token was executed earlier, and its result is no longer stored".into()
+            // A controller recovery also expires the tokens of pending requests, which it drops.
+            "a request with this idempotency_token may have been executed earlier, and its result is no longer stored: \
+             check its effect, and use a new token if it has had none"
+                .into()
         } else if age == TokenAge::Unknown && iter_filter_bits(key).all(is_set) {
             format!(
                 "a request with this idempotency_token may have been executed over {EXACT_KEY_CAPACITY} requests ago. \

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::http::{Method, Uri};
+use futures::{StreamExt, TryStreamExt};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
@@ -387,4 +388,20 @@ async fn wait_for_release_before_refusing_deletion_or_detach() {
     ));
     assert!(matches!(unwrap_api_error(client.detach_volume("db", false).await), ApiError::VolumeInUse { .. }));
     assert!(start_time.elapsed() >= FAILURE_TIMEOUT, "each request waits for half of the failure timeout");
+}
+
+#[tokio::test]
+async fn refuse_grant_removal_whose_token_has_expired() -> anyhow::Result<()> {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    let admin = cluster.build_admin_client();
+    admin.add_grant("h2", "db*").await?;
+    client.remove_grant("h2", "db*", false).await?;
+    let removal = proxy.take_request();
+    // Concurrent requests share their flushes.
+    let additions = futures::stream::iter(0..8192).map(|_| admin.add_grant("h2", "db*"));
+    additions.buffer_unordered(64).try_collect::<()>().await?;
+    let (status, body) = proxy.send_request(&removal).await;
+    assert_eq!((status, admin.list_grants().await?.len()), (StatusCode::BAD_REQUEST, 1), "body={body:?}");
+    Ok(())
 }

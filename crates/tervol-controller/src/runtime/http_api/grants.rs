@@ -7,7 +7,7 @@ use tervol_protocol::{GatewayId, matches_volume_pattern};
 use utoipa_axum::routes;
 
 use super::enforcement::{AccessScope, AffectedVolumes, list_volume_names};
-use super::idempotency::{bind_token, commit_once};
+use super::idempotency::{bind_token, commit_once, refuse_expired_token};
 use super::{ApiResult, Context, Routes, SharedContext, check_volume_id, read_state};
 use crate::runtime::commit::commit_commands;
 use crate::state::validate_grant;
@@ -103,6 +103,7 @@ async fn remove_grant(
         (is_repeated, !is_repeated && state.iter_grants().any(is_match), list_volume_names(state, is_reader))
     };
     let (is_repeated, has_grant, read_volumes) = read_state(&context, inspect_state).await?;
+    refuse_expired_token(&context, token)?;
     if has_grant && !query.is_forced {
         let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
         ApiError::check_affected_guests(volumes)?;

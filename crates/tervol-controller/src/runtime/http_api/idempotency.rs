@@ -31,15 +31,18 @@ pub(super) fn bind_token(token: Option<u64>, request: impl Serialize) -> Option<
     hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes)
 }
 
+pub(super) fn refuse_expired_token(context: &Context, token: Option<u64>) -> Result<(), ApiError> {
+    let Some(token) = token else { return Ok(()) };
+    context.shared.lock().0.core.get_state().validate_token(TokenScope::Cluster, token, get_token_age())
+}
+
 /// Commits `command` unless the request with `token` is completed. Completes it even if `command` has no effect.
 pub(super) async fn commit_once(
     context: &Context,
     token: Option<u64>,
     command: Option<Command>,
 ) -> Result<(), ApiError> {
-    if let Some(token) = token {
-        context.shared.lock().0.core.get_state().validate_token(TokenScope::Cluster, token, get_token_age())?;
-    }
+    refuse_expired_token(context, token)?;
     let mut commands = Vec::from_iter(command.map(|command| command.with_token(token)));
     commands.extend(token.map(|token| Command::RecordToken { token }));
     if commands.is_empty() { Ok(()) } else { commit_commands(context, commands).await }

@@ -85,6 +85,17 @@ impl RestoreCommand {
         if result.is_ok() {
             result = self.restore_targets(&repository, backup, &targets, client).await;
         }
+        let has_timed_out =
+            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(ClientError::Api(ApiError::Timeout { .. })));
+        if result.as_ref().is_err_and(has_timed_out) && are_volumes_complete(&targets, client).await {
+            if let Some(protection) = protection {
+                protection.end_protection().await;
+            }
+            return result.context(format!(
+                "the restore to {names} is complete and needs no repetition, but the replicas have not confirmed that: \
+                 see `tervol status`"
+            ));
+        }
         if let Err(error) = &result {
             if error.is::<UnreadableObject>() {
                 return result.context(format!(
@@ -213,6 +224,12 @@ async fn create_targets(targets: &[Target], client: &Client) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns false if that is unknown.
+async fn are_volumes_complete(targets: &[Target], client: &Client) -> bool {
+    let volumes = futures::future::join_all(targets.iter().map(|target| client.api.get_volume(&target.name))).await;
+    volumes.into_iter().all(|volume| volume.is_ok_and(|volume| !volume.is_incomplete))
 }
 
 /// Completes all volumes at once, or below cluster version 7 one after another.
