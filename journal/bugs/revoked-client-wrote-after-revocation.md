@@ -5,11 +5,11 @@
 **Cause.** The gateway confirmed the revocation once it had stored the list, and the mutations of a closed connection continue.
 
 **Fix.** Each TLS connection registers its certificate until its last mutation has finished, also after its close. The gateway confirms no list that revokes a registered certificate. It drops that client's unsent mutations,
-but only while the stream is open, because the primary may still execute those of the previous one, and none that has replaced another write.
+but only while the stream is open, because the primary may still execute those of the previous one, and none that has replaced another client's write.
 
-**First attempt.** Waiting alone was correct, but the command timed out, and the revoked client's writes continued for 20 s.
+**First attempt.** Waiting alone was correct, but the command timed out, and the revoked client's writes continued for 20 s. The second kept every coalesced write, so another model tester got the same result with overlapping ones.
 
 **Cost.** While such writes wait for an unavailable volume, their gateway confirms no revocation. Unfinished writes of a closed TLS connection keep its slot, and prevent a reload.
 With `reload_closes_tls`, the next process inherits them without their certificate, and does not wait for them.
 
-**Tests.** `execute_no_write_of_client_after_its_revocation`, `drop_only_unsent_writes_of_revoked_client` and `acknowledge_revocation_only_after_last_request_of_revoked_peer`.
+**Tests.** `execute_no_write_of_client_after_its_revocation`, `drop_only_unsent_writes_of_revoked_client`, `drop_coalesced_writes_of_revoked_client_unless_they_cover_another_client` and `acknowledge_revocation_only_after_last_request_of_revoked_peer`.

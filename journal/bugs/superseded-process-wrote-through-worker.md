@@ -5,8 +5,12 @@
 **Cause.** The worker's history lacked its parent's lost connections, and its admission recorded the parent too. A client was exempt from the check if either process was recorded,
 so a superseded worker could also return through its parent.
 
-**Fix.** The history has the parent's lost connections, and each of the two processes is exempt only if it is recorded itself. A worker also inherits its parent's restriction from an upgrade.
+**Fix.** A writer's record names its parent too, and lasts until both have exited. The history of a process has the lost writable connections of its parent and all workers of that.
+When one of them becomes the writer, the records of the others get its stamp. A worker also inherits its parent's restriction from an upgrade.
 
-**Cost.** The workers of a superseded process are read-only, even if they resend nothing.
+**First attempt.** Only the parent's own connections joined a worker's history. A second model tester showed that a worker's loss still did not restrict its parent, its siblings or its own workers.
+It was also a regression: the first worker counted as its parent's successor, so every later one was read-only.
 
-**Test.** `admit_no_superseded_process_through_its_parent_or_worker`.
+**Cost.** One superseded worker makes its parent and all workers read-only, even if they resend nothing.
+
+**Test.** `share_lost_connection_between_parent_and_workers`.

@@ -3,8 +3,6 @@
 use minicbor::{Decode, Encode};
 use tervol_protocol::{ExportIds, LineageId, Revision, VolumeConfig, VolumeId, WriterRecord};
 
-use crate::ClientProcess;
-
 /// The `first_revision` of the [`WriterRecord`] under which a connection could write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct WriterStamp(#[n(0)] pub Option<Revision>);
@@ -21,9 +19,8 @@ pub struct LostConnection {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClientHistory {
+    /// They include the writable ones of its parent, and of the other forked workers of that.
     pub lost_connections: Vec<LostConnection>,
-    /// Those of the parent of a forked worker. The worker's admission gives the parent the right to write too.
-    pub parent_connections: Vec<LostConnection>,
     /// Set if the process or its parent may have written through a release before 0.3.0: the volumes of which it has been the writer since.
     pub written_volume_ids: Option<Vec<VolumeId>>,
     /// Whether another client has opened the same token after an unclosed connection of this one over TLS.
@@ -36,8 +33,8 @@ impl ClientHistory {
         self.lost_connections.iter().any(|lost| lost.requires_same_volume && !lost.ids.has_same_volume(ids))
     }
 
-    /// Whether another writer or a rollback has followed the writes of `process` or its parent. That excludes one which is in `record`.
-    pub(crate) fn is_superseded(&self, config: &VolumeConfig, record: &WriterRecord, process: ClientProcess) -> bool {
+    /// Whether another writer or a rollback has followed the client's writes. The client is not in `record`.
+    pub(crate) fn is_superseded(&self, config: &VolumeConfig, record: &WriterRecord) -> bool {
         // A handoff's destination that has had no writer continues the history of its source.
         let current_stamp = WriterStamp(record.first_revision.or(config.writer.first_revision));
         let has_other_stamp = |lost: &LostConnection| {
@@ -47,10 +44,6 @@ impl ClientHistory {
             && self.written_volume_ids.as_ref().is_some_and(|volume_ids| !volume_ids.contains(&config.volume_id));
         // The migration leaves both at their defaults.
         let has_had_writer = config.writer.version > 0 || config.writer.first_revision.is_some();
-        let is_recorded = record.has_process(process.id);
-        let is_parent_recorded = process.parent_id.is_some_and(|id| record.has_process(id));
-        !is_recorded && self.lost_connections.iter().any(has_other_stamp)
-            || !is_parent_recorded && self.parent_connections.iter().any(has_other_stamp)
-            || !is_recorded && !is_parent_recorded && has_unrecorded_writes && has_had_writer
+        self.lost_connections.iter().any(has_other_stamp) || has_unrecorded_writes && has_had_writer
     }
 }

@@ -125,14 +125,15 @@ impl RequestQueue {
         }
     }
 
-    /// Fails the ready mutations of `client_id`, except those that have replaced a write. No earlier stream may still execute them.
+    /// Fails the ready mutations of `client_id`, except those that have replaced a write of another client. No earlier stream may still execute them.
     pub fn drop_ready_mutations(&mut self, now: Timestamp, client_id: ClientId, outputs: &mut Outputs) {
         let mut kept_keys = VecDeque::new();
         while let Some(part_key) = self.ready_parts.pop_front() {
             let pending = &self.parts[part_key];
-            let request = &mut self.requests[pending.request_key];
-            if request.client_id == client_id && request.is_mutation && pending.covered_request_keys.is_empty() {
-                request.kind = None;
+            let request_keys = pending.covered_request_keys.iter().chain([&pending.request_key]);
+            if pending.part.is_mutation() && request_keys.clone().all(|key| self.requests[*key].client_id == client_id)
+            {
+                request_keys.for_each(|key| self.requests[*key].kind = None);
                 self.finish_part(now, part_key, Err(IoError::NotAttached), outputs);
             } else {
                 kept_keys.push_back(part_key);

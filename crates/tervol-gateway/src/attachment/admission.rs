@@ -57,8 +57,8 @@ impl AttachedVolume {
         let (config, request) = (&self.config, &client.request);
         let record = config.get_writer_record(!self.is_holder());
         if request.name.mode == ExportMode::Plain
-            && let WriteClaim::Process(process) = claim
-            && client.history.is_superseded(config, record, process)
+            && !claim.iter_processes().any(|process| record.has_process(process))
+            && client.history.is_superseded(config, record)
         {
             tracing::warn!(
                 volume = config.name.as_str(),

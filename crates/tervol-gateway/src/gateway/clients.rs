@@ -25,8 +25,7 @@ impl GatewayCore {
         request.is_forced &=
             request.name.ids.is_none() && request.name.find_lock_token().is_none() && !request.name.is_read_only();
         // A process that resends writes may be superseded.
-        request.is_forced &=
-            history.lost_connections.iter().chain(&history.parent_connections).all(|lost| lost.writer_stamp.is_none());
+        request.is_forced &= history.lost_connections.iter().all(|lost| lost.writer_stamp.is_none());
         let deadline = now + self.timeouts.control_timeout;
         let client = WaitingClient { client_id, request, history, deadline, confirmed_revision: None };
         self.join_attachment(now, client_id.0, client);

@@ -21,8 +21,8 @@ use super::reader_file::{ReaderEntry, ReaderFile};
 use super::shards::Shards;
 use super::upgrade_file::{ClientStart, UpgradeFile};
 use crate::{
-    ClientHistory, ClientId, ClientPeer, ClientProcess, ControlError, ExportRequest, IoError, IoOutput, IoRequest,
-    LostConnection, OpenedExport, TlsConnection,
+    ClientHistory, ClientId, ClientPeer, ControlError, ExportRequest, IoError, IoOutput, IoRequest, LostConnection,
+    OpenedExport, TlsConnection,
 };
 
 /// How long a client waits for the answer to another client's attach with another lock token.
@@ -122,11 +122,8 @@ impl VolumeBackend {
 
     /// Returns the client's process, and then the parent of a forked worker.
     fn iter_processes(&self) -> impl Iterator<Item = ProcessId> {
-        self.find_process().into_iter().chain(self.find_parent())
-    }
-
-    fn find_parent(&self) -> Option<ProcessId> {
-        if let ClientPeer::Process(process) = self.peer { process.parent_id } else { None }
+        let parent_id = if let ClientPeer::Process(process) = self.peer { process.parent_id } else { None };
+        self.find_process().into_iter().chain(parent_id)
     }
 
     fn collect_history(&self, name: &ExportName) -> ClientHistory {
@@ -140,12 +137,8 @@ impl VolumeBackend {
             lost_connections
                 .extend(self.upgrade_file.find_earlier_volume(self.client_start, &name.volume).map(build_connection));
         }
-        let list_connections = |id| {
-            self.reader_file.list_lost_connections(name, ClientPeer::Process(ClientProcess { id, parent_id: None }))
-        };
         ClientHistory {
             lost_connections,
-            parent_connections: self.find_parent().map(list_connections).unwrap_or_default(),
             written_volume_ids: self
                 .iter_processes()
                 .filter_map(|process| self.upgrade_file.list_written_volumes(process))

@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 
 use super::processes::{has_process_exited, is_in_own_namespace};
 use super::state_file::{SaveError, StateFile, run_blocking};
-use crate::{ClientId, ClientPeer, ControlError, GatewayCore, LostConnection, WriterStamp};
+use crate::{ClientId, ClientPeer, ClientProcess, ControlError, GatewayCore, LostConnection, WriterStamp};
 
 /// Beyond it, the oldest lost connection is forgotten, a read-only one if possible.
 const MAX_LOST_COUNT: usize = 8192;
@@ -72,6 +72,9 @@ pub(super) struct ReaderEntry {
     writer_stamp: Option<WriterStamp>,
     #[n(6)]
     token_use: Option<TokenUse>,
+    /// Set for a forked worker that writes. Its lost connection is that of its parent too.
+    #[n(7)]
+    parent_id: Option<ProcessId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -97,13 +100,19 @@ impl ReaderEntry {
     ) -> Option<Self> {
         let ids = core.find_export_ids(client_id)?;
         let snapshots = core.find_snapshot_listing(client_id).into_iter().flat_map(|listing| &listing.snapshots);
+        let writer_stamp = core.find_writer_stamp(client_id).filter(|_| name.find_token().is_none());
         Some(Self {
             reader_id: ReaderId::from_peer(peer),
             name: format_name_without_ids(name),
             ids,
             has_stated_ids: name.ids.is_some_and(|stated_ids| !name.is_snapshot() || stated_ids == ids),
             last_base_id: snapshots.map(|snapshot| snapshot.id).max(),
-            writer_stamp: core.find_writer_stamp(client_id).filter(|_| name.find_token().is_none()),
+            writer_stamp,
+            parent_id: if let (ClientPeer::Process(process), Some(_)) = (peer, writer_stamp) {
+                process.parent_id
+            } else {
+                None
+            },
             token_use: name.find_token().map(|token| TokenUse { token, is_superseded: false }),
         })
     }
@@ -124,6 +133,18 @@ impl ReaderEntry {
             (ReaderId::Process(process), ReaderId::Process(recorded)) => process.is_same_process(recorded),
             _ => false,
         }
+    }
+
+    fn find_process(&self) -> Option<ClientProcess> {
+        let ReaderId::Process(id) = self.reader_id else { return None };
+        Some(ClientProcess { id, parent_id: self.parent_id })
+    }
+
+    /// Whether the connection is writable, and its process and `process` are one, or have one parent, or one is that of the other.
+    fn shares_write_access(&self, process: ClientProcess) -> bool {
+        let get_root = |process: ClientProcess| process.parent_id.unwrap_or(process.id);
+        self.writer_stamp.is_some()
+            && self.find_process().is_some_and(|own| get_root(own).is_same_process(get_root(process)))
     }
 
     fn is_remote(&self) -> bool {
@@ -231,8 +252,11 @@ impl ReaderFile {
             requires_same_volume: name.ids.is_none() && !entry.has_stated_ids,
             writer_stamp: entry.writer_stamp,
         };
+        let is_shared =
+            |entry: &&ReaderEntry| matches!(peer, ClientPeer::Process(process) if entry.shares_write_access(process));
         state
             .iter_predecessors(ReaderId::from_peer(peer))
+            .chain(state.lost_entries.iter().filter(is_shared))
             .filter(|entry| entry.name == text)
             .map(describe_entry)
             .collect()
@@ -242,8 +266,12 @@ impl ReaderFile {
     /// caller must call [`Self::remove_client`].
     pub async fn record_writer(self: &Arc<Self>, client_id: ClientId, entry: ReaderEntry) {
         // The process is the writer again, and the controllers' record now covers its lost connections.
-        self.lock_state().lost_entries.retain(|lost| {
+        self.lock_state().lost_entries.retain_mut(|lost| {
             let is_earlier_writer = lost.writer_stamp.is_some() && lost.writer_stamp != entry.writer_stamp;
+            // Its parent and the other workers have not reconnected, but it is not their successor.
+            if lost.ids == entry.ids && entry.find_process().is_some_and(|process| lost.shares_write_access(process)) {
+                lost.writer_stamp = entry.writer_stamp;
+            }
             !(is_earlier_writer && lost.ids == entry.ids && lost.may_have_client(entry.reader_id))
         });
         self.insert_client(client_id, entry);
@@ -359,10 +387,12 @@ impl ReaderFile {
 
     /// Removes the lost connections of processes that have exited. Blocks on `/proc`.
     fn list_entries(&self) -> Vec<ReaderEntry> {
-        let mut exited_ids: BTreeSet<_> = self.lock_state().lost_entries.iter().map(|entry| entry.reader_id).collect();
+        let iter_ids =
+            |entry: &ReaderEntry| entry.parent_id.map(ReaderId::Process).into_iter().chain([entry.reader_id]);
+        let mut exited_ids: BTreeSet<_> = self.lock_state().lost_entries.iter().flat_map(iter_ids).collect();
         exited_ids.retain(|id| matches!(id, ReaderId::Process(process) if has_process_exited(*process)));
         let mut state = self.lock_state();
-        state.lost_entries.retain(|entry| !exited_ids.contains(&entry.reader_id));
+        state.lost_entries.retain(|entry| !iter_ids(entry).all(|id| exited_ids.contains(&id)));
         state.lost_entries.iter().chain(state.open_entries.values()).cloned().collect()
     }
 }
@@ -372,6 +402,7 @@ mod tests {
     use tervol_protocol::encoding::encode_tagged;
     use tervol_protocol::{ClusterId, Revision, VolumeId};
 
+    use super::super::processes::identify_peer;
     use super::*;
 
     fn build_entry(snapshot_id: u64) -> ReaderEntry {
@@ -383,6 +414,7 @@ mod tests {
             last_base_id: None,
             writer_stamp: None,
             token_use: None,
+            parent_id: None,
         }
     }
 
@@ -423,6 +455,43 @@ mod tests {
         let file = ReaderFile::load(&directory.path().join("nbd.sock"), Some(remote_path), Vec::new());
         open_token(&file, 1, 5).await.unwrap();
         assert!(matches!(open_token(&file, 2, 5).await, Err(ControlError::StateNotSaved { .. })));
+    }
+
+    #[tokio::test]
+    async fn share_lost_connection_between_parent_and_workers() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = ReaderFile::load(&directory.path().join("nbd.sock"), None, Vec::new());
+        let Ok(ClientPeer::Process(ClientProcess { id: parent_id, .. })) =
+            identify_peer(Some(std::process::id() as i32))
+        else {
+            panic!("this process is unidentified")
+        };
+        // These PIDs exceed the kernel's limit, so the workers count as exited.
+        let build_worker =
+            |index| ClientProcess { id: ProcessId { pid: i32::MAX - index, ..parent_id }, parent_id: Some(parent_id) };
+        let record_worker = async |index, revision| {
+            let entry = ReaderEntry {
+                reader_id: ReaderId::Process(build_worker(index).id),
+                parent_id: Some(parent_id),
+                name: "db".into(),
+                writer_stamp: Some(WriterStamp(Some(Revision(revision)))),
+                ..build_entry(0)
+            };
+            file.record_writer(ClientId(index as u64), entry).await
+        };
+        let list_stamps = |process| {
+            let connections = file.list_lost_connections(&"db".parse().unwrap(), ClientPeer::Process(process));
+            Vec::from_iter(connections.into_iter().filter_map(|lost| lost.writer_stamp?.0))
+        };
+        record_worker(0, 5).await;
+        file.mark_connection_lost(ClientId(0));
+        file.save_files(false).unwrap();
+        for process in [ClientProcess { id: parent_id, parent_id: None }, build_worker(1)] {
+            assert_eq!(list_stamps(process), [Revision(5)], "process={process:?}");
+        }
+        assert_eq!(list_stamps(ClientProcess { parent_id: None, ..build_worker(1) }), []);
+        record_worker(1, 6).await;
+        assert_eq!(list_stamps(build_worker(2)), [Revision(6)]);
     }
 
     #[test]

@@ -373,3 +373,22 @@ fn drop_only_unsent_writes_of_revoked_client() {
         assert_eq!(result, Ok(IoOutput::Data(vec![vec![expected].into()])), "offset={offset}");
     }
 }
+
+#[test]
+fn drop_coalesced_writes_of_revoked_client_unless_they_cover_another_client() {
+    let (mut scenario, revoked_id) = Scenario::create_attached();
+    let other_id = scenario.attach_volume("db", false).unwrap();
+    for (offset, second_id) in [(0, revoked_id), (4096, other_id)] {
+        for (client_id, byte) in [(revoked_id, 1), (second_id, 2), (revoked_id, 3)] {
+            scenario.gateway.submit_request(client_id, offset + u64::from(byte), build_write(offset, 1, byte));
+        }
+    }
+    scenario.gateway.release_client(revoked_id);
+    scenario.gateway.drop_unsent_mutations(scenario.now, revoked_id);
+    scenario.exchange_messages();
+    while scenario.gateway.poll_event().is_some() {}
+    for (offset, expected) in [(0, 0), (4096, 3)] {
+        let result = scenario.execute_request(other_id, IoRequest::Read { offset, length: 1 });
+        assert_eq!(result, Ok(IoOutput::Data(vec![vec![expected].into()])), "offset={offset}");
+    }
+}
