@@ -25,7 +25,8 @@ pub enum AccessKind {
 pub struct EndedAccess {
     pub volume_id: VolumeId,
     pub volume_name: String,
-    pub gateway_id: GatewayId,
+    /// `None` if it may be any gateway.
+    pub gateway_id: Option<GatewayId>,
     pub kind: AccessKind,
     /// The servers of the volume at `end_time`. They count only after a purge.
     server_ids: Vec<ServerId>,
@@ -70,7 +71,7 @@ impl EndedAccess {
         Self {
             volume_id: config.volume_id,
             volume_name: config.name.find_former_name().unwrap_or(&config.name).to_owned(),
-            gateway_id,
+            gateway_id: Some(gateway_id),
             kind,
             server_ids: config.iter_locations().map(|location| location.server_id).collect(),
             end_time,
@@ -107,20 +108,15 @@ impl StatusReader<'_> {
 
     /// Like [`Self::list_inherited_access`] for the purged volumes, whose gateways the state lacks.
     fn list_purged_access(&self) -> Vec<EndedAccess> {
-        let (end_time, mut entries) = (Timestamp::default(), Vec::new());
-        for volume in self.state.iter_purged_volumes() {
-            if !self.is_deletion_delivered(Some(volume.volume_id), &volume.server_ids, end_time) {
-                entries.extend(self.state.list_known_gateways().into_iter().map(|gateway_id| EndedAccess {
-                    volume_id: volume.volume_id,
-                    volume_name: volume.name.clone(),
-                    gateway_id,
-                    kind: AccessKind::Attachment,
-                    server_ids: volume.server_ids.clone(),
-                    end_time,
-                }));
-            }
-        }
-        entries
+        let entries = self.state.iter_purged_volumes().map(|volume| EndedAccess {
+            volume_id: volume.volume_id,
+            volume_name: volume.name.clone(),
+            gateway_id: None,
+            kind: AccessKind::Attachment,
+            server_ids: volume.server_ids.clone(),
+            end_time: Timestamp::default(),
+        });
+        entries.collect()
     }
 
     /// Returns the access that an earlier leader may have ended without waiting for the replicas.

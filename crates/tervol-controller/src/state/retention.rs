@@ -40,8 +40,9 @@ pub(crate) struct PurgedVolume {
     pub volume_id: VolumeId,
     #[n(2)]
     pub server_ids: Vec<tervol_protocol::ServerId>,
-    #[n(3)]
-    pub has_snapshots: bool,
+    /// Whether it had none at its purge.
+    #[cbor(n(3), default, skip_if = "tervol_protocol::encoding::is_default")]
+    pub lacks_snapshots: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -295,5 +296,18 @@ impl Transaction<'_> {
         }
         self.log_event(EventKind::Purged, Some(&name), None, format!("retention_id={retention_id}: {cause}"));
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tervol_protocol::encoding::decode_tagged_exact;
+
+    use super::*;
+
+    #[test]
+    fn decode_purged_volume_without_its_last_field() {
+        let volume: PurgedVolume = decode_tagged_exact(b"\x83\x62db\x01\x81\x02").unwrap();
+        assert_eq!((volume.name.as_str(), volume.lacks_snapshots), ("db", false));
     }
 }

@@ -137,7 +137,7 @@ impl Transaction<'_> {
     pub(super) fn unpublish_volume(&mut self, volume_id: VolumeId) -> Option<()> {
         let record = self.remove_volume(volume_id)?;
         let has_had_client = record.has_had_snapshot() || record.find_past_holders().is_none_or(|ids| !ids.is_empty());
-        let (config, has_snapshots) = (record.config, !record.registry.snapshots.is_empty());
+        let (config, lacks_snapshots) = (record.config, record.registry.snapshots.is_empty());
         if self.state.has_corrected_transitions() && has_had_client {
             let server_ids = config.iter_locations().map(|location| location.server_id).collect();
             let purged_volumes = &mut self.state.retention.purged_volumes;
@@ -145,7 +145,7 @@ impl Transaction<'_> {
                 name: config.name.get_base_name().into(),
                 volume_id,
                 server_ids,
-                has_snapshots,
+                lacks_snapshots,
             });
             purged_volumes.truncate(DELETED_CREATION_CAPACITY);
         }

@@ -179,13 +179,12 @@ fn await_servers_of_volume_that_an_earlier_leader_has_purged() {
     }
     fixture.commit(Command::RemoveGrant { gateway_id: config.attachment.unwrap().gateway_id, pattern: "*".into() });
     fixture.commit(Command::DeleteVolume { volume_id: config.volume_id, with_snapshots: false });
-    fixture.commit(Command::AddGrant { gateway_id: GatewayId(1), gateway: "gateway-1".into(), pattern: "*".into() });
     assert!(fixture.core.get_state().get_volumes().is_empty());
     fixture.replace_leader();
     let has_unenforced_access = |fixture: &mut Fixture| {
         fixture.run_for(TIMEOUT * 2);
         let entries = fixture.core.read_status(fixture.now).unwrap().list_unenforced_access(None);
-        entries.iter().any(|access| (access.gateway_id, access.volume_name.as_str()) == (GatewayId(1), "db"))
+        entries.iter().any(|access| (access.gateway_id, access.volume_name.as_str()) == (None, "db"))
     };
     assert!(has_unenforced_access(&mut fixture));
     fixture.get_server(backup).is_running = true;

@@ -1,5 +1,6 @@
 //! A request that takes access from a node or an NBD client succeeds only once the nodes that serve it enforce that.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use tervol_protocol::{GatewayId, NodeId, ServerId, VolumeId, matches_volume_pattern};
@@ -29,11 +30,11 @@ impl AccessScope {
         match self {
             Self::Volume(volume_id) => access.volume_id == *volume_id && *kind == AccessKind::Attachment,
             Self::Grant { gateway_id, pattern } => {
-                access.gateway_id == *gateway_id
+                access.gateway_id.is_none_or(|id| id == *gateway_id)
                     && matches_volume_pattern(pattern, volume_name)
                     && !state.is_granted(*gateway_id, volume_name)
             }
-            Self::Gateway(gateway_id) => access.gateway_id == *gateway_id,
+            Self::Gateway(gateway_id) => access.gateway_id.is_none_or(|id| id == *gateway_id),
             Self::NbdClient => lacks_revocation && *kind != AccessKind::DetachedAttachment,
         }
     }
@@ -75,7 +76,7 @@ impl DeletedVolume {
         let is_requested = |id: VolumeId| volume_id.is_none_or(|requested| requested == id || requested.0 == 0);
         let purged = state
             .iter_purged_volumes()
-            .find(|purged| purged.has_snapshots && purged.name == name && is_requested(purged.volume_id));
+            .find(|purged| !purged.lacks_snapshots && purged.name == name && is_requested(purged.volume_id));
         let find_retained_record = || {
             let records = state.iter_retained_items(0).map(|item| item.record);
             records
@@ -128,8 +129,11 @@ impl AffectedVolumes {
                         reader.is_deletion_delivered(volume.volume_id, &volume.server_ids, commit_time)
                     });
                     self.with_snapshot_reader.retain(|name| !list_stale_ids(name).is_empty());
+                    let is_stale = |gateway_id| lacks_revocation(NodeId::Gateway(gateway_id));
+                    let is_any_stale =
+                        LazyCell::new(|| locked.core.get_state().list_known_gateways().into_iter().any(is_stale));
                     ended_access.retain(|access| {
-                        let lacks_revocation = lacks_revocation(NodeId::Gateway(access.gateway_id));
+                        let lacks_revocation = access.gateway_id.map_or_else(|| *is_any_stale, is_stale);
                         let is_covered = |scope: &AccessScope| {
                             scope.covers_access(locked.core.get_state(), access, lacks_revocation)
                         };
