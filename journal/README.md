@@ -194,6 +194,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A purge made servers ignore other volumes' configs](bugs/deletion-made-servers-ignore-configs.md)
 - [`volume delete` and `volume detach` were refused just after the guest had exited](bugs/deletion-overtook-release.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
+- [Three hangs of kernel devices that have no fix yet](bugs/device-hangs-that-remain.md)
 - [The guest of a discarded volume continued on its successor](bugs/discarded-volume-left-no-fence.md)
 - [Three short disk stalls throttled a server's rebuilds for 15 s](bugs/disk-stalls-throttled-rebuilds.md)
 - [A dispute ended while a learner still had the wrong block](bugs/dispute-ended-before-learner-was-compared.md)
@@ -303,6 +304,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A mistyped grant removal was reported as stored](bugs/mistyped-grant-removal-reported-as-stored.md)
 - [Throttled volumes with mixed request sizes stalled another volume](bugs/mixed-request-sizes-bypass-throttled-share.md)
 - [The procedure that keeps a server's name made the new server exit](bugs/name-reuse-procedure.md)
+- [Debian 12's `nbd-client` could not connect over TLS](bugs/nbd-client-needed-tls-1-2.md)
 - [An unforced `volume attach --token-only` fenced its own gateway](bugs/new-token-fenced-its-own-gateway.md)
 - [The creation of a volume made the status say "unavailable"](bugs/new-volume-made-cluster-unavailable.md)
 - [A returning backup was never readmitted on full disks](bugs/no-catch-up-on-full-disks.md)

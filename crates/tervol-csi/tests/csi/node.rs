@@ -346,6 +346,22 @@ async fn repeat_interrupted_format_but_never_format_data() -> Result<()> {
     node.finish()
 }
 
+#[tokio::test]
+async fn repeat_format_that_was_interrupted_on_lost_node() -> Result<()> {
+    let mut node = Node::start().await?;
+    let volume = &node.provision_volume(build_create_request("db", 16 * MIB, "none", None), "ext4").await?;
+    // The next node finds the format's first writes, but not the lost node's marker.
+    node.guest.run_command(
+        "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 bs=4096 seek=2 conv=fsync; rm /pods/staging-*/tervol-formatting; exit 1' \
+         >/tmp/bin/mkfs.ext4; chmod +x /tmp/bin/mkfs.ext4",
+    )?;
+    assert_status(node.stage_volume(volume).await, Code::Internal, "mkfs.ext4");
+    node.guest.run_command("rm /tmp/bin/mkfs.ext4")?;
+    let result = node.stage_volume(volume).await;
+    tervol_harness::known_issue::expect_known_failure("never formatted", || Ok(result?))?;
+    node.finish()
+}
+
 const WRITE_SYNCED_FILE: &str =
     "head -c 1048576 /dev/urandom >/tmp/data; dd if=/tmp/data of=/pods/a/file bs=1M conv=fsync";
 const CHECK_JOURNAL: &str = "ls /proc/fs/jbd2/nbd0-8";

@@ -1,4 +1,4 @@
-//! Mutual TLS 1.3 configuration. Every handshake uses the current [`Trust`], so a configuration outlives a rotation.
+//! Mutual TLS configuration. Every handshake uses the current [`Trust`], so a configuration outlives a rotation.
 
 use std::sync::Arc;
 
@@ -7,8 +7,9 @@ use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use rustls::version::{TLS12, TLS13};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme};
 
 use super::material::PROVIDER;
@@ -16,19 +17,33 @@ use super::trust::Trust;
 use super::{CertificateInfo, Role};
 
 pub(crate) fn build_server_config(trust: &Arc<Trust>) -> ServerConfig {
-    build_config_with_provider(trust, PROVIDER.clone())
+    build_config_with_provider(trust, PROVIDER.clone(), &[&TLS13])
 }
 
 /// With AES-GCM, rustls requests a key update after 2^24 records. GnuTLS, which QEMU and libnbd use, then sends a
 /// record twice if its socket was full, which shifts the data of a write. A ChaCha20 key has no such limit at either end.
+///
+/// The NBD specification requires TLS 1.2, and `nbd-client` 3.24 offers nothing else.
 pub(crate) fn build_nbd_server_config(trust: &Arc<Trust>) -> ServerConfig {
-    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
-    build_config_with_provider(trust, Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }))
+    let cipher_suites = vec![
+        aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        aws_lc_rs::cipher_suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+    ];
+    let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
+    let mut config = build_config_with_provider(trust, provider, &[&TLS13, &TLS12]);
+    config.require_ems = true;
+    // A resumed TLS 1.2 session would skip the check of the client's certificate, which may have been revoked since.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config
 }
 
-fn build_config_with_provider(trust: &Arc<Trust>, provider: Arc<CryptoProvider>) -> ServerConfig {
+fn build_config_with_provider(
+    trust: &Arc<Trust>,
+    provider: Arc<CryptoProvider>,
+    versions: &[&'static rustls::SupportedProtocolVersion],
+) -> ServerConfig {
     let mut config = ServerConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&rustls::version::TLS13])
+        .with_protocol_versions(versions)
         .expect("the provider has a TLS 1.3 cipher suite")
         .with_client_cert_verifier(trust.clone())
         .with_cert_resolver(trust.clone());
@@ -39,7 +54,7 @@ fn build_config_with_provider(trust: &Arc<Trust>, provider: Arc<CryptoProvider>)
 pub(crate) fn build_client_config(trust: &Arc<Trust>, peer_role: Role) -> ClientConfig {
     let verifier = RoleVerifier { trust: trust.clone(), role_name: get_server_name(peer_role) };
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
-        .with_protocol_versions(&[&rustls::version::TLS13])
+        .with_protocol_versions(&[&TLS13])
         .expect("the provider has a TLS 1.3 cipher suite")
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier))

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tervol_harness::guest_relays::{boot_node, install_client_config, relay_gateway};
-use tervol_harness::known_issue::expect_intermittent_failure;
+use tervol_harness::known_issue::{expect_intermittent_failure, expect_known_failure};
 use tervol_harness::linux_guest::{LinuxGuest, build_image};
 use tervol_harness::process::{ChildGuard, locate_binary};
 use tervol_harness::{ClusterOptions, LocalCluster, Role};
@@ -216,6 +216,22 @@ fn force_unmap_while_socket_is_full() -> Result<()> {
     guest.run_command("sleep 10; tervol volume unmap db --force >/tmp/unmap.log 2>&1 & sleep 10")?;
     expect_intermittent_failure("the command waits", || {
         ensure!(guest.run_command("cat /tmp/unmap.log")?.contains("Unmapped"), "the command waits");
+        Ok(())
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn fail_requests_of_deleted_mapped_volume_after_gateway_restart() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    guest.run_command("tervol volume create db --size 1MiB; tervol volume map db")?;
+    cluster.kill_node("gateway-1")?;
+    guest.run_command("tervol volume detach db --force; tervol volume delete db")?;
+    cluster.start_node("gateway-1")?;
+    let verdict = guest.run_command("until grep 'has ended' /run/tervol-mapper.log; do sleep 0.1; done")?;
+    expect_known_failure("the device's requests wait", || {
+        ensure!(verdict.contains("the device's requests fail"), "{verdict}");
         Ok(())
     })?;
     cluster.close();

@@ -70,6 +70,22 @@ fn transfer_data_with_libnbd_and_qemu() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn serve_client_that_offers_only_tls_1_2() -> Result<()> {
+    // That of `nbd-client` 3.24.
+    const PRIORITY: &str = "NORMAL:-VERS-TLS-ALL:+VERS-TLS1.2";
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", 8 * MIB)?;
+    let arguments = run_line(&cluster, "volume attach db --tls --qemu")?;
+    let arguments = arguments.replace("tls-creds-x509,", &format!("tls-creds-x509,priority={PRIORITY},"));
+    assert!(arguments.contains(PRIORITY), "arguments={arguments}");
+    let mut command = cluster.get_network().create_command("qemu-io");
+    run_command(command.args(arguments.split(' ')).args(["-c", "write -P 7 0 8M", "-c", "read -P 7 0 8M"]))?;
+    assert!(volume.connect()?.read_at(0, 8 << 20)? == vec![7; 8 << 20]);
+    cluster.close();
+    Ok(())
+}
+
 /// Reaching the limit of an AES-GCM key takes 2^24 records, so this checks that no such key is agreed on.
 #[test]
 fn negotiate_cipher_without_key_updates() -> Result<()> {
