@@ -28,12 +28,14 @@ immediate. On new NBD devices, 19 of 36 snapshots then had an outdated inode. In
 
 `nodelalloc` was rejected, because the early return remains, and also skips the new directory entry.
 
-**Fix.** The driver mounts no ext4 for writing without a journal. It runs `e2fsck`, grows the file system by up to 16 MiB, and adds a journal of 4 MiB. The publish grows a volume that is too small for that.
+**Fix.** The driver mounts no ext4 for writing without a journal. It runs `e2fsck`, grows the file system a little, and adds a journal. The publish grows a volume that is too small for that.
 Checking every ext4 volume was rejected: the journal makes that unnecessary, and a damaged volume should wait for its operator. Blocks of 1 KiB would fit a journal into 2 MiB, but not on LUKS with 4 KiB sectors.
+
+At first that journal always had 4 MiB. A model tester then could not expand an imported file system of 4 GiB, because an online resize needs a credit for each reserved descriptor block. Such a file system now gets 32 MiB.
 
 Killing `resize2fs` and `tune2fs` at each of their writes left a superblock with an invalid checksum at 16 of 32 points, because they write its fields separately. With `UNIX_IO_FORCE_BOUNCE`, all 16 points recovered.
 
-**Cost.** An old volume below the minimum uses up to 16 MiB more of its quota. One with less than 8 MiB free does not mount for writing until it is expanded. A file that 0.3.0's mount has already lost stays lost.
+**Cost.** An old volume below the minimum uses up to 16 MiB more of its quota. One with less than twice its journal free does not mount for writing until it is expanded. A file that 0.3.0's mount has already lost stays lost.
 
 **Tests.** `keep_synced_file_in_snapshot_of_small_ext4_during_writeback` has the steps of the test that failed, with a frequent writeback. `keep_synced_file_in_snapshot_of_ext4_without_journal` now builds
-its source with outdated bitmaps itself, so that it does not depend on the writeback. Also `mount_full_ext4_without_journal_for_writing_only_after_expansion` and `leave_room_for_journal_of_ext4`.
+its source with outdated bitmaps itself, so that it does not depend on the writeback. Also `expand_large_ext4_after_adding_its_journal`, `mount_full_ext4_without_journal_for_writing_only_after_expansion` and `leave_room_for_journal_of_ext4`.

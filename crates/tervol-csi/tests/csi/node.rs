@@ -414,6 +414,18 @@ async fn keep_synced_file_in_snapshot_of_ext4_without_journal() -> Result<()> {
 }
 
 #[tokio::test]
+async fn expand_large_ext4_after_adding_its_journal() -> Result<()> {
+    let mut node = Node::start().await?;
+    let volume = &provision_ext4_without_journal(&mut node, 4096 * MIB, WRITE_SYNCED_FILE).await?;
+    node.mount_volume(volume, "/pods/a").await?;
+    node.expand_volume(volume, "/pods/a", 8192 * MIB).await?;
+    assert!(node.get_usage(volume, "/pods/a").await?[0].total > 7000 * MIB);
+    node.guest.run_command(&format!("{CHECK_JOURNAL}; cmp /tmp/data /pods/a/file"))?;
+    node.unmount_volume(volume, "/pods/a").await?;
+    node.finish()
+}
+
+#[tokio::test]
 async fn mount_full_ext4_without_journal_for_writing_only_after_expansion() -> Result<()> {
     let mut node = Node::start().await?;
     let command = format!("{WRITE_SYNCED_FILE}; ! dd if=/dev/zero of=/pods/a/filler bs=65536");
