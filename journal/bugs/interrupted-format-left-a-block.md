@@ -7,3 +7,7 @@ A model tester killed the driver during `mkfs` on a volume of 8 GiB.
 **Fix.** The driver discards in steps of 1 GiB.
 
 **Test.** `repeat_interrupted_format_but_never_format_data`.
+
+## After a reboot
+
+A model tester read that an unstage removed the marker without a discard if the device was gone. It now maps the marker's token first. The end of `repeat_format_that_was_interrupted_on_lost_node` tests that.

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,8 @@ use crate::{Driver, read_mount_table};
 const BACKEND_PREFIX: &str = "tervol ";
 /// The driver resends a request of a replaced socket when the request's timer expires.
 const RESEND_INTERVAL_MILLISECONDS: u32 = 2000;
+/// An NBD transmission flag.
+const FLAG_READ_ONLY: u16 = 1 << 1;
 /// udev opens a device for a moment after each change.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -54,7 +57,8 @@ impl Device {
             }
         };
         let device = Self { index, uri: uri.into() };
-        device.finish_setup().inspect_err(|_| _ = driver.disconnect_device(index))?;
+        let result = device.finish_setup().and_then(|()| device.clear_read_only_flag(flags));
+        result.inspect_err(|_| _ = driver.disconnect_device(index))?;
         Ok(device)
     }
 
@@ -62,6 +66,17 @@ impl Device {
         ensure!(self.is_mapped(), "the kernel does not store the device's URI: Linux 5.14 or later is required");
         let path = format!("/sys/block/nbd{}/queue/io_timeout", self.index);
         fs::write(&path, RESEND_INTERVAL_MILLISECONDS.to_string()).with_context(|| format!("cannot write {path}"))
+    }
+
+    /// The flag of `blockdev --setro` outlives a mapping. `flags` are the export's.
+    fn clear_read_only_flag(&self, flags: u16) -> Result<()> {
+        if flags & FLAG_READ_ONLY != 0 || fs::read_to_string(format!("/sys/block/nbd{}/ro", self.index))? == "0\n" {
+            return Ok(());
+        }
+        let status =
+            Command::new("blockdev").arg("--setrw").arg(self.get_path()).status().context("cannot run blockdev")?;
+        ensure!(status.success(), "blockdev --setrw {:?} failed with {status}", self.get_path());
+        Ok(())
     }
 
     /// Returns this machine's devices, by index.

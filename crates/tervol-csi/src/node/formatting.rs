@@ -58,9 +58,14 @@ pub fn format_volume(
     remove_marker(staging_path)
 }
 
+/// Returns the export name of an interrupted format. Nothing may be mounted at `staging_path`.
+pub fn read_marker(staging_path: &Path) -> Option<String> {
+    fs::read_to_string(staging_path.join(MARKER_NAME)).ok()
+}
+
 /// Nothing may be mounted at `staging_path`, or a pod's file could pass as the marker.
 pub fn discard_interrupted_format(volume: &MappedVolume, staging_path: &Path) -> Result<()> {
-    if fs::read_to_string(staging_path.join(MARKER_NAME)).is_ok_and(|name| name == volume.device.get_export_name()) {
+    if read_marker(staging_path) == Some(volume.device.get_export_name()) {
         volume.close_luks()?;
         // The kernel would split one large request inside blocks, which then stay allocated.
         run_program(Command::new("blkdiscard").args(["--force", "--step", "1GiB"]).arg(volume.device.get_path()))?;

@@ -6,15 +6,14 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use bpfman_csi::v1::*;
 use tervol_nbd::client::{AllocationClient, ClientError, NbdClient};
-use tervol_protocol::{ExportMode, ExportName};
 use tonic::Status;
 
 use super::NodeService;
 use super::file_system_check::add_missing_ext4_journal;
-use super::formatting::{discard_interrupted_format, format_volume, has_data, remove_marker};
+use super::formatting::{discard_interrupted_format, format_volume, has_data, read_marker, remove_marker};
 use super::mounts::{detach_private_copies, find_mount, parse_path, unmount_path};
 use super::programs::run_program;
-use super::volume::{MappedVolume, set_read_only};
+use super::volume::{MappedVolume, has_token_of_volume, set_read_only};
 use crate::names::{EXPORT_NAME_KEY, is_encrypted};
 use crate::validation::{Capability, FileSystem, parse_capability, require_field};
 
@@ -26,7 +25,7 @@ pub fn stage_volume(service: &NodeService, request: NodeStageVolumeRequest) -> R
     let capability = parse_capability(request.volume_capability.as_ref())?.map_err(Status::failed_precondition)?;
     let export_name = request.publish_context.get(EXPORT_NAME_KEY).map_or("", String::as_str);
     ensure!(
-        export_name.parse().is_ok_and(|name: ExportName| name.volume == *volume_id && name.mode == ExportMode::Token),
+        has_token_of_volume(export_name, volume_id),
         Status::invalid_argument(format!("{EXPORT_NAME_KEY}={export_name:?} has no token of volume_id={volume_id:?}"))
     );
     let passphrase = is_encrypted(volume_id).then(|| request.secrets.get(PASSPHRASE_KEY).map_or("", String::as_str));
@@ -113,7 +112,13 @@ fn mount_file_system(volume: &MappedVolume, staging_path: &Path, capability: Cap
 
 pub fn unstage_volume(service: &NodeService, request: NodeUnstageVolumeRequest) -> Result<NodeUnstageVolumeResponse> {
     let staging_path = &parse_path("staging_target_path", &request.staging_target_path)?;
-    if let Some(volume) = MappedVolume::find_volume(&request.volume_id) {
+    let volume = match MappedVolume::find_volume(&request.volume_id) {
+        None if find_mount(staging_path)?.is_none() => {
+            map_interrupted_format(service, &request.volume_id, staging_path)?
+        }
+        volume => volume,
+    };
+    if let Some(volume) = volume {
         remove_volume(service, &volume, staging_path)?;
     }
     // The orchestrator removes only an empty directory.
@@ -121,6 +126,18 @@ pub fn unstage_volume(service: &NodeService, request: NodeUnstageVolumeRequest) 
         remove_marker(staging_path)?;
     }
     Ok(NodeUnstageVolumeResponse {})
+}
+
+/// After a reboot, only the marker remains. The format must be discarded before it goes, unless its token has ended.
+fn map_interrupted_format(service: &NodeService, volume_id: &str, staging_path: &Path) -> Result<Option<MappedVolume>> {
+    let Some(export_name) = read_marker(staging_path).filter(|name| has_token_of_volume(name, volume_id)) else {
+        return Ok(None);
+    };
+    let uri = tervol_nbd::format_export_uri(&service.gateway_socket, &export_name);
+    match MappedVolume::map_export(&service.driver, volume_id, &uri) {
+        Err(error) if matches!(error.downcast_ref(), Some(ClientError::ExportRefused { .. })) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 fn remove_volume(service: &NodeService, volume: &MappedVolume, staging_path: &Path) -> Result<()> {

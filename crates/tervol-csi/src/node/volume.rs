@@ -18,12 +18,16 @@ pub struct MappedVolume {
     pub device: Device,
 }
 
+pub fn has_token_of_volume(export_name: &str, volume_id: &str) -> bool {
+    export_name.parse().is_ok_and(|name: ExportName| name.volume == volume_id && name.mode == ExportMode::Token)
+}
+
 impl MappedVolume {
     /// There is at most one, because staging first removes that of an earlier token.
     pub fn find_volume(volume_id: &str) -> Option<Self> {
-        let is_match = |name: ExportName| name.volume == volume_id && name.mode == ExportMode::Token;
-        let device =
-            Device::list_devices().into_iter().find(|device| device.get_export_name().parse().is_ok_and(is_match))?;
+        let device = Device::list_devices()
+            .into_iter()
+            .find(|device| has_token_of_volume(&device.get_export_name(), volume_id))?;
         Some(Self { volume_id: volume_id.into(), device })
     }
 

@@ -286,7 +286,10 @@ async fn skip_device_of_fenced_pod_in_volume_map() -> Result<()> {
     node.guest.run_command("if dd if=/dev/urandom of=/pods/a bs=4096 count=1 conv=fsync; then exit 1; fi")?;
     node.guest.run_command("tervol volume unmap csi.other")?;
     node.unmount_volume(volume, "/pods/a").await?;
+    // A read-only publication leaves this flag if its device is disconnected before the unstage.
+    node.guest.run_command("blockdev --setro /dev/nbd0")?;
     node.guest.run_command("path=$(tervol volume map csi.other); echo path=$path; [ $path = /dev/nbd0 ]")?;
+    node.guest.run_command("dd if=/dev/zero of=/dev/nbd0 bs=4096 count=1 conv=fsync")?;
     node.guest.run_command("tervol volume unmap csi.other")?;
     node.finish()
 }
@@ -352,13 +355,19 @@ async fn repeat_format_that_was_interrupted_on_lost_node() -> Result<()> {
     let volume = &node.provision_volume(build_create_request("db", 16 * MIB, "none", None), "ext4").await?;
     // The next node finds the format's first writes, but not the lost node's marker.
     node.guest.run_command(
-        "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 bs=4096 seek=2 conv=fsync; rm /pods/staging-*/tervol-formatting; exit 1' \
+        "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 bs=4096 seek=2 conv=fsync; mv /pods/staging-*/tervol-formatting /tmp; exit 1' \
          >/tmp/bin/mkfs.ext4; chmod +x /tmp/bin/mkfs.ext4",
     )?;
     assert_status(node.stage_volume(volume).await, Code::Internal, "mkfs.ext4");
     node.guest.run_command("rm /tmp/bin/mkfs.ext4")?;
     let result = node.stage_volume(volume).await;
     tervol_harness::known_issue::expect_known_failure("never formatted", || Ok(result?))?;
+
+    // A reboot keeps the marker, but not the device.
+    node.guest.run_command("mv /tmp/tervol-formatting /pods/staging-*")?;
+    node.unstage_volume(volume).await?;
+    node.mount_volume(volume, "/pods/a").await?;
+    node.unmount_volume(volume, "/pods/a").await?;
     node.finish()
 }
 
