@@ -398,6 +398,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A repeated removal of several grants waited only for the first](bugs/repeated-grant-removal-skips-patterns.md)
 - [After a controller recovery, a returning disk made its server refuse the controllers](bugs/repeated-inventory-sealed-later-volumes.md)
 - [A repeated `recovery resume --confirm` succeeded while its volume was unavailable](bugs/repeated-resumption-reported-success.md)
+- [A connection that its peer replaced reported no disconnect](bugs/replaced-connection-reported-no-disconnect.md)
 - [A replaced controller was trusted before it had caught up](bugs/replaced-controller-trusted-early.md)
 - [`credentials issue --replace` could lose against older credentials](bugs/replacement-ordered-by-clock.md)
 - [Replicas of a lost server were never replaced](bugs/replacements-that-never-start.md)

@@ -104,6 +104,42 @@ async fn preserve_order_after_simultaneous_dials() {
     }
 }
 
+/// A relay closes only the dialer's end, so the acceptor learns of the loss from the next connection.
+#[tokio::test]
+async fn report_disconnect_when_a_server_replaces_its_connection() {
+    let (_, mut dialer, mut acceptor) = start_servers().await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    dialer.network.set_address(acceptor.id, listener.local_addr().unwrap().to_string());
+    let (reset_sender, resets) = tokio::sync::watch::channel(());
+    let address = acceptor.get_address();
+    tokio::spawn(async move {
+        while let Ok((mut inbound, _)) = listener.accept().await {
+            let mut resets = resets.clone();
+            resets.mark_unchanged();
+            let mut outbound = tokio::net::TcpStream::connect(&address).await.unwrap();
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = tokio::io::copy_bidirectional(&mut inbound, &mut outbound) => {}
+                    _ = resets.changed() => {}
+                }
+                drop(inbound);
+                std::future::pending::<()>().await;
+                drop(outbound);
+            });
+        }
+    });
+    let (dialer_id, acceptor_id) = (dialer.id, acceptor.id);
+    let [first, second] = [0, 1].map(|sequence| build_chunk(sequence, 0));
+    dialer.network.send(acceptor_id, Lane::Foreground, first.clone());
+    run_until([&mut dialer, &mut acceptor], |[_, acceptor]| acceptor.has_received(dialer_id, first.clone())).await;
+    reset_sender.send(()).unwrap();
+    run_until([&mut dialer], |[dialer]| dialer.events.contains(&NetworkEvent::Disconnect { peer: acceptor_id })).await;
+    dialer.network.send(acceptor_id, Lane::Foreground, second.clone());
+    run_until([&mut dialer, &mut acceptor], |[_, acceptor]| acceptor.has_received(dialer_id, second.clone())).await;
+    let [first, second] = [first, second].map(|message| NetworkEvent::Message { source: dialer_id, message });
+    assert_eq!(acceptor.events, [first, NetworkEvent::Disconnect { peer: dialer_id }, second]);
+}
+
 #[tokio::test]
 async fn route_each_shard_key_to_its_shard_in_both_directions() {
     let (_, mut peer, mut server) = start_servers().await;

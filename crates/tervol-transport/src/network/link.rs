@@ -192,6 +192,7 @@ impl PeerLink {
     pub fn add_connection(&mut self, established: Established, connector: &Connector) {
         self.peer_name.clone_from(&established.certificate.identity.name);
         tracing::debug!(peer = self.peer_name, lane = ?self.lane, "connected");
+        let peer_role = established.certificate.identity.role;
         let connection = Connection::new(established);
         // A node dials only while it has no connection. An existing one has therefore been abandoned, unless it
         // results from a simultaneous dial in the other direction.
@@ -203,6 +204,8 @@ impl PeerLink {
         // The queue may start within a frame, and follows messages that were lost with the abandoned connection.
         if first_time.is_some() && self.get_connection().map(|first| first.established_at) != first_time {
             self.clear_queue();
+            // Without this, a rebuild session learns of lost messages only from its timeouts.
+            self.is_disconnected |= [connector.credentials.get_identity().role, peer_role] == [crate::Role::Server; 2];
         }
         self.connections.push(connection);
         self.dial_failure_time = None;

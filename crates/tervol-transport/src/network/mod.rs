@@ -528,6 +528,7 @@ impl Network {
             self.expire_leader_queue(index);
         }
         self.links[index].add_connection(established, &self.connector);
+        events.extend(self.links[index].take_disconnect().then_some(NetworkEvent::Disconnect { peer }));
         self.access.send_all_revocations(&mut self.links[index]);
         self.send_added_controllers(index);
     }
