@@ -30,7 +30,9 @@ snapshots on a sole member. A move of an unconverted volume reads all four membe
 
 **Second fix**, by a model fixer. A rebuild compared its learner only with the primary. If it copied a wrong primary, and the last right member was then lost or silent at any time during the conversion,
 the two wrong copies confirmed each other. A set of two now compares all its data before a promotion, and the controllers must have stored the resulting holds. The comparison runs beside the copy,
-so a rebuild or catch-up during the conversion reads both members once more.
+so a rebuild or catch-up during the conversion reads both members once more. A model tester measured that beside a backup with
+delays of 0.1 s: a catch-up took 12 s instead of 1.4 s. With 1.5 s it had not ended after 75 s, and the guest's writes waited for that disk meanwhile. A returning member is not exempt, because the
+primary cannot tell which unconverted blocks an earlier session has copied to it.
 
 Copying from the backup instead would make the proof such a comparison for free. It was rejected without being built: a failed proof, an inherited image and a lane's timeout each change the source.
 

@@ -11,6 +11,8 @@ use tervol_api::ServerMode;
 /// A guest waits at each step of its handover for those of the other volumes, on the controller and on the servers.
 /// See `journal/handover-stalls.md`.
 const MAX_RUNNING_HANDOVER_COUNT: usize = 16;
+/// From this multiple of the least backoff on, the primary has given up the previous request, and accepts another target.
+const FAILED_ATTEMPT_BACKOFF_FACTOR: u32 = 8;
 
 /// Limits the concurrent handovers of the cluster. A waiting volume keeps serving its guest.
 #[derive(Default)]
@@ -76,7 +78,9 @@ impl HandoverPlanner {
             let (server_id, _) = self.request?;
             iter_candidates(view).find(|backup| backup.server_id == server_id)
         };
-        let Some(target) = find_required_target(view).or_else(find_requested) else {
+        let failed_target =
+            self.target.filter(|_| self.backoff >= view.timeouts.min_failover_backoff * FAILED_ATTEMPT_BACKOFF_FACTOR);
+        let Some(target) = choose_required_target(view, failed_target).or_else(find_requested) else {
             *self = Self::default();
             return None;
         };
@@ -115,6 +119,11 @@ fn iter_writable_backups<'a>(view: &VolumeView<'a>) -> impl Iterator<Item = &'a 
 
 /// Returns the best successor of a primary that must hand over its role.
 pub(super) fn find_required_target<'a>(view: &VolumeView<'a>) -> Option<&'a ReplicaLocation> {
+    choose_required_target(view, None)
+}
+
+/// `failed_target` may lag too far to catch up within the pause of a handover.
+fn choose_required_target<'a>(view: &VolumeView<'a>, failed_target: Option<ServerId>) -> Option<&'a ReplicaLocation> {
     // A primary cannot evict itself, so on a full disk it holds up writes that its backups have room for.
     let is_blocking_writes = |primary| view.get_server(primary).space.is_full() && !view.is_out_of_space();
     let primary = view.config.find_primary_location().filter(|_| view.is_primary_online());
@@ -128,6 +137,7 @@ pub(super) fn find_required_target<'a>(view: &VolumeView<'a>) -> Option<&'a Repl
         (
             !may_lead(view, backup),
             view.is_slow(backup),
+            failed_target == Some(backup.server_id),
             view.servers.performance.is_avoided_as_primary(backup.server_id),
             view.state.get_servers()[&backup.server_id].load.primary_count,
         )

@@ -15,6 +15,7 @@ define_tests!(
     hand_over_to_rejoined_backup_while_other_backup_lags,
     hand_over_to_backup_that_has_exceeded_its_memory_budget,
     hand_over_although_other_backup_stays_behind,
+    choose_other_target_after_failed_handover,
 );
 
 /// Also lets all followers learn what is committed, and which records they may release.
@@ -147,4 +148,17 @@ fn hand_over_although_other_backup_stays_behind(seed: u64) -> Outcome {
     assert!(simulation.list_members(0).contains(&c));
     simulation.disable_rule(drop_rule);
     finish_without_eviction(simulation, b)
+}
+
+/// Either backup may be the controller's first choice, so the seed selects the one that lags.
+fn choose_other_target_after_failed_handover(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    let [lagging, target] = if seed.is_multiple_of(2) { [b, c] } else { [c, b] };
+    let drop_rule = simulation.drop_appends_to(lagging);
+    simulation.write_block(client, 1)?;
+    simulation.request_server_mode(a, ServerMode::Maintenance);
+    assert_eq!(simulation.wait_for_election()?, target);
+    assert!(simulation.list_members(0).contains(&lagging));
+    simulation.disable_rule(drop_rule);
+    finish_without_eviction(simulation, target)
 }
