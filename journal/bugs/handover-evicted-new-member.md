@@ -1,6 +1,6 @@
 # A handover evicted a member that had just been rebuilt
 
-**Found by** CI, in `rebuild_a_killed_server_on_overloaded_links`. A model fixer reproduced it in 2 of 33 runs of that test, with the lags printed.
+**Found by** CI, in `rebuild_a_killed_server_on_overloaded_links`. A model fixer reproduced it in 3 of 36 runs of that test, and traced two of them. It did not recur in 90 runs with the fix.
 
 **Symptom.** A healthy backup was evicted with `behind_log`, and needed another catch-up. If the primary had crashed instead, the set would have shrunk to one member.
 
@@ -9,7 +9,7 @@ The balancer handed over 4 s later, and the new primary could not catch it up. R
 
 - A learner released all its records, so as the next primary it could not catch up a backup that lagged.
 - A new or rejoined member continued to do so until its config arrived.
-- A backup whose server is over its memory budget releases a log that exceeds its receive window. One of the 33 runs did that, without an election.
+- A backup whose server is over its memory budget releases a log that exceeds its receive window. One of the runs did that, without an election.
 
 **Fix.**
 
