@@ -530,6 +530,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`cluster down` left a node running](bugs/unrecorded-local-node.md)
 - [An unsaved write blocked the repair of a sole member's table page](bugs/unsaved-write-blocked-repair-of-sole-member.md)
 - [An unwritable stderr aborted backups and restores](bugs/unwritable-stderr-aborted-commands.md)
+- [`update_id` repeated after a controller recovery, and exceeded 2^53](bugs/update-id-repeated-or-was-inexact.md)
 - [One absent server at the upgrade from ca7fcc2 makes its volumes wait](bugs/upgrade-waits-for-absent-server.md)
 - [An upgraded follower reconstructed other volumes than its leader](bugs/upgraded-follower-lost-timeline-ends.md)
 - [A guest from 5c46859 overwrote its successor after the upgrade](bugs/upgraded-guest-overwrote-successor.md)

@@ -8,4 +8,4 @@
 
 **Cost.** One more query per poll.
 
-**Test.** `keep_maintenance_and_await_replacement_of_replica_lost_in_restart`, which had avoided the case with a second start.
+**Test.** `notice_restart_on_new_disk_with_same_boot_generation`.

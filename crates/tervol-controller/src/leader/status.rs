@@ -335,7 +335,7 @@ impl<'a> StatusReader<'a> {
                 .collect(),
             is_out_of_space: view.is_out_of_space(),
             limits: config.limits,
-            update_id: Some(record.update_token),
+            update_id: Some(record.get_update_id()),
             reserved_gateway: record.reserved_gateway.clone(),
             handoff_gateway: record.handoff_gateway.clone(),
             token: self.describe_token(record, false),

@@ -3,7 +3,7 @@
 //! The last keys are stored exactly, and all earlier ones in a Bloom filter. That has no false negatives, so no retry is
 //! executed again. Its false positives refuse a new token: 2 in 100,000 after 5 million keys, and 5 in 1,000 after 12 million.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,10 @@ use tervol_protocol::VolumeId;
 
 use super::{ClusterState, Command, RecoveryCommand, Transaction, VolumeRecord};
 
+/// At least this many of the last keys are exact.
 const EXACT_KEY_CAPACITY: usize = 1 << 20;
+/// The keys of one set move into the filter together.
+const KEYS_PER_SET: usize = 1 << 16;
 /// 16 MiB.
 const FILTER_WORD_COUNT: usize = 1 << 21;
 const FILTER_HASH_COUNT: u64 = 8;
@@ -49,7 +52,7 @@ impl TokenScope<'_> {
 pub(super) struct ExpiredTokens {
     /// Oldest first.
     #[n(0)]
-    exact_keys: VecDeque<u64>,
+    exact_keys: VecDeque<BTreeSet<u64>>,
     /// Empty until the first key leaves `exact_keys`.
     #[n(1)]
     filter_words: Vec<u64>,
@@ -63,18 +66,22 @@ fn iter_filter_bits(key: u64) -> impl Iterator<Item = (usize, u64)> {
 
 impl ExpiredTokens {
     fn insert_key(&mut self, key: u64) {
-        self.exact_keys.push_back(key);
-        if self.exact_keys.len() > EXACT_KEY_CAPACITY
-            && let Some(oldest_key) = self.exact_keys.pop_front()
+        match self.exact_keys.back_mut().filter(|keys| keys.len() < KEYS_PER_SET) {
+            Some(keys) => _ = keys.insert(key),
+            None => self.exact_keys.push_back([key].into()),
+        }
+        if self.exact_keys.len() > EXACT_KEY_CAPACITY / KEYS_PER_SET + 1
+            && let Some(oldest_keys) = self.exact_keys.pop_front()
         {
             self.filter_words.resize(FILTER_WORD_COUNT, 0);
-            iter_filter_bits(oldest_key).for_each(|(index, mask)| self.filter_words[index] |= mask);
+            let bits = oldest_keys.into_iter().flat_map(iter_filter_bits);
+            bits.for_each(|(index, mask)| self.filter_words[index] |= mask);
         }
     }
 
     fn validate_key(&self, key: u64, age: TokenAge) -> Result<(), ApiError> {
         let is_set = |(index, mask)| self.filter_words.get(index).is_some_and(|word: &u64| word & mask != 0);
-        let reason = if self.exact_keys.contains(&key) {
+        let reason = if self.exact_keys.iter().any(|keys| keys.contains(&key)) {
             // A controller recovery also expires the tokens of pending requests, which it drops.
             "a request with this idempotency_token may have been executed earlier, and its result is no longer stored: \
              check its effect, and use a new token if it has had none"
@@ -98,7 +105,11 @@ impl VolumeRecord {
             self.recent_update_tokens.iter().map(move |token| TokenScope::Update(volume_id).compute_key(*token));
         let snapshot_tokens = self.registry.completed_tokens.iter().copied();
         let snapshot_tokens = snapshot_tokens.chain(self.registry.pending.as_ref().map(|command| command.token));
-        update_keys.chain(snapshot_tokens.map(move |token| TokenScope::Snapshot(volume_id).compute_key(token)))
+        let snapshot_keys = snapshot_tokens.map(move |token| TokenScope::Snapshot(volume_id).compute_key(token));
+        // The recovery may discard the volume. While it exists, the retry of its creation proposes nothing.
+        update_keys
+            .chain(snapshot_keys)
+            .chain([TokenScope::Creation(&self.config.name).compute_key(self.creation_token)])
     }
 }
 
@@ -131,7 +142,7 @@ impl ClusterState {
         let ExpiredTokens { exact_keys, filter_words } = &self.expired_tokens;
         let cluster_tokens = self.token_history.completed_tokens.iter();
         let creations = self.retention.deleted_creations.iter();
-        let keys: Vec<_> = (exact_keys.iter().copied())
+        let keys: Vec<_> = (exact_keys.iter().flatten().copied())
             .chain(cluster_tokens.map(|token| TokenScope::Cluster.compute_key(*token)))
             .chain(creations.map(|(name, token)| TokenScope::Creation(name).compute_key(*token)))
             .chain(self.volumes.values().flat_map(VolumeRecord::iter_token_keys))
@@ -181,14 +192,15 @@ mod tests {
     fn refuse_keys_that_have_left_the_exact_list_also_after_recovery() {
         let build_key = |index: usize| (index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let (mut lost, mut recovered) = (ClusterState::default(), ClusterState::default());
-        let key_count = EXACT_KEY_CAPACITY + 20;
+        let key_count = EXACT_KEY_CAPACITY + KEYS_PER_SET + 20;
         (0..key_count).for_each(|index| lost.expired_tokens.insert_key(build_key(index)));
         lost.list_token_imports().into_iter().for_each(|command| drop(recovered.apply(&Command::Recover(command))));
         for ClusterState { expired_tokens, .. } in [lost, recovered] {
-            assert_eq!(expired_tokens.exact_keys.len(), EXACT_KEY_CAPACITY);
+            assert_eq!(expired_tokens.exact_keys.iter().flatten().count(), EXACT_KEY_CAPACITY + 20);
             let is_refused = |index, age| expired_tokens.validate_key(build_key(index), age).is_err();
-            assert!((0..40).all(|index| is_refused(index, TokenAge::Unknown)));
-            assert_eq!([19, 20].map(|index| is_refused(index, TokenAge::Recent)), [false, true]);
+            assert!((0..key_count).step_by(13).all(|index| is_refused(index, TokenAge::Unknown)));
+            let is_exact = [KEYS_PER_SET - 1, KEYS_PER_SET].map(|index| is_refused(index, TokenAge::Recent));
+            assert_eq!(is_exact, [false, true]);
             assert!(!(key_count..key_count + 20).any(|index| is_refused(index, TokenAge::Unknown)));
         }
     }

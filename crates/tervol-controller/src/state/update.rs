@@ -93,6 +93,11 @@ pub enum VolumeUpdate {
 }
 
 impl VolumeRecord {
+    /// Returns `update_token` in the range that every JSON parser reads exactly.
+    pub(crate) fn get_update_id(&self) -> u64 {
+        self.update_token % tervol_api::EXACT_INTEGER_LIMIT
+    }
+
     /// Whether a gateway is connected, or the operator has reserved the volume for one.
     pub(crate) fn is_attached(&self) -> bool {
         self.config.attachment.is_some() || self.find_reserved_id().is_some() || self.handoff_gateway.is_some()

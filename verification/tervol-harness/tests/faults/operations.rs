@@ -185,7 +185,13 @@ fn keep_maintenance_and_await_replacement_of_replica_lost_in_restart() -> Result
     let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
     scenario.stop_load()?.check_no_errors()?;
     let server = &scenario.backups[0];
-    // The new disk has the same boot generation as this one.
+    // The new disk must have another boot generation.
+    scenario.kill_node(server)?;
+    scenario.start_node(server)?;
+    wait_for_condition("the server has caught up", || {
+        let details = get_server_details(&scenario, server)?;
+        Ok(details["boot_generation"] == 2 && details["lagging_volumes"] == serde_json::json!([]))
+    })?;
     scenario.run_tervol(&["server", "maintenance", server])?;
     let mut restart = start_restart(&scenario, server, || Ok(()))?;
     scenario.kill_node(server)?;
@@ -217,6 +223,21 @@ fn keep_mode_that_another_command_sets_during_restart() -> Result<()> {
     wait_for_condition("the command has ended", || Ok(restart.try_wait()?.is_some()))?;
     assert!(restart.wait()?.success());
     assert_eq!(get_server_details(&scenario, server)?["mode"], "cordoned");
+    Ok(())
+}
+
+#[test]
+fn notice_restart_on_new_disk_with_same_boot_generation() -> Result<()> {
+    let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    let server = &scenario.backups[0];
+    let mut restart = start_restart(&scenario, server, || Ok(()))?;
+    scenario.kill_node(server)?;
+    scenario.wipe_node(server)?;
+    scenario.start_node(server)?;
+    wait_for_condition("the command has ended", || Ok(restart.try_wait()?.is_some()))?;
+    assert!(restart.wait()?.success());
+    assert_eq!(get_server_details(&scenario, server)?["boot_generation"], 1);
     Ok(())
 }
 

@@ -188,7 +188,7 @@ impl Goal {
                         cluster.state.validate_gateway(&record.config.name, update)?;
                         let keeps_token =
                             matches!(update, VolumeUpdate::EnsureToken { .. }) && record.has_token_to_keep();
-                        let is_late = update_id.is_some_and(|id| id != record.update_token) && !keeps_token;
+                        let is_late = update_id.is_some_and(|id| id != record.get_update_id()) && !keeps_token;
                         if is_late || record.is_update_obsolete(update) {
                             return Ok(finish_with_volume(record));
                         }

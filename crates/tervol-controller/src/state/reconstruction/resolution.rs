@@ -417,6 +417,8 @@ impl Transaction<'_> {
             if !is_confirmed {
                 record.discard_uncommitted_snapshots(doubtful_ids, position);
             }
+            // No `update_id` from before the recovery may match.
+            record.update_token = self.state.revision.0;
             record.registry.rollbacks = RollbackHistory::from_forgotten_revision(self.state.revision);
             if record.config.attachment.is_none() {
                 // Any writer or rollback may have followed that of a client which reconnects.

@@ -133,3 +133,17 @@ fn create_no_volume_again_after_many_deletions() {
     }
     assert_expired(fixture.execute(build_request(1)));
 }
+
+#[test]
+fn keep_update_id_in_the_exact_range_of_json() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    let build_request = |is_protected, idempotency_token| {
+        let update = VolumeUpdate::SetProtection(is_protected);
+        AdminRequest::UpdateVolumeOnce { name: "db".into(), update, idempotency_token }
+    };
+    fixture.execute(build_request(true, u64::MAX)).unwrap();
+    let update_id = fixture.get_status().update_id.unwrap();
+    assert!(update_id < tervol_api::EXACT_INTEGER_LIMIT, "update_id={update_id}");
+    fixture.execute(AdminRequest::ExecuteAfterUpdate { update_id, request: build_request(false, 1).into() }).unwrap();
+    assert!(!fixture.get_status().is_protected);
+}

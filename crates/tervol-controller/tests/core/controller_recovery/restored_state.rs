@@ -426,3 +426,34 @@ fn keep_undo_of_last_rollback_only_from_directory_with_latest_config() {
         assert_eq!(!registry["undo_snapshot_id"].is_null(), expected);
     }
 }
+
+#[test]
+fn repeat_no_update_id_after_the_recovery() {
+    let lost = create_cluster();
+    assert_ne!(recover_volume(&lost, None, &list_entries(&lost)).get_status().update_id, lost.get_status().update_id);
+}
+
+#[test]
+fn create_no_volume_of_the_directory_again_after_its_discard() {
+    let mut lost = Fixture::new(3);
+    let request = AdminRequest::CreateVolume(tervol_api::CreateVolumeRequest {
+        name: "db".into(),
+        size_bytes: VOLUME_BYTES,
+        idempotency_token: Some(1),
+        import_token: None,
+    });
+    lost.execute(request.clone()).unwrap();
+    let mut fixture = Fixture::new(3);
+    let start = RecoveryCommand::Start {
+        cluster_id: fixture.core.get_state().get_cluster_id(),
+        generation: GENERATION,
+        server_count: 0,
+        proved_revision: None,
+    };
+    let imports = start.prepend_imports(Some(lost.core.get_state()));
+    // Without the volume's record, as after `recovery discard`.
+    for command in imports.into_iter().filter(|command| matches!(command, RecoveryCommand::ImportTokenKeys(_))) {
+        fixture.commit(Command::Recover(command));
+    }
+    assert!(fixture.execute(request).unwrap_err().to_string().contains("executed earlier"));
+}
