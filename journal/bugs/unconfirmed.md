@@ -55,4 +55,4 @@ Model testers and fixers noted these, from reading unless stated.
 
 A model's review found these gaps in the checks:
 
-- Three tests may race, although none has failed: `keep_maintenance_and_await_replacement_of_replica_lost_in_restart` with a late eviction, `refuse_unforced_revocation_that_takes_the_quorum` with a change of the leader, and `send_to_revoked_gateway_before_closing_but_receive_nothing` with a stall of 2 s.
+- Two tests may race, although neither has failed: `refuse_unforced_revocation_that_takes_the_quorum` with a change of the leader, and `send_to_revoked_gateway_before_closing_but_receive_nothing` with a stall of 2 s.

@@ -197,12 +197,19 @@ fn keep_maintenance_and_await_replacement_of_replica_lost_in_restart() -> Result
     scenario.kill_node(server)?;
     scenario.wipe_node(server)?;
     scenario.start_node(server)?;
-    wait_for_condition("the server has lost its replica", || {
-        Ok(get_server_details(&scenario, server)?["replica_count"] == 0)
+    // If the eviction precedes the registration of the new disk, the replica stays as a learner, and is rebuilt in place.
+    let mut is_lost = false;
+    wait_for_condition("the server has lost or rebuilt its replica", || {
+        let details = get_server_details(&scenario, server)?;
+        is_lost = details["replica_count"] == 0;
+        Ok(is_lost || details["boot_generation"] == 1 && scenario.get_status()?.health == tervol_api::Health::Healthy)
     })?;
-    // No server can take the replacement during the maintenance.
-    std::thread::sleep(Duration::from_secs(2));
-    assert!(restart.try_wait()?.is_none() && get_server_details(&scenario, server)?["mode"] == "maintenance");
+    if is_lost {
+        // No server can take the replacement during the maintenance.
+        std::thread::sleep(Duration::from_secs(2));
+        assert!(restart.try_wait()?.is_none());
+    }
+    assert_eq!(get_server_details(&scenario, server)?["mode"], "maintenance");
     wait_for_condition("the command has ended", || {
         scenario.run_tervol(&["server", "activate", server])?;
         Ok(restart.try_wait()?.is_some())
