@@ -7,9 +7,12 @@
 **Cause.** An election flushes a vote at the candidate and at a voter, and again at both once it is won. Raft's timeouts are fixed at 0.4 to 0.7 s, so a member started the next term before that had ended.
 A pre-vote does not prevent it, because only an established leader has a lease.
 
-**Fix.** A member sends no pre-vote for 3 to 6 times the duration of its last vote's flush. From the third vote without a commit, it also waits for a doubling number of timeouts, whatever its own disk.
+**Fix.** A member sends no pre-vote for 3 to 6 times the shorter of its last two flushes of a vote. From the third vote without a commit, it also waits for a doubling number of timeouts, whatever its own disk.
 The same experiment then took 9 s, twice.
 
-**Cost.** After repeated elections without a commit, a member waits up to 5.6 s before its next campaign, or 11 s with a slow disk of its own.
+**Failed attempt.** The first version used the last flush alone, and waited up to 11 s. While builds stalled the machine's disk, a test's new controllers then had no leader for 10 s. The backoff was not
+proved to be the cause, but it could outlast such a stall.
+
+**Cost.** After repeated elections without a commit, a member waits up to 5.6 s before its next campaign.
 
 **Tests.** `start_no_campaign_during_an_election_on_slow_disks`, `delay_member_with_fast_disk_only_after_repeated_votes_and_within_a_bound`.

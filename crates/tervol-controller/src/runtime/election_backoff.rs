@@ -10,18 +10,20 @@ const VOTES_PER_ELECTION: u32 = 2;
 /// The flushes of an election that can follow one of this member's.
 const REMAINING_FLUSH_COUNT: u32 = 3;
 const MAX_DOUBLING_COUNT: u32 = 2;
-/// Bounds the delay after a single stall of the disk.
-const MAX_TIMEOUT_COUNT: u32 = 8;
+/// Bounds the delay once the disk has recovered.
+const MAX_TIMEOUT_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct ElectionBackoff {
     /// Since the last commit.
     vote_count: u32,
     last_vote: Option<SavedVote>,
+    last_flush_duration: Duration,
 }
 
 struct SavedVote {
     saved_at: Instant,
+    /// The shorter of the last two, so that a single stall of the disk delays no campaign.
     flush_duration: Duration,
     /// From 1 to 2, so that two members do not campaign together.
     random_factor: f64,
@@ -30,12 +32,13 @@ struct SavedVote {
 impl ElectionBackoff {
     pub fn record_vote(&mut self, saved_at: Instant, flush_duration: Duration) {
         self.vote_count = self.vote_count.saturating_add(1);
+        let flush_duration = std::mem::replace(&mut self.last_flush_duration, flush_duration).min(flush_duration);
         self.last_vote = Some(SavedVote { saved_at, flush_duration, random_factor: rand::random_range(1.0..2.0) });
     }
 
     /// A commit shows that an election has succeeded.
     pub fn record_commit(&mut self) {
-        *self = Self::default();
+        (self.vote_count, self.last_vote) = (0, None);
     }
 
     /// Repeated votes also delay a member whose own disk is fast.
@@ -57,7 +60,9 @@ mod tests {
 
     #[test]
     fn start_no_campaign_during_an_election_on_slow_disks() {
-        let (mut backoff, now, flush_duration) = (ElectionBackoff::default(), Instant::now(), TIMEOUT * 2);
+        let (mut backoff, now, flush_duration) = (ElectionBackoff::default(), Instant::now(), TIMEOUT);
+        backoff.record_vote(now, flush_duration * 10);
+        assert!(backoff.may_campaign(now, TIMEOUT), "a single stall delays no campaign");
         backoff.record_vote(now, flush_duration);
         assert_eq!([2, 6].map(|count| backoff.may_campaign(now + flush_duration * count, TIMEOUT)), [false, true]);
         backoff.record_commit();
