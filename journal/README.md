@@ -212,6 +212,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A volume stayed attached after a controller recovery](bugs/empty-controllers-answered-a-detach.md)
 - [Kubernetes never published a volume again after its token had ended](bugs/ended-token-was-never-published-again.md)
 - [Writes failed with ENOSPC although retained items could be purged](bugs/enospc-before-purge.md)
+- [After a gradual shutdown, a volume with an evicted backup needs its last primary (open)](bugs/evicted-backup-keeps-volume-locked.md)
 - [A gap in the history hid a former member's saved write](bugs/eviction-in-history-gap.md)
 - [An eviction that was sent to paused controllers blocked I/O later](bugs/eviction-with-paused-controllers-blocked-writes.md)
 - [An eviction that no controller could commit blocked writes later](bugs/eviction-without-controllers-blocked-writes.md)
@@ -311,6 +312,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The creation of a volume made the status say "unavailable"](bugs/new-volume-made-cluster-unavailable.md)
 - [A returning backup was never readmitted on full disks](bugs/no-catch-up-on-full-disks.md)
 - [After a recovery, `controller add` made nodes and clients forget the controllers](bugs/nodes-forgot-recovered-controllers.md)
+- [A controller of the old release opens its database before it is refused (open)](bugs/old-controller-opens-database.md)
 - [After a controller recovery, a server answered no inspection](bugs/old-inspection-blocked-recovery-plan.md)
 - [An older learner misread a gap in the history](bugs/old-learner-misread-history-gap.md)
 - [A connection got the old size from another client's attach](bugs/old-size-from-pending-attach.md)

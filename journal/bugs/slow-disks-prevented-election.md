@@ -8,7 +8,7 @@
 A pre-vote does not prevent it, because only an established leader has a lease.
 
 **Fix.** A member sends no pre-vote for 3 to 6 times the shorter of its last two flushes of a vote. From the third vote without a commit, it also waits for a doubling number of timeouts, whatever its own disk.
-The same experiment then took 9 s, twice.
+The same experiment then took 10 s and 12 s.
 
 **Failed attempt.** The first version used the last flush alone, and waited up to 11 s. While builds stalled the machine's disk, a test's new controllers then had no leader for 10 s. The backoff was not
 proved to be the cause, but it could outlast such a stall.
