@@ -17,5 +17,5 @@ attach, a detach and a handoff already wait. A confirmation by the gateway was n
 
 **Cost.** If a guest with a token disconnects while its volume is unavailable, the next attach or detach times out, and stays stored.
 
-**Tests.** `restore_no_token_from_primary_that_a_header_contradicts`, `acknowledge_no_end_of_token_before_the_primary_has_seen_the_release`. The latter replaces an expected failure that required the
-recovery alone to tell, for an end that no client had seen acknowledged.
+**Tests.** `restore_no_token_from_primary_that_a_header_contradicts`, `acknowledge_no_end_of_token_before_the_primary_has_seen_the_release`.
+An end whose command has timed out can still be lost: `restore_no_token_whose_end_no_replica_has_seen` stays an expected failure.

@@ -295,6 +295,15 @@ fn restore_no_token_from_primary_that_a_header_contradicts() {
     assert!(!recover_volume(&lost, None, &entries).get_config().writer.has_token(ended.token));
 }
 
+/// A known issue: the command that has ended the token has timed out.
+#[test]
+#[should_panic(expected = "the ended token has returned")]
+fn restore_no_token_whose_end_no_replica_has_seen() {
+    let (lost, ended, stale_entries) = replace_released_token();
+    let writer = recover_volume(&lost, None, &stale_entries).get_config().writer;
+    assert!(!writer.has_token(ended.token), "the ended token has returned");
+}
+
 /// A request that ends a token is acknowledged only once its volume has no unenforced `AccessKind::Attachment`.
 #[test]
 fn acknowledge_no_end_of_token_before_the_primary_has_seen_the_release() {
