@@ -11,6 +11,9 @@ When one of them becomes the writer, the records of the others get its stamp. A 
 **First attempt.** Only the parent's own connections joined a worker's history. A second model tester showed that a worker's loss still did not restrict its parent, its siblings or its own workers.
 It was also a regression: the first worker counted as its parent's successor, so every later one was read-only.
 
+**Second attempt.** It compared only the processes' parents. A third model tester let a launcher exit after its worker had connected, so that worker's own workers had another parent, and were writable.
+Two processes now share their history if they have any of their two IDs in common.
+
 **Cost.** One superseded worker makes its parent and all workers read-only, even if they resend nothing.
 
 **Test.** `share_lost_connection_between_parent_and_workers`.

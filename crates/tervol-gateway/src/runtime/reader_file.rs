@@ -142,9 +142,10 @@ impl ReaderEntry {
 
     /// Whether the connection is writable, and its process and `process` are one, or have one parent, or one is that of the other.
     fn shares_write_access(&self, process: ClientProcess) -> bool {
-        let get_root = |process: ClientProcess| process.parent_id.unwrap_or(process.id);
-        self.writer_stamp.is_some()
-            && self.find_process().is_some_and(|own| get_root(own).is_same_process(get_root(process)))
+        // A worker whose parent has exited is the parent of its own workers.
+        let iter_ids = |process: ClientProcess| process.parent_id.into_iter().chain([process.id]);
+        let mut own_ids = self.find_process().into_iter().flat_map(iter_ids);
+        self.writer_stamp.is_some() && own_ids.any(|own_id| iter_ids(process).any(|id| own_id.is_same_process(id)))
     }
 
     fn is_remote(&self) -> bool {
@@ -486,7 +487,8 @@ mod tests {
         record_worker(0, 5).await;
         file.mark_connection_lost(ClientId(0));
         file.save_files(false).unwrap();
-        for process in [ClientProcess { id: parent_id, parent_id: None }, build_worker(1)] {
+        let child_of_worker = ClientProcess { parent_id: Some(build_worker(0).id), ..build_worker(3) };
+        for process in [ClientProcess { id: parent_id, parent_id: None }, build_worker(1), child_of_worker] {
             assert_eq!(list_stamps(process), [Revision(5)], "process={process:?}");
         }
         assert_eq!(list_stamps(ClientProcess { parent_id: None, ..build_worker(1) }), []);

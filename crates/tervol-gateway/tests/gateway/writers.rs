@@ -325,6 +325,16 @@ fn readmit_process_with_lost_connection_only_if_no_writer_has_followed() {
 }
 
 #[test]
+fn admit_worker_of_superseded_process_only_after_that_is_the_writer_again() {
+    let mut scenario = Scenario::new();
+    scenario.cluster.config.writer.first_revision = Some(Revision(2));
+    let history = build_history(1, Some(WriterStamp(Some(Revision(1)))));
+    assert!(!reopen_export(&mut scenario, "db", build_peer(2, Some(1)), history.clone()).unwrap().1);
+    assert!(reopen_export(&mut scenario, "db+force", build_peer(1, None), history.clone()).unwrap().1);
+    assert!(reopen_export(&mut scenario, "db", build_peer(2, Some(1)), history).unwrap().1);
+}
+
+#[test]
 fn compare_lost_connection_with_source_while_destination_has_had_no_writer() {
     for (stamp, expected) in [(None, false), (Some(Revision(1)), true)] {
         let mut scenario = Scenario::new();
