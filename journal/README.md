@@ -501,6 +501,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The survivor of a forced recovery served a snapshot that the plan had declared damaged](bugs/survivor-served-damaged-snapshot.md)
 - [A tenant's client trusted a revoked controller](bugs/tenant-trusted-revoked-controller.md)
 - [The test guest sometimes hung at boot](bugs/test-guest-hung-at-boot.md)
+- [Two tests raced with a shutdown and with a handshake](bugs/tests-raced-with-shutdown-and-handshake.md)
 - [Throttled guests prevented a reload](bugs/throttled-guests-prevented-reload.md)
 - [After a revocation that timed out, new credentials were revoked too](bugs/timed-out-revocation-lost-generation.md)
 - [A gateway did not expect or recognize a returning TLS client](bugs/tls-client-not-recognized.md)

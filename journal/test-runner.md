@@ -9,6 +9,10 @@ two failures that did not recur alone. In the one whose logs show a cause, serve
 disk stalls stops answering. All tests with real clusters are therefore one group, with the limit that the fault tests had before: one cluster per four cores.
 Only tests that need no cluster run beside them.
 
+The deployment and Raft tests later ran with one cluster per core. In two of three runs beside several builds, a test at the start of that phase failed: 32 clusters were formatting their
+stores at once, and flushes took seconds. One failure was a bug of the [elections](bugs/slow-disks-prevented-election.md). In the other, a server whose disk had stalled was rightly offline for a
+`volume create`. They now run with one cluster per two cores.
+
 ## Build time
 
 A build of all tests cost 51 CPU minutes, and 33 after a change to `tervol-protocol`. The controller's library is the largest unit. One compilation each, at the same time:

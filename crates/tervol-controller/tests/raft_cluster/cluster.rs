@@ -95,6 +95,12 @@ impl Cluster {
         let (stop_sender, thread) = self.running.remove(name).unwrap();
         drop(stop_sender);
         thread.join().unwrap();
+        // A shutdown abandons a slow flush, which then holds the database's lock until it ends or its process exits.
+        let (path, deadline) = (self.get_directory(name).join("controller.redb"), Instant::now() + TEST_TIMEOUT);
+        while let Err(redb::DatabaseError::DatabaseAlreadyOpen) = redb::ReadOnlyDatabase::open(&path) {
+            assert!(Instant::now() < deadline, "path={path:?} is still open");
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     pub fn get_directory(&self, name: &str) -> &PathBuf {

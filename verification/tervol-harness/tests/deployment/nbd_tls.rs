@@ -204,6 +204,12 @@ fn protect_connected_client_from_other_writers_and_from_reload() -> Result<()> {
         let mut command = cluster.get_network().create_command("nbdcopy");
         wait_until_detached(&cluster, "db")?;
         let copy = ChildGuard::spawn(command.args(["-", &uri]).stdin(Stdio::piped()))?;
+        // The writer is recorded before the handshake ends, and nbdcopy reads its input only after that.
+        wait_until(TIMEOUT, || {
+            let wait_channel = std::fs::read_to_string(format!("/proc/{}/wchan", copy.id()))?;
+            anyhow::ensure!(wait_channel.ends_with("pipe_read"), "nbdcopy has wait_channel={wait_channel:?}");
+            Ok(())
+        })?;
         wait_for_recorded_writer(&cluster, "db").map(|()| copy)
     };
     let finish_copy = |mut copy: ChildGuard| -> Result<bool> {
