@@ -192,7 +192,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A deleted volume took its successor's name in a controller recovery](bugs/deleted-volume-took-name-after-restore.md)
 - [A deleted volume waited for an absent server, and no command showed it](bugs/deleted-volume-waited-invisibly.md)
 - [A purge made servers ignore other volumes' configs](bugs/deletion-made-servers-ignore-configs.md)
-- [`volume delete` and `volume detach` are refused just after the guest has exited](bugs/deletion-refused-after-guest-exit.md)
 - [`volume delete` and `volume detach` were refused just after the guest had exited](bugs/deletion-overtook-release.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
 - [Three hangs of kernel devices that have no fix yet](bugs/device-hangs-that-remain.md)

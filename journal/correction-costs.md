@@ -37,6 +37,23 @@ The data path ran as `tervol-harness data-path --runs 1 --duration 2s --size 512
 | CPU time per write at depth 128, µs | 160, 159, 148 | 159, 161, 158 |
 | CPU time per read at depth 128, µs | 38, 47, 34 | 41, 42, 41 |
 
+## The later corrections
+
+Commits 5ecdd8ed and 5c3fc402 ran the script alternately on the same kind of machine. Between them, a promotion began to wait for its members' logs, and an import for its primary.
+
+| Figure, s | 5ecdd8ed | 5c3fc402 |
+|---|---|---|
+| Rebuild of 4 GiB | 4.9, 6.3, 6.7 | 7.6, 11.4, 5.1 |
+| `volume verify` | 5.0, 5.5, 6.5 | 8.8, 7.8, 4.5 |
+| Start to `healthy`, 4 KiB missed | 1.77, 1.75, 1.94 | 2.21, 1.80, 1.54 |
+| The same, 10 MiB missed | 2.19, 2.36, 2.30 | 2.18, 2.26, 2.38 |
+| Import of 4 GiB | 15.3, 18.3, 17.3 | 13.7, 8.0, 18.2 |
+| Full backup | 12.4, 6.0, 5.8 | 5.8, 5.8, 9.3 |
+| Incremental backup | 0.78, 0.72, 0.71 | 0.74, 0.70, 0.77 |
+
+All ranges overlap. The two slow rebuilds followed the two fast imports, so a limit of the virtual disk's throughput may explain them, which was not checked. The volume had no guest,
+so these runs do not show the wait for a lagging learner.
+
 ## The script
 
 It needs fio, jq, a release build, and a file from `head -c 4G /dev/urandom >/var/tmp/input.raw`. Read that file once to cache it, and run the script with bash in the checkout.

@@ -6,6 +6,9 @@
 
 **Fix.** Both requests wait up to half the failure timeout for the attachment's end, as a rollback does.
 
+**Regression.** The wait had no upper limit at first. With a failure timeout of 150 s, a model tester's `volume delete` failed at the client's timeout, and the leader then deleted the volume when its
+guest exited. The wait now ends after 5 s at most.
+
 **Cost.** A true refusal takes that long. A slower release is still refused.
 
-**Test.** `wait_for_release_before_refusing_deletion_or_detach`.
+**Tests.** `wait_for_release_before_refusing_deletion_or_detach`, `wait_for_release_only_seconds_with_longest_failure_timeout`.

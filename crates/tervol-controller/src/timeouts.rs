@@ -111,6 +111,9 @@ pub(crate) struct Timeouts {
     pub image_poll_interval: Duration,
 }
 
+/// A request must not outlast its client, which would report a failure before the change.
+const MAX_CLIENT_RELEASE: Duration = Duration::from_secs(5);
+
 impl Timeouts {
     pub fn new(failure_timeout: Duration, replacement_delay: Duration) -> Self {
         // A long failure timeout must not slow down heartbeats and retries.
@@ -152,7 +155,7 @@ impl Timeouts {
             settling_duration: failure_timeout * 60,
             balancing_handover: failure_timeout * 10,
             admin_operation: failure_timeout * 20,
-            client_release: failure_timeout / 2,
+            client_release: (failure_timeout / 2).min(MAX_CLIENT_RELEASE),
             snapshot_group: period * 5,
             admin_retry_interval: period / 4,
             witness_interval: period / 10,
@@ -182,5 +185,16 @@ impl Timeouts {
             image_spread: failure_timeout * 10,
             image_poll_interval: failure_timeout / 10,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_for_release_only_seconds_with_longest_failure_timeout() {
+        let timeouts = Timeouts::new(Duration::from_secs(600), Duration::from_secs(3600));
+        assert!(timeouts.client_release < Duration::from_secs(10), "client_release={:?}", timeouts.client_release);
     }
 }

@@ -114,18 +114,6 @@ fn keep_later_volume_when_deletion_is_repeated() {
     assert_eq!(fixture.execute(deletion), Err(ApiError::UnknownVolume { name: "db".into() }));
 }
 
-/// The guest has exited, and its gateway's detach is on its way.
-#[test]
-#[should_panic(expected = "the deletion is refused: VolumeAttached")]
-fn delete_volume_whose_gateway_is_about_to_detach() {
-    let (mut fixture, _) = Fixture::with_volume(3);
-    let config = fixture.get_config();
-    fixture.submit(AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() }).unwrap();
-    let generation = config.attachment.unwrap().generation;
-    fixture.commit(tervol_controller::Command::Detach { volume_id: config.volume_id, generation });
-    fixture.core.poll_admin_reply().unwrap().1.expect("the deletion is refused");
-}
-
 #[test]
 fn delete_only_detached_volume() {
     let (mut fixture, servers) = Fixture::with_volume(3);

@@ -440,6 +440,12 @@ fn start_upgrade_without_gateway() -> Result<LocalCluster> {
     run_command(command.args([r".*(/(readers|upgrade|cluster-info)\.[0-9a-f]+|\.readers|\.upgrade)", "-delete"]))?;
     let nodes = cluster.list_nodes()?;
     nodes.iter().filter(|node| node.role != "gateway").try_for_each(|node| cluster.start_node(&node.name))?;
+    // A new volume needs all three servers.
+    wait_until(TIMEOUT, || {
+        let servers: Vec<serde_json::Value> = serde_json::from_str(&run_line(&cluster, "server list --json")?)?;
+        ensure!(servers.iter().all(|server| server["is_online"] == true), "servers={servers:?}");
+        Ok(())
+    })?;
     Ok(cluster)
 }
 

@@ -182,6 +182,17 @@ fn get_server_details(scenario: &Scenario, server: &str) -> Result<serde_json::V
 
 #[test]
 fn keep_maintenance_and_await_replacement_of_replica_lost_in_restart() -> Result<()> {
+    // Only a lost replica needs a replacement, and the order of two events decides that. A failed check is never repeated.
+    for _ in 0..10 {
+        if check_restart_on_new_disk_in_maintenance()? {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("the replica was always rebuilt in place")
+}
+
+/// Returns whether the server has lost its replica.
+fn check_restart_on_new_disk_in_maintenance() -> Result<bool> {
     let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
     scenario.stop_load()?.check_no_errors()?;
     let server = &scenario.backups[0];
@@ -215,7 +226,7 @@ fn keep_maintenance_and_await_replacement_of_replica_lost_in_restart() -> Result
         Ok(restart.try_wait()?.is_some())
     })?;
     assert!(restart.wait()?.success());
-    Ok(())
+    Ok(is_lost)
 }
 
 #[test]

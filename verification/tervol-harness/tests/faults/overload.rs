@@ -38,6 +38,7 @@ fn check_overload(bottleneck: Bottleneck, has_kill: bool) -> Result<()> {
     let (initial_elections, other_failures): (Vec<_>, Vec<_>) =
         result.false_failures.iter().cloned().partition(is_initial_election);
     assert_eq!(other_failures, []);
+    assert!(initial_elections.iter().all(|event| event.server == initial_elections[0].server), "{initial_elections:?}");
     ensure!(initial_elections.is_empty(), "{INITIAL_ELECTION_SYMPTOM}: {initial_elections:?}");
     Ok(())
 }
