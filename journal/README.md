@@ -5,6 +5,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 
 - [Grants, rotation and revocation](access-control.md)
 - [Running the tests concurrently](test-runner.md)
+- [Where the time of a storm goes](where-time-goes.md)
 - [Revocation by generation](revocation-generations.md)
 - [The backup repository](backup-repository.md)
 - [Backup streams](backup-streams.md)

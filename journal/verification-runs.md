@@ -155,3 +155,12 @@ fleet size.
 ## NBD over TLS
 
 With ChaCha20-Poly1305, one QEMU connection read about 150 MiB/s on an AMD EPYC core.
+
+## The later corrections of 0.3.1
+
+A model tester's recorder and checker ran nine histories on commit 5c3fc402, with 394,235 requests, 2,527 commands and 138 faults. No write was lost, and no read was wrong. The checker reported two other things:
+
+- Three offline exports of one replica failed. The balancer had moved that replica between the checker's listing and the stop of the servers, so the checker was wrong.
+- A TLS writer was refused. A local client had used its token earlier, just after its previous session, which matches the [new rule](../docs/guests.md) that the checker does not know. The gateway logs no reason for that refusal.
+
+`tervol-harness upgrade` from 0.3.0 to that commit, with its rollback, failed none of 58,890 requests. One waited 7.7 s during the rollback of a server, while the test suite shared the disk. On the idle machine, the longest wait was 22 ms.
