@@ -36,9 +36,18 @@ primary cannot tell which unconverted blocks an earlier session has copied to it
 
 Copying from the backup instead would make the proof such a comparison for free. It was rejected without being built: a failed proof, an inherited image and a lane's timeout each change the source.
 
-**Remains.** If both other members are lost or silent before that comparison ends, the rebuild copies the sole member, and its stale block is read. Nothing else has the data then, and the CRC32C cannot
-show that it is stale. The only alternative is to refuse all old blocks of such a volume, possibly forever. `refuse_stale_block_of_sole_member` is the expected failure.
+**Third fix**, by a model fixer. If both other members were lost or silent before that comparison ended, the rebuild copied the sole member, and the copy confirmed its stale block. Such a primary now
+promotes only a former member, which has its own copy of the old blocks. A new replica still copies it, so the data is on two disks, and the leader then ends that session to free its slot.
+If no former member returns, a forced recovery accepts the blocks, and its plan says so. A primary that has finished the comparison in its epoch promotes as before.
+
+The cost is availability: during a conversion, a volume that loses two servers for good needs the operator, and its guest must restart. Holding all regions instead was rejected, because reads would then fail
+during an outage of two servers, where they now wait. In one of 800 migrated seeds, a volume lost the second replica that it had got after a forced recovery, and so needed another one. The simulator's operator now confirms
+that, if no former member remains.
+
+**Remains.** A former member that was evicted before the upgrade copies the old blocks that it has missed, and then confirms them. Refusing it by its watermarks was rejected without being built: an earlier session
+raises them, and after a crash at the upgrade both backups can lack an unsaved write, so the volume would wait with all its servers online. `refuse_stale_block_that_the_former_member_has_missed` is the expected failure.
 
 **Tests.** In the simulator, `refuse_stale_block_before_its_conversion`, `refuse_stale_block_that_only_the_primary_has_converted`, `refuse_stale_block_of_snapshot`, `refuse_snapshot_read_whose_region_becomes_held`,
+`refuse_stale_block_of_sole_member`, `restore_three_members_once_a_former_member_confirms_the_sole_member`, `accept_unconfirmed_sole_member_by_forced_recovery`, `promote_copy_of_sole_member_that_was_compared`,
 `hold_stale_block_before_promoting_its_copy`, `keep_session_while_unconverted_members_are_compared` and
 `keep_drained_member_that_differs_before_its_conversion`. The migrated seeds inject misdirected writes before the conversion again.

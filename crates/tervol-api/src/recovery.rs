@@ -66,6 +66,9 @@ pub struct RecoveryPlan {
     /// That replica may lack the last writes of an import, so the volume becomes incomplete.
     #[serde(default)]
     pub has_partial_import: bool,
+    /// That replica has blocks with only a CRC32C, which no other replica has confirmed. A stale one would be served.
+    #[serde(default)]
+    pub has_unconfirmed_blocks: bool,
     /// The replicas differ in these. They will have the content of that replica.
     #[serde(default)]
     #[schema(value_type = Vec<ByteRange>)]

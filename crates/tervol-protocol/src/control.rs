@@ -511,6 +511,10 @@ pub struct VolumeReport {
     #[n(20)]
     #[cbor(default)]
     pub detached_learners: Vec<ReplicaId>,
+    /// The primary is the only member, and has unconverted blocks that no other replica has confirmed. It promotes no new replica.
+    #[n(21)]
+    #[cbor(default)]
+    pub requires_former_member: bool,
 }
 
 #[derive(

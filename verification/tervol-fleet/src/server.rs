@@ -258,6 +258,7 @@ impl SimulatedServer {
             let is_serving = config.members.len() >= unreachable_members.len() + 2;
             (!is_serving || !unreachable_members.is_empty()).then_some(VolumeReport {
                 detached_learners: Vec::new(),
+                requires_former_member: false,
                 volume_id: config.volume_id,
                 epoch: config.epoch,
                 is_serving,

@@ -345,7 +345,9 @@ impl PlannedRecovery {
                 unix_milliseconds: find_departure_time(view, &server).filter(|_| !report.is_suspect),
             }
         };
-        if write_loss == WriteLoss::None && damage == Default::default() {
+        let has_unconfirmed_blocks = view.requires_former_member()
+            && !config.learners.iter().any(|learner| learner.was_member && learner.session_id.is_some());
+        if write_loss == WriteLoss::None && damage == Default::default() && !has_unconfirmed_blocks {
             if let Some(wait) = view.describe_election_wait() {
                 return Err(format!("the replica on {server} is intact, and {wait}"));
             }
@@ -419,6 +421,7 @@ impl PlannedRecovery {
             pending_rollback: view.record.find_rollback_target().cloned(),
             is_attached: view.record.is_attached(),
             has_partial_import: report.has_partial_import,
+            has_unconfirmed_blocks,
             held_byte_ranges: held_ranges.into_iter().map(|range| range.byte_range).collect(),
         };
         let order = RecoveryOrder {

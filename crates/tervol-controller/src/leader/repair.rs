@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Learner, Member, REPLICA_COUNT, RebuildReport, ReplicaId, ReplicaLocation, ReplicaSpace, ServerId, Session,
-    SessionEndReason, Timestamp,
+    Learner, Member, REPLICA_COUNT, RebuildPhase, RebuildReport, ReplicaId, ReplicaLocation, ReplicaSpace, ServerId,
+    Session, SessionEndReason, Timestamp,
 };
 
 use super::admission_queue::Candidate;
@@ -51,6 +51,8 @@ pub(super) struct Repair {
     mismatches: Option<Mismatches>,
     /// The targets of the moves that have failed. They are tried again once no other server qualifies.
     failed_targets: Vec<ServerId>,
+    /// A learner that has copied a sole member which requires a former member. It needs no further session meanwhile.
+    unpromoted_learner: Option<ReplicaId>,
 }
 
 /// The consecutive digest mismatches on one server. Unlike `SessionFailures`, they outlast the learner.
@@ -176,6 +178,12 @@ impl Repair {
         if !view.is_primary_online() {
             return None;
         }
+        self.unpromoted_learner.take_if(|id| !view.requires_former_member() || config.find_learner(*id).is_none());
+        if let Some(learner) = self.find_unpromotable_learner(view) {
+            // Its slot would block other rebuilds.
+            self.unpromoted_learner = Some(learner.location.replica_id);
+            return build_session_end(view, learner, SessionEndReason::Interrupted);
+        }
         let survivor_count = view.count_survivors();
         let delay = if survivor_count < 2 { Duration::ZERO } else { view.timeouts.replacement_delay };
         let members = config.members.iter().filter(|member| is_member_retained(view, member, survivor_count, delay));
@@ -193,6 +201,12 @@ impl Repair {
             return self
                 .find_preempting_learner(view, active)
                 .and_then(|learner| build_admission(view, learner, survivor_count));
+        }
+        if self.unpromoted_learner.is_some() {
+            let former_members = Vec::from_iter(config.learners.iter().filter(|learner| was_member(view, learner)));
+            let learner = self.choose_learner(view, &former_members);
+            self.placement_error = learner.is_none().then(|| describe_former_member_wait(view, &former_members));
+            return build_admission(view, learner?, survivor_count);
         }
 
         let (retained_learners, expired_learners): (Vec<_>, Vec<_>) = config
@@ -218,6 +232,16 @@ impl Repair {
         let command =
             Command::PlaceLearner { volume_id: config.volume_id, config_version: config.config_version, server_id };
         Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
+    }
+
+    /// Returns the learner whose session is complete, but which the primary does not promote.
+    fn find_unpromotable_learner<'a>(&self, view: &VolumeView<'a>) -> Option<&'a Learner> {
+        let is_proved = |id| {
+            let progress = self.find_progress(Session { epoch: view.config.epoch, id });
+            progress.is_some_and(|progress| progress.report.state.phase == RebuildPhase::Promoting)
+        };
+        let learner = view.config.learners.iter().find(|learner| learner.session_id.is_some_and(is_proved))?;
+        (view.requires_former_member() && !learner.was_member).then_some(learner)
     }
 
     /// With one in-sync member, guest I/O waits, so a rejected learner first gets a chance to catch up.
@@ -295,7 +319,8 @@ impl Repair {
         let progress = self.find_progress(Session { epoch: view.config.epoch, id: active.session_id? });
         view.config.learners.iter().find(|learner| {
             let outage = view.get_server(&learner.location).last_outage;
-            progress.is_none_or(|progress| progress.is_catch_up_shorter(outage)) && self.can_preempt(view, learner)
+            (view.requires_former_member() || progress.is_none_or(|progress| progress.is_catch_up_shorter(outage)))
+                && self.can_preempt(view, learner)
         })
     }
 
@@ -341,6 +366,15 @@ impl Repair {
         };
         result.ok().filter(|id| self.mismatches.filter(|mismatches| mismatches.server_id == *id).is_none_or(is_due))
     }
+}
+
+fn describe_former_member_wait(view: &VolumeView, former_members: &[&Learner]) -> String {
+    let servers = view.state.list_server_names(former_members.iter().map(|learner| learner.location.server_id));
+    let remedy = if servers.is_empty() { String::new() } else { format!("start {}, or ", servers.join(" or ")) };
+    format!(
+        "only a former member can confirm the blocks whose checksums are not converted; {remedy}run `tervol volume recover {}`",
+        view.config.name
+    )
 }
 
 pub(super) fn find_replacement_server(

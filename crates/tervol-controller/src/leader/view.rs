@@ -115,6 +115,11 @@ impl<'a> VolumeView<'a> {
         (report.epoch == self.config.epoch).then_some(report)
     }
 
+    /// See [`VolumeReport::requires_former_member`].
+    pub fn requires_former_member(&self) -> bool {
+        self.config.members.len() == 1 && self.find_report().is_some_and(|report| report.requires_former_member)
+    }
+
     pub fn is_reported_unreachable(&self, location: &ReplicaLocation) -> bool {
         self.find_report().is_some_and(|report| report.unreachable_members.contains(&location.replica_id))
     }

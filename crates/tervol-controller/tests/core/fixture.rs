@@ -356,6 +356,7 @@ impl Fixture {
         let unreachable_members = unreachable_servers.iter().map(|server_id| self.get_replica(*server_id)).collect();
         let report = VolumeReport {
             detached_learners: Vec::new(),
+            requires_former_member: false,
             volume_id: config.volume_id,
             epoch: config.epoch,
             is_serving: true,

@@ -176,6 +176,7 @@ fn admit_fewest_survivors_first_within_slots() {
     let replica_id = critical.iter_locations().find(|location| location.server_id == stalled).unwrap().replica_id;
     let report = VolumeReport {
         detached_learners: Vec::new(),
+        requires_former_member: false,
         volume_id: critical.volume_id,
         epoch: critical.epoch,
         is_serving: false,

@@ -79,6 +79,15 @@ impl DivergenceMonitor {
         !is_unconverted_pair(local) || self.are_members_compared(local) && local.header.unreported_regions.is_empty()
     }
 
+    /// Returns whether only a former member may join. A new replica would copy the sole member's unconverted blocks, which no
+    /// other replica has confirmed. A forced recovery accepts them.
+    pub fn requires_former_member(&self, local: &LocalState) -> bool {
+        local.config.members.len() == 1
+            && is_unconverted(local)
+            && !self.are_members_compared(local)
+            && local.config.recovery.is_none()
+    }
+
     fn are_members_compared(&self, local: &LocalState) -> bool {
         local.config.members.iter().all(|member| self.compared_ids.contains(&member.location.replica_id))
     }
@@ -154,7 +163,7 @@ impl DivergenceMonitor {
     ) -> Option<(ComparisonScope, Purpose)> {
         let (config, now) = (&local.config, context.server.now);
         let is_retiring = config.members.len() > REPLICA_COUNT;
-        if !is_retiring && !is_unconverted_pair(local) {
+        if !(is_retiring || config.members.len() < REPLICA_COUNT && is_unconverted(local)) {
             self.compared_ids.clear();
         }
         let has_session = peers.iter().any(|peer| peer.rebuild.is_some());
@@ -203,10 +212,14 @@ fn has_crc_digests(local: &LocalState) -> bool {
     local.log.get_applied_state().checksum_phase.get_last_crc_lsn() > Lsn(0)
 }
 
+fn is_unconverted(local: &LocalState) -> bool {
+    local.log.get_applied_state().checksum_phase.is_in_progress()
+}
+
 /// Returns whether the set has two members, which the conversion has not compared yet. A sole member has no peer to compare
 /// with, and a set of three is compared before it loses one to a move.
 fn is_unconverted_pair(local: &LocalState) -> bool {
-    local.config.members.len() == 2 && local.log.get_applied_state().checksum_phase.is_in_progress()
+    local.config.members.len() == 2 && is_unconverted(local)
 }
 
 fn are_backups_healthy(context: &Context, peers: &[Peer]) -> bool {

@@ -32,6 +32,7 @@ pub(super) struct Membership {
     pub former_backups: FormerBackups,
     pub is_retirement_allowed: bool,
     pub is_promotion_allowed: bool,
+    pub requires_former_member: bool,
 }
 
 /// Returns the greatest value that two of `members` have reached, or the value of a sole member.
@@ -84,6 +85,7 @@ impl Membership {
             former_backups: FormerBackups::default(),
             is_retirement_allowed: false,
             is_promotion_allowed: false,
+            requires_former_member: false,
         }
     }
 
@@ -205,11 +207,15 @@ impl Membership {
     }
 
     /// Returns the proof of a learner whose promotion waits for no follower and for no comparison.
-    pub fn find_due_proof(&self, peers: &[Peer]) -> Option<Proof> {
-        peers.iter().filter(|_| self.is_promotion_allowed).find_map(|Peer { link, rebuild, .. }| {
-            let lsn = rebuild.as_ref()?.get_promotion_lsn()?;
-            rebuild.as_ref()?.get_proof().filter(|_| link.acknowledged_lsn >= lsn && !has_backup_behind(peers, lsn))
-        })
+    pub fn find_due_proof(&self, config: &VolumeConfig, peers: &[Peer]) -> Option<Proof> {
+        let was_member = |id| config.find_learner(id).is_some_and(|learner| learner.was_member);
+        let is_allowed = |id| self.is_promotion_allowed && (!self.requires_former_member || was_member(id));
+        peers.iter().filter(|peer| is_allowed(peer.link.endpoint.replica_id)).find_map(
+            |Peer { link, rebuild, .. }| {
+                let lsn = rebuild.as_ref()?.get_promotion_lsn()?;
+                rebuild.as_ref()?.get_proof().filter(|_| link.acknowledged_lsn >= lsn && !has_backup_behind(peers, lsn))
+            },
+        )
     }
 
     fn plan_change(
@@ -222,7 +228,7 @@ impl Membership {
         let iter_backups = || peers.iter().filter(|peer| peer.rebuild.is_none());
         let iter_rebuilds = || peers.iter().filter_map(|peer| peer.rebuild.as_ref());
         let has_failed = |peer: &&Peer| peer.find_failure(server).is_some();
-        let rebuild_proof = self.find_due_proof(peers);
+        let rebuild_proof = self.find_due_proof(&local.config, peers);
         // A rejoin needs no commit, so it does not wait for the eviction of a failed backup.
         if self.members.len() < local.config.get_max_member_count()
             && let Some(proof) = rebuild_proof

@@ -354,6 +354,7 @@ impl Primary {
         self.update_bypass(context.server);
         self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local, context.server);
         self.membership.is_promotion_allowed = self.divergence_monitor.allows_promotion(local);
+        self.membership.requires_former_member = self.divergence_monitor.requires_former_member(local);
         self.membership.propose_due_change(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
         self.commit_records(local, context);
         let confirmed_probe_sequence = match self.membership.is_redundant() {
@@ -476,7 +477,7 @@ impl Primary {
             is_epoch_committed: self.is_epoch_committed(local),
             can_commit: self.can_commit(local, context.server),
             can_sequence: self.handover.is_none(),
-            is_promotion_due: self.membership.find_due_proof(&self.peers).is_some(),
+            is_promotion_due: self.membership.find_due_proof(&local.config, &self.peers).is_some(),
         };
         let server = &*context.server;
         let prompt_backups = self
@@ -553,6 +554,7 @@ impl Primary {
                 && self.can_commit(local, server),
             unreachable_members: unreachable.map(|peer| peer.link.endpoint.replica_id).collect(),
             detached_learners: self.membership.former_backups.list_detached_ids(),
+            requires_former_member: self.divergence_monitor.requires_former_member(local),
             throttle: self.throttle_monitor.get_throttle(),
             checksum_conversion: self.conversion.get_progress(local),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),

@@ -101,6 +101,11 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
     if plan.has_partial_import {
         lines.push(format!("Import:\t{server} may lack its end. The volume will be INCOMPLETE until it is rolled back or imported again"));
     }
+    if plan.has_unconfirmed_blocks {
+        lines.push(format!(
+            "Checksums:\tNot converted. If the disk of {server} has lost a write, the STALE BLOCK may be served"
+        ));
+    }
     let held_ranges = plan.held_byte_ranges.iter();
     lines.extend(held_ranges.map(|range| {
         format!("Held:\tThe replicas differ in byte_range={range:?}. The content of {server} REPLACES the others")

@@ -48,7 +48,7 @@ impl Simulation {
         self.get_cluster_state().get_volumes().values().map(|record| &record.config)
     }
 
-    fn inspect_location(&self, location: &ReplicaLocation) -> Option<ReplicaSnapshot> {
+    pub(super) fn inspect_location(&self, location: &ReplicaLocation) -> Option<ReplicaSnapshot> {
         let replicas = self.servers[self.find_server(location)].core.as_ref()?.inspect_replicas();
         replicas.into_iter().find(|replica| replica.replica_id == location.replica_id)
     }

@@ -104,7 +104,8 @@ impl Simulation {
         Some((status.plan_id, status.outcome?))
     }
 
-    /// Recovers the volumes that have not healed, if their sole member has injected damage. Any other timeout is a violation.
+    /// Recovers the volumes that have not healed, if their sole member has injected damage, or has unconverted blocks and no
+    /// former member. Any other timeout is a violation.
     /// Returns whether it recovered any, and lost no write unless a sole member's disk was damaged.
     pub(super) fn recover_damaged_volumes(&mut self) -> Result<bool, Violation> {
         let unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config));
@@ -116,7 +117,12 @@ impl Simulation {
             let former_member = learners.rfind(|location| self.checker.member_ids.contains(&location.replica_id));
             let former_server = former_member.map(|location| self.find_server(location));
             let last_server = config.iter_locations().last().map(|location| self.find_server(location));
-            if !matches!(&members[..], [member] if self.servers[self.find_server(&member.location)].is_corrupted) {
+            let report =
+                config.find_primary_location().and_then(|primary| self.inspect_location(primary)?.primary_report);
+            let is_unconfirmable =
+                former_member.is_none() && report.is_some_and(|report| report.requires_former_member);
+            if !matches!(&members[..], [member] if is_unconfirmable || self.servers[self.find_server(&member.location)].is_corrupted)
+            {
                 continue;
             }
             let is_sole_member_damaged =

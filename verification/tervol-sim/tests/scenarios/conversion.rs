@@ -1,6 +1,6 @@
 //! A volume whose blocks have only a CRC32C, as after a migration.
 
-use tervol_api::{BaseSource, ServerMode};
+use tervol_api::{BaseSource, ServerMode, WriteLoss};
 use tervol_controller::SnapshotCommandKind;
 use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion, REGION_BYTES};
@@ -31,6 +31,10 @@ define_tests!(
     hold_stale_block_before_promoting_its_copy,
     keep_session_while_unconverted_members_are_compared,
     refuse_stale_block_of_sole_member,
+    restore_three_members_once_a_former_member_confirms_the_sole_member,
+    accept_unconfirmed_sole_member_by_forced_recovery,
+    promote_copy_of_sole_member_that_was_compared,
+    refuse_stale_block_that_the_former_member_has_missed,
     read_unconverted_block_beside_slow_backup,
     drain_member_before_its_conversion,
     read_unconverted_blocks_after_loss_of_requests_to_peers,
@@ -289,11 +293,85 @@ fn keep_session_while_unconverted_members_are_compared(seed: u64) -> Outcome {
     simulation.read_block(client, 0).map(drop)
 }
 
-/// A known issue: no member is left to contradict A.
-fn refuse_stale_block_of_sole_member(seed: u64) -> Outcome {
+fn hold_digests(simulation: &mut Simulation, server: usize) -> tervol_sim::RuleId {
+    simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.source == Address::Server(server) && envelope.get_kind() == MessageKind::Digest
+    })
+}
+
+/// Returns once the spare server has copied A, which has a stale block if `is_stale`. The others are down.
+fn copy_sole_member(seed: u64, is_stale: bool) -> Outcome<(Simulation, Client, [usize; 3])> {
     let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    if is_stale {
+        simulation.inject_crc_collision(a, 0, 0);
+    }
+    [b, c].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.run_for(2 * TIMEOUT)?;
+    assert_eq!(simulation.list_members(0), [a]);
+    assert_eq!(simulation.get_server_counters(a).rebuilds_started, 1);
+    assert!(simulation.get_volume_config(0).learners.iter().all(|learner| learner.session_id.is_none()));
+    Ok((simulation, client, [a, b, c]))
+}
+
+/// A copy of A would confirm its stale block, so the read waits for a former member.
+fn refuse_stale_block_of_sole_member(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = copy_sole_member(seed, true)?;
+    let read = simulation.submit_read(client, 0..512);
+    simulation.run_for(TIMEOUT / 6)?;
+    assert_eq!(simulation.get_result(read), None);
+    // The checker would report the copy at its promotion, which follows the hold.
+    hold_digests(&mut simulation, 6 - a - b - c);
+    simulation.start_server([b, c][seed as usize % 2]);
+    expect_io_error(&mut simulation, read)?;
+    wait_for_held_regions(&mut simulation, 0, &[0])
+}
+
+fn restore_three_members_once_a_former_member_confirms_the_sole_member(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = copy_sole_member(seed, false)?;
+    simulation.start_server(b);
+    simulation
+        .wait_until(2 * TIMEOUT, "the set has three members", |simulation| simulation.list_members(0).len() == 3)?;
+    simulation.read_block(client, 0).map(drop)
+}
+
+fn accept_unconfirmed_sole_member_by_forced_recovery(seed: u64) -> Outcome {
+    let (mut simulation, _, _) = copy_sole_member(seed, false)?;
+    let plan = simulation.recover_volume("volume-0")?.expect("no former member is online");
+    assert!(plan.has_unconfirmed_blocks && plan.write_loss == WriteLoss::None, "{plan:?}");
+    simulation.wait_until(TIMEOUT, "the set has two members", |simulation| simulation.list_members(0).len() == 2)?;
+    simulation.read_back_snapshots(0)
+}
+
+/// The comparison with B has confirmed A.
+fn promote_copy_of_sole_member_that_was_compared(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    let d = 6 - a - b - c;
+    let rule = hold_digests(&mut simulation, d);
+    simulation.replace_backup(c)?;
+    simulation.wait_until(TIMEOUT, "A and B are compared", |simulation| {
+        simulation.get_server_counters(a).metadata_comparisons > 0
+    })?;
+    simulation.destroy_server(b);
+    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_members(0) == [a])?;
+    simulation.disable_rule(rule);
+    simulation.wait_for_promotion(d)?;
+    simulation.read_block(client, 0).map(drop)
+}
+
+/// A known issue: C was evicted before the write and the migration, so it can only copy A's version.
+fn refuse_stale_block_that_the_former_member_has_missed(seed: u64) -> Outcome {
+    let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    config.scrub.conversion_bytes_per_second = 0;
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    evict_server(&mut simulation, c)?;
+    simulation.write_block(client, 0)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    [a, b].into_iter().try_for_each(|server| simulation.truncate_checksums(server, 0))?;
+    [a, b].into_iter().for_each(|server| simulation.restart_server(server, CrashKind::Process));
+    simulation.run_for(TIMEOUT / 10)?;
     simulation.inject_crc_collision(a, 0, 0);
-    [b, c].into_iter().for_each(|server| simulation.destroy_server(server));
+    simulation.destroy_server(b);
+    simulation.start_server(c);
     wait_for_promotion_of_wrong_copy(&mut simulation);
     let read = simulation.submit_read(client, 0..512);
     let outcome = expect_io_error(&mut simulation, read).map_err(|violation| anyhow::anyhow!("{violation}"));
