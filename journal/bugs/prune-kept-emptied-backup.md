@@ -11,3 +11,9 @@
 **Cost.** None.
 
 **Test.** `remove_emptied_backup_although_a_restore_has_started`.
+
+## A restore that started during the early deletion
+
+Such a restore had recorded its protection, so it gave no warning, and could fail at any object. The prune cannot announce itself by a write, but it can by a deletion. It now deletes the roots first, and then reads the protections again.
+A restore records its protection, and then reads a root. So either the prune sees the protection, writes the roots again and keeps the backup, or the restore is refused before it has written anything, with a message that names the prune.
+That costs one more read of the catalog. The test is `keep_backup_whose_restore_starts_after_the_plan_of_a_full_store`.

@@ -44,7 +44,10 @@ impl Repository {
         bar: &ProgressBar,
     ) -> Result<()> {
         let prefix = volume.get_prefix();
-        let root: Root = self.read_metadata(&prefix.format_root_name(backup_id))?;
+        let root: Root = self.read_metadata(&prefix.format_root_name(backup_id)).map_err(|error| {
+            let reason = "the backup is damaged, or `tervol backup prune` has begun to remove it";
+            if error.is::<DamagedObject>() { error.context(reason) } else { error }
+        })?;
         let plan_window = |WindowEntry { window, creator_id, .. }| {
             let mut index: Index = self.read_metadata(&prefix.format_index_name(window, creator_id))?;
             let written_ranges = target.list_written_ranges(get_window_range(window, volume.size_bytes))?;

@@ -197,21 +197,44 @@ impl Repository {
         catalog.backups.extend(
             removed_backups.filter(|backup| backup.is_complete && !backup.volumes.iter().all(has_successor)).cloned(),
         );
-        let is_emptied = |id: &BackupId| catalog.backups.iter().all(|backup| backup.id != *id);
-        emptied_ids.extend(listed.backups.iter().map(|backup| backup.id).filter(is_emptied));
+        let is_emptied = |backup: &&Backup, catalog: &Catalog| catalog.backups.iter().all(|kept| kept.id != backup.id);
+        let is_forced = |backup: &Backup| request.is_forced && request.backup_names.contains(&backup.name);
+        let mut protectable = Vec::from_iter(listed.backups.iter().filter(|backup| is_emptied(backup, &catalog)));
+        protectable.retain(|backup| backup.is_complete && !is_forced(backup) && !emptied_ids.contains(&backup.id));
+        let restoring_backups = self.delete_roots_unless_restoring(&protectable, &catalog)?;
+        catalog.backups.extend(restoring_backups);
+        emptied_ids.extend(listed.backups.iter().filter(|backup| is_emptied(backup, &catalog)).map(|backup| backup.id));
         Ok(self.delete_garbage(&catalog, &ProgressBar::hidden())?.0)
+    }
+
+    /// A restore records its protection and then reads a root, and this function deletes the roots and then reads the
+    /// protections. So either the restore is refused at its start, or its backup gets its roots back, and is returned.
+    fn delete_roots_unless_restoring(&self, backups: &[&Backup], remaining: &Catalog) -> Result<Vec<Backup>> {
+        let needed_ids = collect_root_ids(remaining);
+        let mut roots = Vec::new();
+        for (id, volume) in backups.iter().flat_map(|backup| backup.volumes.iter().map(|volume| (backup.id, volume))) {
+            let prefix = volume.get_prefix();
+            if needed_ids.get(&prefix).is_none_or(|ids| !ids.contains(&id)) {
+                let name = prefix.format_root_name(id);
+                match self.read_metadata::<Root>(&name) {
+                    Err(error) if is_object_failure(&error) => {}
+                    result => roots.push((id, name, result?)),
+                }
+            }
+        }
+        self.delete_objects(roots.iter().map(|(_, name, _)| name.as_str().into()).collect())?;
+        let mut restoring = self.load_catalog()?.backups;
+        restoring
+            .retain(|entry| !entry.restore_tokens.is_empty() && backups.iter().any(|backup| backup.id == entry.id));
+        for (_, name, root) in roots.into_iter().filter(|(id, ..)| restoring.iter().any(|backup| backup.id == *id)) {
+            self.create_metadata(&name, root)?;
+        }
+        Ok(restoring)
     }
 
     /// `catalog` may be outdated. Returns the fields `deleted_bytes` and `damage` of a [`PruneSummary`].
     pub fn delete_garbage(&self, catalog: &Catalog, bar: &ProgressBar) -> Result<(u64, Option<anyhow::Error>)> {
-        let mut root_ids = BTreeMap::<_, BTreeSet<_>>::new();
-        for backup in &catalog.backups {
-            for volume in &backup.volumes {
-                let base_id = volume.base.as_ref().map(|base| base.backup_id);
-                let root_id = if backup.is_complete { Some(backup.id) } else { base_id };
-                root_ids.entry(volume.get_prefix()).or_default().extend(root_id);
-            }
-        }
+        let mut root_ids = collect_root_ids(catalog);
         let sweep = Sweep { repository: self, catalog, deleted_bytes: 0.into(), damage: Mutex::default() };
         for path in self.list_children("data")?.common_prefixes {
             let prefix = VolumePrefix(path.into());
@@ -223,6 +246,19 @@ impl Repository {
         let is_damage_certain = damage.is_some() && self.load_catalog()?.backups == catalog.backups;
         Ok((sweep.deleted_bytes.into_inner(), damage.filter(|_| is_damage_certain)))
     }
+}
+
+/// Returns the backups whose roots `catalog` needs.
+fn collect_root_ids(catalog: &Catalog) -> BTreeMap<VolumePrefix, BTreeSet<BackupId>> {
+    let mut root_ids = BTreeMap::<_, BTreeSet<_>>::new();
+    for backup in &catalog.backups {
+        for volume in &backup.volumes {
+            let base_id = volume.base.as_ref().map(|base| base.backup_id);
+            let root_id = if backup.is_complete { Some(backup.id) } else { base_id };
+            root_ids.entry(volume.get_prefix()).or_default().extend(root_id);
+        }
+    }
+    root_ids
 }
 
 struct Sweep<'a> {
@@ -308,18 +344,37 @@ mod tests {
     use super::*;
     use crate::{Key, SnapshotIdentity};
 
-    #[test]
-    fn remove_emptied_backup_although_a_restore_has_started() -> Result<()> {
-        let directory = tempfile::tempdir()?;
+    /// Returns a repository with the backups `monday` and `tuesday`, and a request that removes the first.
+    fn create_repository(directory: &tempfile::TempDir) -> Result<(Repository, PruneRequest)> {
         let repository = Repository::create(&directory.path().to_string_lossy(), || Ok(Key::from_secret([1; 32])))?;
         for (snapshot_id, name) in [(1, "monday"), (2, "tuesday")] {
             let snapshot = SnapshotIdentity { snapshot_id, ..Default::default() };
-            repository.start_backup(Some(name), 0, &[VolumeBackup { snapshot, ..Default::default() }], &[])?;
-            repository
-                .update_catalog(|catalog| Ok(catalog.backups.last_mut().map(|backup| backup.is_complete = true)))?;
+            let volume = VolumeBackup { snapshot, ..Default::default() };
+            let backup = repository.start_backup(Some(name), 0, std::slice::from_ref(&volume), &[])?;
+            repository.create_metadata(&volume.get_prefix().format_root_name(backup.id), Root::default())?;
+            repository.finish_backup(&backup, &[0])?;
         }
-        let request =
-            PruneRequest { policy: RetentionPolicy { last_count: 1, ..Default::default() }, ..Default::default() };
+        let policy = RetentionPolicy { last_count: 1, ..Default::default() };
+        Ok((repository, PruneRequest { policy, ..Default::default() }))
+    }
+
+    #[test]
+    fn keep_backup_whose_restore_starts_after_the_plan_of_a_full_store() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (repository, request) = create_repository(&directory)?;
+        let (backup, mut emptied_ids) = (repository.load_catalog()?.backups.remove(0), BTreeSet::new());
+        let mut start_restore = |_: &Backup| repository.set_restoring(&backup, 7, true).map(|()| true);
+        repository.delete_before_removal(&request, &mut emptied_ids, &mut start_restore)?;
+        assert!(repository.has_all_objects(&backup)?);
+        let summary = request.remove_with_emptied(&mut repository.load_catalog()?, &emptied_ids, &mut |_| Ok(true))?;
+        assert_eq!((summary.restoring_names, summary.remaining_count), (vec!["monday".into()], 2));
+        Ok(())
+    }
+
+    #[test]
+    fn remove_emptied_backup_although_a_restore_has_started() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (repository, request) = create_repository(&directory)?;
         let mut emptied_ids = BTreeSet::new();
         repository.delete_before_removal(&request, &mut emptied_ids, &mut |_| Ok(true))?;
         let mut catalog = repository.load_catalog()?;
