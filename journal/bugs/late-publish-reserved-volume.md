@@ -10,6 +10,7 @@ Every unpublish changes it, and the publish's read ends with its call. An unpubl
 
 **Cost.** A publish or `map` that races with another update of the volume must be repeated.
 
-**Still open.** An unpublish that finds a connected client with a plain name changes nothing, so a late publish can commit once that client has gone.
+**Beside a plain client.** The detach has no effect while a client with the plain name is connected to any gateway, so a late publish could commit once that client had gone. A model fixer saw that from reading.
+The unpublish then sends a resize to the same size, which changes only `update_id`.
 
-**Tests.** `issue_no_token_after_another_update`, `reserve_no_volume_in_publish_whose_caller_has_gone`.
+**Tests.** `issue_no_token_after_another_update`, `reserve_no_volume_in_publish_whose_caller_has_gone`, `reserve_no_volume_in_late_publish_after_unpublish_beside_plain_client`.

@@ -7,6 +7,7 @@ use tervol_protocol::SNAPSHOT_SEPARATOR;
 
 /// The entry of the publish context that has the NBD export name with the token.
 pub const EXPORT_NAME_KEY: &str = "exportName";
+pub const LUKS_HEADER_BYTES: u64 = 16 << 20;
 /// Encryption is part of the name, so that no caller can treat encrypted data as plain or the reverse.
 const LUKS_SUFFIX: &str = ".luks";
 /// Leaves room for Kubernetes' `pvc-UUID` and for `LUKS_SUFFIX`.

@@ -8,7 +8,7 @@ use tervol_api::client::ClientError;
 use tervol_api::{ApiError, AttachRequest, TokenOrigin, TokenStatus, VolumeStatus, validate_name};
 use tonic::{Result, Status};
 
-use super::volumes::reserve_journal_space;
+use super::volumes::{get_target_bytes, reserve_journal_space};
 use super::{ControllerService, convert_error, ignore_not_found};
 use crate::names::EXPORT_NAME_KEY;
 use crate::validation::{Capability, parse_capability, require_field};
@@ -87,8 +87,19 @@ pub async fn unpublish_volume(
     let gateway = if node_id.is_empty() { find_holder(&volume) } else { Some(&*node_id) };
     let Some(gateway) = gateway.filter(|gateway| validate_name(gateway).is_ok()) else { return Ok(response) };
     let detached_volume = match service.api.detach_gateway(&volume, gateway, volume.token.is_some()).await {
-        Err(ClientError::Api(ApiError::VolumeInUse { .. })) => None,
+        Err(ClientError::Api(ApiError::VolumeInUse { .. })) => Some(VolumeStatus { token: None, ..volume.clone() }),
         result => ignore_not_found(result.map_err(convert_error))?,
+    };
+    // A client with the plain name keeps the detach from changing `update_id`. A resize to the same size changes nothing else.
+    let is_unchanged = |status: &VolumeStatus| {
+        status.update_id.is_some() && status.update_id == volume.update_id && status.token.is_none()
+    };
+    let detached_volume = match detached_volume {
+        Some(status) if is_unchanged(&status) && !status.is_incomplete => {
+            let result = service.api.resize_volume(&status.name, get_target_bytes(&status)).await;
+            ignore_not_found(result.map_err(convert_error))?
+        }
+        status => status,
     };
     // A late publish has committed between the read and the detach.
     if detached_volume.as_ref().and_then(find_published_node).is_some_and(|node_id| node_id == gateway) {

@@ -10,7 +10,7 @@ use tonic::{Code, Result, Status};
 use super::publication::find_published_node;
 use super::snapshots::get_snapshot;
 use super::{ControllerService, convert_error, ignore_not_found};
-use crate::names::{self, format_clone_snapshot_name, is_clone_snapshot};
+use crate::names::{self, LUKS_HEADER_BYTES, format_clone_snapshot_name, is_clone_snapshot};
 use crate::validation::{
     FileSystem, check_parameter_names, parse_capability, parse_capacity_range, parse_max_entries, report_missing_field,
     require_field,
@@ -19,7 +19,6 @@ use crate::validation::{
 const DEFAULT_SIZE_BYTES: u64 = 1 << 30;
 /// Below 2,048 blocks, `mkfs.ext4` omits the journal.
 const MIN_EXT4_BYTES: u64 = 8 << 20;
-const LUKS_HEADER_BYTES: u64 = 16 << 20;
 const ENCRYPTION_PARAMETER: &str = "encryption";
 
 #[derive(Clone, Copy)]
@@ -95,7 +94,7 @@ fn is_unfinished_clone(volume: &VolumeStatus) -> bool {
     volume.parent.is_some() && volume.update_id.is_none_or(|update_id| update_id == 0)
 }
 
-fn get_target_bytes(volume: &VolumeStatus) -> u64 {
+pub fn get_target_bytes(volume: &VolumeStatus) -> u64 {
     volume.pending_size_bytes.unwrap_or(volume.size_bytes)
 }
 
@@ -149,8 +148,9 @@ pub async fn create_volume(service: ControllerService, request: CreateVolumeRequ
     }
     let result = grow_volume(&service, &volume, &sizes).await;
     // No call has returned this clone, so nobody else would delete it.
-    if is_new_volume && is_refused(&result) {
-        service.api.delete_volume(&volume_id, false, true).await.map_err(convert_error)?;
+    // Release 0.3.0 has returned clones without an update, so that of an earlier call stays restorable.
+    if (is_new_volume || volume.update_id.is_some() && is_unfinished_clone(&volume)) && is_refused(&result) {
+        service.api.delete_volume(&volume_id, false, is_new_volume).await.map_err(convert_error)?;
     }
     let capacity_bytes = result?;
     let content_source = request.volume_content_source;

@@ -306,6 +306,42 @@ async fn leave_nothing_after_refused_clone() -> Result<()> {
 }
 
 #[tokio::test]
+async fn delete_clone_of_interrupted_call_after_refused_growth() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", 2 * MIB, "none", None)).await?;
+    fixture.create_snapshot("csi.db", "first").await?;
+    fixture.cluster.run_tervol(&["volume", "clone", "csi.db@first", "csi.clone"])?;
+    fixture.cluster.run_tervol(&["tenant", "set", "csi", "--max-provisioned", "5MiB"])?;
+    let request = build_create_request("clone", 4 * MIB, "none", Some("csi.db@first"));
+    assert_status(fixture.create_volume(request).await, Code::ResourceExhausted, "quota");
+    assert_eq!(fixture.cluster.list_volume_statuses()?.len(), 1);
+    fixture.cluster.close()
+}
+
+#[tokio::test]
+async fn reserve_no_volume_in_late_publish_after_unpublish_beside_plain_client() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    let api = fixture.cluster.create_api_client()?;
+    for client_gateway in ["gateway-1", "gateway-2"] {
+        let name = &fixture.create_volume(build_create_request(client_gateway, MIB, "none", None)).await?.volume_id;
+        let update_id = poll_until(async || Ok(api.get_volume(name).await?)).await?.update_id;
+        let uri = fixture.cluster.run_tervol(&["volume", "uri", name, "--gateway", client_gateway])?;
+        let mut client = NbdClient::connect(uri.trim())?;
+        client.write_at(0, b"first")?;
+        fixture.unpublish_volume(name, "gateway-1").await?;
+        client.write_at(0, b"kept")?;
+        drop(client);
+        poll_until(async || api.get_volume(name).await?.attachment.map_or(Ok(()), |_| anyhow::bail!("is attached")))
+            .await?;
+        let gateway = "gateway-1".into();
+        let request =
+            tervol_api::AttachRequest { gateway, is_forced: false, is_token_only: true, keeps_token: true, update_id };
+        assert_eq!(poll_until(async || Ok(api.attach_volume(name, &request).await?)).await?.token, None);
+    }
+    fixture.cluster.close()
+}
+
+#[tokio::test]
 async fn end_unpublish_whose_caller_has_gone() -> Result<()> {
     let mut fixture = Fixture::start().await?;
     fixture.create_volume(build_create_request("db", MIB, "none", None)).await?;
