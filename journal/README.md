@@ -195,7 +195,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A purge made servers ignore other volumes' configs](bugs/deletion-made-servers-ignore-configs.md)
 - [`volume delete` and `volume detach` were refused just after the guest had exited](bugs/deletion-overtook-release.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
-- [Three hangs of kernel devices that have no fix yet](bugs/device-hangs-that-remain.md)
+- [A gateway's crash during a growth deadlocked all devices](bugs/growth-deadlocked-devices.md)
+- [A format on a lost node left a volume unmountable](bugs/format-on-lost-node.md)
+- [`volume unmap --force` waited for a full socket](bugs/forced-unmap-waited-for-full-socket.md)
 - [The guest of a discarded volume continued on its successor](bugs/discarded-volume-left-no-fence.md)
 - [Three short disk stalls throttled a server's rebuilds for 15 s](bugs/disk-stalls-throttled-rebuilds.md)
 - [A dispute ended while a learner still had the wrong block](bugs/dispute-ended-before-learner-was-compared.md)

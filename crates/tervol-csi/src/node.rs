@@ -3,6 +3,7 @@
 mod capacity;
 mod file_system_check;
 mod formatting;
+mod image;
 mod mounts;
 mod programs;
 mod publication;

@@ -1,18 +1,22 @@
 //! The creation, lookup, growth and removal of one device.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Mutex;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::io::Errno;
 use tervol_nbd::client::NbdClient;
+use tervol_protocol::BLOCK_SIZE;
 
+use crate::growth::run_with_drained_queue;
+use crate::socket_peer::{assign_address, iter_descriptors, shut_down_peer};
 use crate::{Driver, read_mount_table};
 
 /// Precedes the URI in a device's backend identifier.
@@ -23,9 +27,14 @@ const RESEND_INTERVAL_MILLISECONDS: u32 = 2000;
 const FLAG_READ_ONLY: u16 = 1 << 1;
 /// udev opens a device for a moment after each change.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A disconnection that takes longer waits for a full socket.
+const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Keeps this process from assigning an index between another thread's check and its use of that index.
 static INDEX_LOCK: Mutex<()> = Mutex::new(());
+
+#[repr(align(4096))]
+struct AlignedBlock([u8; BLOCK_SIZE]);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Device {
@@ -57,6 +66,7 @@ impl Device {
             }
         };
         let device = Self { index, uri: uri.into() };
+        assign_address(socket.as_fd(), &device.get_name());
         let result = device.finish_setup().and_then(|()| device.clear_read_only_flag(flags));
         result.inspect_err(|_| _ = driver.disconnect_device(index))?;
         Ok(device)
@@ -110,32 +120,61 @@ impl Device {
         tervol_nbd::client::find_export_name(&self.uri).unwrap_or_default()
     }
 
-    /// Replaces the socket if it has failed, and gives the device the export's current size.
+    /// Has no effect unless the socket has failed. Returns the export's size.
+    pub(crate) fn replace_failed_socket(&self, driver: &Driver) -> Result<u64> {
+        let client = NbdClient::connect(&self.uri)?;
+        assign_address(client.get_socket().as_fd(), &self.get_name());
+        driver.replace_failed_socket(self.index, &format_backend(&self.uri), client.get_socket().as_fd())?;
+        Ok(client.get_size_bytes())
+    }
+
+    /// Replaces the socket if it has failed, and gives the device the export's current size. That can wait for a mapper.
     pub fn refresh_connection(&self, driver: &Driver) -> Result<()> {
-        let (client, backend) = (NbdClient::connect(&self.uri)?, format_backend(&self.uri));
-        // In this order, because a change of the size can wait for the requests in flight.
-        driver.replace_failed_socket(self.index, &backend, client.get_socket().as_fd())?;
-        let sector_count: u64 = fs::read_to_string(format!("/sys/block/nbd{}/size", self.index))?.trim().parse()?;
-        if client.get_size_bytes() > sector_count * 512 {
-            driver.set_size(self.index, &backend, client.get_size_bytes())?;
+        let (size_bytes, backend) = (self.replace_failed_socket(driver)?, format_backend(&self.uri));
+        if size_bytes <= self.read_size_bytes()? {
+            return Ok(());
         }
-        Ok(())
+        run_with_drained_queue(&self.get_name(), || {
+            // Another process may have sent a larger size during the drain.
+            if size_bytes > self.read_size_bytes()? {
+                driver.set_size(self.index, &backend, size_bytes)
+            } else {
+                Ok(())
+            }
+        })
+    }
+
+    pub fn read_size_bytes(&self) -> Result<u64> {
+        Ok(fs::read_to_string(format!("/sys/block/nbd{}/size", self.index))?.trim().parse::<u64>()? * 512)
     }
 
     /// Whether the device's own connection still serves reads. It does not recover from the loss of its grant or snapshot.
     pub fn is_readable(&self) -> bool {
-        #[repr(align(4096))]
-        struct AlignedBlock([u8; 4096]);
-        let file =
-            File::options().read(true).custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32).open(self.get_path());
-        file.and_then(|file| file.read_exact_at(&mut AlignedBlock([0; 4096]).0, 0)).is_ok()
+        self.read_first_block().is_ok()
+    }
+
+    /// Bypasses the page cache.
+    pub fn read_first_block(&self) -> io::Result<[u8; BLOCK_SIZE]> {
+        let mut block = AlignedBlock([0; BLOCK_SIZE]);
+        File::options()
+            .read(true)
+            .custom_flags(libc::O_DIRECT)
+            .open(self.get_path())?
+            .read_exact_at(&mut block.0, 0)?;
+        Ok(block.0)
+    }
+
+    /// Sends one request, which is atomic and durable.
+    pub fn write_first_block(&self, data: [u8; BLOCK_SIZE]) -> io::Result<()> {
+        let file = File::options().write(true).custom_flags(libc::O_DIRECT).open(self.get_path())?;
+        file.write_all_at(&AlignedBlock(data).0, 0)
     }
 
     /// Unless `is_forced`, refuses a device that is mounted or open, and first writes its cached data.
     pub fn unmap_export(&self, driver: &Driver, is_forced: bool) -> Result<()> {
         if is_forced {
             let _lock = INDEX_LOCK.lock();
-            return if self.is_mapped() { driver.disconnect_device(self.index) } else { Ok(()) };
+            return if self.is_mapped() { self.disconnect_by_force(driver) } else { Ok(()) };
         }
         let start_time = Instant::now();
         while self.is_mapped() {
@@ -146,6 +185,20 @@ impl Device {
             }
         }
         Ok(())
+    }
+
+    fn disconnect_by_force(&self, driver: &Driver) -> Result<()> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        std::thread::scope(|scope| {
+            scope.spawn(move || sender.send(driver.disconnect_device(self.index)));
+            loop {
+                match receiver.recv_timeout(DISCONNECTION_TIMEOUT) {
+                    Err(RecvTimeoutError::Timeout) if self.is_mapped() => shut_down_peer(&self.get_name()),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    result => return result?,
+                }
+            }
+        })
     }
 
     /// Returns why the device is still mapped, if it is. The kernel decides, because only it knows all users: those of
@@ -179,15 +232,13 @@ pub fn is_device_connected(name: &str) -> bool {
 
 /// Finds only a visible process with a descriptor of the whole device.
 fn find_other_opener(device_number: u64) -> Option<u32> {
-    let iter_entries = |path: String| fs::read_dir(path).into_iter().flatten().flatten();
-    let is_device = |descriptor: fs::DirEntry| {
+    let is_device = |descriptor: &PathBuf| {
         // The first condition avoids a `stat` on a file system that may hang.
-        fs::read_link(descriptor.path()).is_ok_and(|target| target.starts_with("/dev"))
-            && fs::metadata(descriptor.path())
+        fs::read_link(descriptor).is_ok_and(|target| target.starts_with("/dev"))
+            && fs::metadata(descriptor)
                 .is_ok_and(|metadata| metadata.file_type().is_block_device() && metadata.rdev() == device_number)
     };
-    let mut pids = iter_entries("/proc".into()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    pids.find(|pid| *pid != std::process::id() && iter_entries(format!("/proc/{pid}/fd")).any(is_device))
+    iter_descriptors().find(|(pid, descriptor)| *pid != std::process::id() && is_device(descriptor)).map(|(pid, _)| pid)
 }
 
 fn format_backend(uri: &str) -> String {

@@ -4,10 +4,12 @@
 //! [`run_mapper`] only supplies a new socket when one has failed.
 
 mod device;
+mod growth;
 mod mapper;
 mod mount_table;
 mod netlink;
 mod shutdown;
+mod socket_peer;
 
 pub use self::device::{Device, is_device_connected};
 pub use self::mapper::{EndedTokenPolicy, is_mapper_running, is_token_ended, run_mapper};

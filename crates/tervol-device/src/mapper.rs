@@ -84,7 +84,7 @@ pub fn run_mapper(policy: EndedTokenPolicy) -> Result<()> {
 
 impl Reconnection {
     fn make_attempt(&mut self, driver: &Driver, device: &Device, policy: EndedTokenPolicy) {
-        let Err(error) = device.refresh_connection(driver) else {
+        let Err(error) = device.replace_failed_socket(driver) else {
             if self.success_count == 0 {
                 tracing::info!(device = ?device.get_path(), export = device.get_export_name(), "connected");
             }

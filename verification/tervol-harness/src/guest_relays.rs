@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::Result;
 
 use crate::LocalCluster;
-use crate::linux_guest::LinuxGuest;
+use crate::linux_guest::{Kernel, LinuxGuest};
 use crate::process::ChildGuard;
 
 /// Plus the gateway's number.
@@ -39,6 +39,7 @@ pub fn relay_gateway(cluster: &LocalCluster, number: u16) -> Result<ChildGuard> 
 
 /// Boots a machine whose `/run/tervol/nbd.sock` is relayed to the gateway `number`. It reaches this namespace's 127.0.0.1 as 10.0.2.2.
 pub fn boot_node(
+    kernel: Kernel,
     number: u16,
     programs: &[&str],
     network_options: &str,
@@ -46,8 +47,11 @@ pub fn boot_node(
 ) -> Result<LinuxGuest> {
     let network =
         ["-device", "virtio-net-pci,netdev=host,romfile=", "-netdev", &format!("user,id=host{network_options}")];
-    let mut guest =
-        LinuxGuest::boot_with_arguments(&[programs, &["socat"]].concat(), &[&network, extra_arguments].concat())?;
+    let mut guest = LinuxGuest::boot_with_arguments(
+        kernel,
+        &[programs, &["socat"]].concat(),
+        &[&network, extra_arguments].concat(),
+    )?;
     guest.run_command("ip address add 10.0.2.15/24 dev eth0; ip link set eth0 up; mkdir /run/tervol")?;
     let port = GATEWAY_BASE_PORT + number;
     guest.run_command(&format!(

@@ -17,6 +17,28 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(300);
 const EXIT_STATUS_PREFIX: &str = "guest-exit-status=";
 const MAX_QUEUED_LINE_COUNT: usize = 4096;
 
+#[derive(Clone, Copy)]
+pub enum Kernel {
+    /// Linux 6.1 on Debian 12.
+    Default,
+    Linux6_12,
+}
+
+impl Kernel {
+    /// Returns the directory of the kernel and the initramfs. The first call downloads packages.
+    pub fn build_image(self) -> Result<PathBuf> {
+        let (directory_name, package) = match self {
+            Self::Default => ("linux-guest", "linux-image-cloud-amd64"),
+            Self::Linux6_12 => ("linux-guest-6.12", "linux-image-6.12-cloud-amd64"),
+        };
+        let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("guest/build-image");
+        let directory = std::env::current_exe()?.with_file_name(directory_name);
+        fs::create_dir_all(&directory)?;
+        run_command(Command::new("flock").arg(&directory).arg(script).arg(&directory).arg(package))?;
+        Ok(directory)
+    }
+}
+
 pub struct LinuxGuest {
     process: ChildGuard,
     console_input: ChildStdin,
@@ -35,7 +57,7 @@ impl LinuxGuest {
     pub fn spawn(disk: &str, extra_arguments: &[&str]) -> Result<Self> {
         let mut arguments = list_disk_arguments(disk);
         arguments.extend(["-m", "256"].iter().chain(extra_arguments).map(ToString::to_string));
-        let image_directory = build_image()?;
+        let image_directory = Kernel::Default.build_image()?;
         Self::spawn_emulator(&image_directory, &image_directory.join("initramfs"), &arguments)
     }
 
@@ -43,12 +65,12 @@ impl LinuxGuest {
     pub fn boot_with_programs(programs: &[&str]) -> Result<Self> {
         let binary = locate_binary()?.display().to_string();
         // On the emulator's single thread, the nodes' threads would spin on locks of vCPUs that are not running.
-        Self::boot_with_arguments(&[programs, &[&format!("tervol={binary}")]].concat(), &["-smp", "1"])
+        Self::boot_with_arguments(Kernel::Default, &[programs, &[&format!("tervol={binary}")]].concat(), &["-smp", "1"])
     }
 
     /// Each of `programs` is a name on `PATH`, a path, or `NAME=PATH`. `extra_arguments` are QEMU's.
-    pub fn boot_with_arguments(programs: &[&str], extra_arguments: &[&str]) -> Result<Self> {
-        let (image_directory, initramfs) = (build_image()?, tempfile::NamedTempFile::new()?);
+    pub fn boot_with_arguments(kernel: Kernel, programs: &[&str], extra_arguments: &[&str]) -> Result<Self> {
+        let (image_directory, initramfs) = (kernel.build_image()?, tempfile::NamedTempFile::new()?);
         fs::copy(image_directory.join("initramfs"), &initramfs)?;
         let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("guest/add-programs");
         run_command(Command::new(script).arg(initramfs.path()).args(programs))?;
@@ -109,13 +131,4 @@ fn list_disk_arguments(disk: &str) -> Vec<String> {
     let options = "format=raw,node-name=disk,if=virtio,cache=none,discard=unmap,werror=report";
     let nbd_options = if disk.starts_with("nbd") { ",file.reconnect-delay=120" } else { "" };
     vec!["-drive".into(), format!("file={disk},{options}{nbd_options}")]
-}
-
-/// Returns the directory of the kernel and the initramfs. The first call downloads packages.
-pub fn build_image() -> Result<PathBuf> {
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("guest/build-image");
-    let directory = std::env::current_exe()?.with_file_name("linux-guest");
-    fs::create_dir_all(&directory)?;
-    run_command(Command::new("flock").arg(&directory).arg(script).arg(&directory))?;
-    Ok(directory)
 }

@@ -1,7 +1,8 @@
 //! Formats a volume only if it has no data at all. A missing signature would not prove that: the superblock may be damaged.
 //!
-//! While it formats, a marker in the staging directory holds the export name. Nothing else writes with that token, so a later
-//! call that finds the same name may discard what the interrupted one has written.
+//! A format first writes a marker to block 0, and last replaces it by the superblock or the LUKS header. No other content
+//! of a volume has that block, so any node that finds the marker may discard what an interrupted format has written.
+//! `mkfs` and `cryptsetup` would overwrite block 0 early, so they write it to an [`Image`].
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -10,11 +11,15 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use tervol_nbd::client::AllocationClient;
+use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE};
 
+use super::image::Image;
 use super::programs::{create_cryptsetup_command, run_program, run_program_with_input};
 use super::volume::MappedVolume;
+use crate::names::LUKS_HEADER_BYTES;
 use crate::validation::FileSystem;
 
+/// The marker of release 0.3.0, a file in the staging directory. It holds the export name, with which nothing else has written.
 const MARKER_NAME: &str = "tervol-formatting";
 const QUERY_BYTES: u64 = 1 << 30;
 
@@ -28,37 +33,75 @@ pub fn has_data(client: &mut AllocationClient) -> Result<bool> {
     Ok(false)
 }
 
+/// It names the volume, because a pod may copy the blocks of another one to its raw device.
+fn build_marker_block(volume: &MappedVolume) -> [u8; BLOCK_SIZE] {
+    let text =
+        format!("The format of volume_id={} by tervol-csi is incomplete. It will be repeated.\n", volume.volume_id);
+    let mut block = [0; BLOCK_SIZE];
+    block[..text.len()].copy_from_slice(text.as_bytes());
+    block
+}
+
 pub fn format_volume(
     volume: &MappedVolume,
     staging_path: &Path,
     passphrase: Option<&str>,
     file_system: Option<FileSystem>,
 ) -> Result<()> {
-    let marker_path = staging_path.join(MARKER_NAME);
-    fs::write(&marker_path, volume.device.get_export_name())
-        .with_context(|| format!("cannot write {marker_path:?}"))?;
-    [&marker_path, staging_path].iter().try_for_each(|path| File::open(path)?.sync_all())?;
-    if let Some(passphrase) = passphrase {
-        let mut command = create_cryptsetup_command("luksFormat");
-        // By default, the key derivation takes up to 1 GiB for each volume that a node opens at once.
-        command.args(["--batch-mode", "--type=luks2", "--sector-size=4096", "--pbkdf-memory=65536", "--key-file=-"]);
-        run_program_with_input(command.arg(volume.device.get_path()), passphrase)?;
-        volume.open_luks(passphrase)?;
-    }
+    volume.device.write_first_block(build_marker_block(volume)).context("cannot write the marker of a format")?;
+    let (image, data_path) = match passphrase {
+        Some(passphrase) => {
+            let header = Image::create_in_memory(LUKS_HEADER_BYTES)?;
+            let mut command = create_cryptsetup_command("luksFormat");
+            // By default, the key derivation takes up to 1 GiB for each volume that a node opens at once.
+            command.args([
+                "--batch-mode",
+                "--type=luks2",
+                "--sector-size=4096",
+                "--pbkdf-memory=65536",
+                "--key-file=-",
+            ]);
+            command.arg(format!("--offset={}", LUKS_HEADER_BYTES / 512)).arg("--header").arg(header.get_path());
+            run_program_with_input(command.arg(volume.device.get_path()), passphrase)?;
+            volume.open_luks(passphrase, Some(header.get_path()))?;
+            (header, volume.get_data_path()?)
+        }
+        None => {
+            let image = Image::create_in_directory(staging_path, volume.device.read_size_bytes()?)?;
+            let path = image.get_path().into();
+            (image, path)
+        }
+    };
     if let Some(file_system) = file_system {
         // A write of less than 4 KiB first reads its block. The volume is empty, so it needs no discard.
         let options: &[&str] = match file_system {
             FileSystem::Ext4 => &["-b", "4096", "-m", "0", "-E", "nodiscard"],
             FileSystem::Xfs => &["-s", "size=4096", "-K"],
         };
-        run_program(
-            Command::new(format!("mkfs.{}", file_system.get_name())).args(options).arg(volume.get_data_path()?),
-        )?;
+        run_program(Command::new(format!("mkfs.{}", file_system.get_name())).args(options).arg(data_path))?;
     }
-    remove_marker(staging_path)
+    image.copy_to_device(&volume.device).context("cannot write the format to the volume")
 }
 
-/// Returns the export name of an interrupted format. Nothing may be mounted at `staging_path`.
+/// The volume must not be mounted. An unreadable block counts as data.
+pub fn discard_marked_volume(volume: &MappedVolume) -> Result<()> {
+    let is_marked = volume.device.read_first_block().is_ok_and(|block| block == build_marker_block(volume));
+    if is_marked { discard_volume(volume) } else { Ok(()) }
+}
+
+/// Block 0 comes last, so that the marker outlasts an interruption.
+fn discard_volume(volume: &MappedVolume) -> Result<()> {
+    volume.close_luks()?;
+    for range_option in ["--offset", "--length"] {
+        let mut command = Command::new("blkdiscard");
+        // The kernel would split one large request inside blocks, which then stay allocated.
+        command.args(["--force", "--step", "1GiB", range_option, &BLOCK_BYTES.to_string()]);
+        run_program(command.arg(volume.device.get_path()))?;
+    }
+    Ok(())
+}
+
+/// Returns the export name of an interrupted format of release 0.3.0. Nothing may be mounted at `staging_path`.
 pub fn read_marker(staging_path: &Path) -> Option<String> {
     fs::read_to_string(staging_path.join(MARKER_NAME)).ok()
 }
@@ -66,9 +109,7 @@ pub fn read_marker(staging_path: &Path) -> Option<String> {
 /// Nothing may be mounted at `staging_path`, or a pod's file could pass as the marker.
 pub fn discard_interrupted_format(volume: &MappedVolume, staging_path: &Path) -> Result<()> {
     if read_marker(staging_path) == Some(volume.device.get_export_name()) {
-        volume.close_luks()?;
-        // The kernel would split one large request inside blocks, which then stay allocated.
-        run_program(Command::new("blkdiscard").args(["--force", "--step", "1GiB"]).arg(volume.device.get_path()))?;
+        discard_volume(volume)?;
     }
     remove_marker(staging_path)
 }

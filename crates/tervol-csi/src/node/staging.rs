@@ -10,7 +10,9 @@ use tonic::Status;
 
 use super::NodeService;
 use super::file_system_check::add_missing_ext4_journal;
-use super::formatting::{discard_interrupted_format, format_volume, has_data, read_marker, remove_marker};
+use super::formatting::{
+    discard_interrupted_format, discard_marked_volume, format_volume, has_data, read_marker, remove_marker,
+};
 use super::mounts::{detach_private_copies, find_mount, parse_path, unmount_path};
 use super::programs::run_program;
 use super::volume::{MappedVolume, has_token_of_volume, set_read_only};
@@ -84,6 +86,7 @@ fn prepare_volume(
     );
     if mounts.is_empty() {
         set_read_only(&volume.device.get_path(), false)?;
+        discard_marked_volume(volume)?;
     }
     discard_interrupted_format(volume, staging_path)?;
     if (passphrase.is_some() || capability.file_system.is_some()) && !has_data(allocation_client)? {
@@ -91,7 +94,7 @@ fn prepare_volume(
         ensure!(!capability.is_read_only, Status::failed_precondition(message));
         format_volume(volume, staging_path, passphrase, capability.file_system)?;
     }
-    passphrase.map(|passphrase| volume.open_luks(passphrase)).transpose()?;
+    passphrase.map(|passphrase| volume.open_luks(passphrase, None)).transpose()?;
     if capability.file_system == Some(FileSystem::Ext4) && !capability.is_read_only && mounts.is_empty() {
         add_missing_ext4_journal(&volume.get_data_path()?)?;
     }

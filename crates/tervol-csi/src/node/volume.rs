@@ -76,7 +76,8 @@ impl MappedVolume {
         }
     }
 
-    pub fn open_luks(&self, passphrase: &str) -> Result<()> {
+    /// `header_path` replaces the header on the volume.
+    pub fn open_luks(&self, passphrase: &str, header_path: Option<&Path>) -> Result<()> {
         self.remove_inactive_crypt_device();
         if self.find_crypt_device().is_some() {
             return Ok(());
@@ -84,6 +85,7 @@ impl MappedVolume {
         let mut command = create_cryptsetup_command("open");
         // With the key in the kernel's keyring, an expansion would need the passphrase.
         command.args(["--type=luks2", "--key-file=-", "--disable-keyring", "--allow-discards"]);
+        command.args(header_path.into_iter().flat_map(|path| [Path::new("--header"), path]));
         run_program_with_input(command.arg(self.device.get_path()).arg(self.get_crypt_name()), passphrase)
     }
 

@@ -14,6 +14,7 @@ use bpfman_csi::v1::*;
 use tervol_harness::faults::{FaultCluster, FaultOptions};
 pub use tervol_harness::guest_relays::{boot_node, format_controller_addresses, get_gateway_socket};
 use tervol_harness::guest_relays::{install_client_config, relay_gateway, spawn_relay};
+pub use tervol_harness::linux_guest::Kernel;
 use tervol_harness::linux_guest::LinuxGuest;
 use tervol_harness::process::{ChildGuard, run_command};
 use tonic::Code;
@@ -77,8 +78,8 @@ impl Fixture {
     }
 
     /// The image comes first, because the namespace has no route to a package mirror.
-    pub async fn start_with_guest_image() -> Result<Self> {
-        tervol_harness::linux_guest::build_image()?;
+    pub async fn start_with_guest_image(kernel: Kernel) -> Result<Self> {
+        kernel.build_image()?;
         Self::start().await
     }
 

@@ -39,7 +39,7 @@ fn start_node(number: u16, directory: &Path) -> Result<LinuxGuest> {
         &format!("{FILE_DIRECTORY}/start-node"),
     ];
     let drive = format!("file={}/image.tar,format=raw,if=virtio,readonly=on", directory.display());
-    let mut guest = boot_node(number, &programs, "", &["-drive", &drive])?;
+    let mut guest = boot_node(Kernel::Default, number, &programs, "", &["-drive", &drive])?;
     let config =
         std::fs::read_to_string(directory.join("kubeconfig"))?.replace("127.0.0.1", "10.0.2.2").replace('\n', "");
     guest.run_command(&format!("echo '{config}' >/tmp/kubeconfig; start-node gateway-{number}"))?;
@@ -205,8 +205,11 @@ END"#,
 
 #[tokio::test]
 async fn move_pod_from_lost_node_and_expand_its_volume() -> Result<()> {
-    let mut kubernetes =
-        Kubernetes { nodes: Vec::new(), fixture: Fixture::start_with_guest_image().await?, start_time: Instant::now() };
+    let mut kubernetes = Kubernetes {
+        nodes: Vec::new(),
+        fixture: Fixture::start_with_guest_image(Kernel::Default).await?,
+        start_time: Instant::now(),
+    };
     let result = async {
         kubernetes.install_driver().await?;
         kubernetes.move_pod().await

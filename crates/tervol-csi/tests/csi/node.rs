@@ -24,23 +24,23 @@ struct Node {
 type NodeVolume = NodeStageVolumeRequest;
 
 async fn start_driver(guest: &mut LinuxGuest) -> Result<NodeClient<Channel>> {
-    // As in its container, the driver has a mount namespace with bidirectional propagation.
+    // As in its container, the driver is the first process of a PID namespace, and has a mount namespace with bidirectional propagation.
     guest.run_command(
-        "mount --make-rshared /; PATH=/tmp/bin:/bin unshare -m --propagation shared \
-         tervol-csi node --endpoint unix:///run/csi.sock --gateway gateway-1 2>>/tmp/log & echo $! >/tmp/pid",
+        "mount --make-rshared /; PATH=/tmp/bin:/bin unshare -mpf --mount-proc --propagation shared \
+         tervol-csi node --endpoint unix:///run/csi.sock --gateway gateway-1 2>>/tmp/log &",
     )?;
     Ok(NodeClient::new(connect_channel(NODE_PORT).await?))
 }
 
 impl Node {
     async fn start() -> Result<Self> {
-        Self::start_with_programs(&["fio"]).await
+        Self::start_with_programs(Kernel::Default, &["fio"]).await
     }
 
-    async fn start_with_programs(programs: &[&str]) -> Result<Self> {
-        let fixture = Fixture::start_with_guest_image().await?;
+    async fn start_with_programs(kernel: Kernel, programs: &[&str]) -> Result<Self> {
+        let fixture = Fixture::start_with_guest_image(kernel).await?;
         let forwarding = format!(",hostfwd=tcp:127.0.0.1:{NODE_PORT}-:{NODE_PORT}");
-        let mut guest = boot_node(1, &[DRIVER_PROGRAMS, programs].concat(), &forwarding, &[])?;
+        let mut guest = boot_node(kernel, 1, &[DRIVER_PROGRAMS, programs].concat(), &forwarding, &[])?;
         guest.run_command(&format!(
             "socat TCP-LISTEN:{NODE_PORT},fork,nodelay UNIX-CONNECT:/run/csi.sock 2>/dev/null &"
         ))?;
@@ -50,7 +50,9 @@ impl Node {
     }
 
     async fn restart_driver(&mut self) -> Result<()> {
-        self.guest.run_command("kill -9 $(cat /tmp/pid); while grep csi.sock /proc/net/unix; do sleep 0.1; done")?;
+        self.guest.run_command(
+            "kill -9 $(pidof tervol-csi); while pidof tervol-csi || grep csi.sock /proc/net/unix; do sleep 0.1; done",
+        )?;
         self.client = start_driver(&mut self.guest).await?;
         Ok(())
     }
@@ -142,7 +144,15 @@ fn replace_capability(volume: &NodeVolume, file_system: &str, mode: Mode) -> Nod
 
 #[tokio::test]
 async fn verify_encrypted_file_system_through_crashes_rebuild_and_expansion() -> Result<()> {
-    let mut node = Node::start().await?;
+    verify_encrypted_file_system(Node::start().await?).await
+}
+
+#[tokio::test]
+async fn verify_encrypted_file_system_on_linux_6_12() -> Result<()> {
+    verify_encrypted_file_system(Node::start_with_programs(Kernel::Linux6_12, &["fio"]).await?).await
+}
+
+async fn verify_encrypted_file_system(mut node: Node) -> Result<()> {
     let volume = &node.provision_volume(build_create_request("db", 64 * MIB, "luks", None), "ext4").await?;
     assert_status(
         node.stage_volume(&NodeVolume { secrets: [].into(), ..volume.clone() }).await,
@@ -271,7 +281,8 @@ async fn publish_clone_expand_and_fence_each_volume_mode() -> Result<()> {
 
 #[tokio::test]
 async fn skip_device_of_fenced_pod_in_volume_map() -> Result<()> {
-    let mut node = Node::start_with_programs(&[&format!("tervol={}", locate_binary()?.display())]).await?;
+    let mut node =
+        Node::start_with_programs(Kernel::Default, &[&format!("tervol={}", locate_binary()?.display())]).await?;
     node.fixture.install_client_config(&mut node.guest)?;
     node.fixture.create_volume(build_create_request("other", MIB, "none", None)).await?;
     let volume = &node.provision_volume(build_create_request("db", MIB, "none", None), RAW).await?;
@@ -301,7 +312,7 @@ async fn repeat_interrupted_format_but_never_format_data() -> Result<()> {
     let volume = &node.provision_volume(build_create_request("db", 8192 * MIB, "none", None), "ext4").await?;
     for is_unstaged in [true, false] {
         node.guest.run_command(
-            "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 conv=fsync; \
+            "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 bs=4096 seek=1 conv=fsync; \
              dd if=/dev/urandom of=/dev/nbd0 bs=4096 seek=2097150 count=2 conv=fsync; touch /tmp/started; exec sleep 999' >/tmp/bin/mkfs.ext4; \
              chmod +x /tmp/bin/mkfs.ext4",
         )?;
@@ -352,19 +363,42 @@ async fn repeat_interrupted_format_but_never_format_data() -> Result<()> {
 #[tokio::test]
 async fn repeat_format_that_was_interrupted_on_lost_node() -> Result<()> {
     let mut node = Node::start().await?;
-    let volume = &node.provision_volume(build_create_request("db", 16 * MIB, "none", None), "ext4").await?;
-    // The next node finds the format's first writes, but not the lost node's marker.
-    node.guest.run_command(
-        "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 bs=4096 seek=2 conv=fsync; mv /pods/staging-*/tervol-formatting /tmp; exit 1' \
-         >/tmp/bin/mkfs.ext4; chmod +x /tmp/bin/mkfs.ext4",
-    )?;
-    assert_status(node.stage_volume(volume).await, Code::Internal, "mkfs.ext4");
-    node.guest.run_command("rm /tmp/bin/mkfs.ext4")?;
-    let result = node.stage_volume(volume).await;
-    tervol_harness::known_issue::expect_known_failure("never formatted", || Ok(result?))?;
+    for encryption in ["none", "luks"] {
+        let volume =
+            &node.provision_volume(build_create_request(encryption, 32 * MIB, encryption, None), "ext4").await?;
+        // The next node finds the format's first writes, but no file of the lost node.
+        node.guest.run_command(
+            "printf '#!/bin/sh\\necho partial | dd of=/dev/nbd0 bs=4096 seek=5000 conv=fsync; rm -f /pods/staging-*/*; exit 1' \
+             >/tmp/bin/mkfs.ext4; chmod +x /tmp/bin/mkfs.ext4",
+        )?;
+        assert_status(node.stage_volume(volume).await, Code::Internal, "mkfs.ext4");
+        node.guest.run_command("rm /tmp/bin/mkfs.ext4")?;
+        node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
+        let publish_context = node.fixture.publish_volume(&volume.volume_id, "gateway-1").await?;
+        let volume = &NodeVolume { publish_context, ..volume.clone() };
+        node.mount_volume(volume, "/pods/a").await?;
+        node.guest.run_command("echo kept >/pods/a/file")?;
+        node.unmount_volume(volume, "/pods/a").await?;
+        node.mount_volume(volume, "/pods/a").await?;
+        node.guest.run_command("grep kept /pods/a/file")?;
+        node.unmount_volume(volume, "/pods/a").await?;
+    }
+    node.finish()
+}
+
+#[tokio::test]
+async fn discard_interrupted_format_of_release_0_3_0_after_reboot() -> Result<()> {
+    let mut node = Node::start().await?;
+    let raw_volume = &node.provision_volume(build_create_request("db", 16 * MIB, "none", None), RAW).await?;
+    node.mount_volume(raw_volume, "/pods/a").await?;
+    node.guest.run_command("echo partial | dd of=/pods/a bs=4096 seek=2 conv=fsync")?;
+    node.unmount_volume(raw_volume, "/pods/a").await?;
+    let volume = &replace_capability(raw_volume, "ext4", Mode::SingleNodeWriter);
+    assert_status(node.stage_volume(volume).await, Code::Internal, "never formatted");
 
     // A reboot keeps the marker, but not the device.
-    node.guest.run_command("mv /tmp/tervol-formatting /pods/staging-*")?;
+    let (export_name, directory) = (&volume.publish_context["exportName"], &volume.staging_target_path);
+    node.guest.run_command(&format!("echo -n {export_name} >{directory}/tervol-formatting"))?;
     node.unstage_volume(volume).await?;
     node.mount_volume(volume, "/pods/a").await?;
     node.unmount_volume(volume, "/pods/a").await?;

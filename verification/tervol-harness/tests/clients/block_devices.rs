@@ -3,14 +3,17 @@
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tervol_harness::guest_relays::{boot_node, install_client_config, relay_gateway};
-use tervol_harness::known_issue::{expect_intermittent_failure, expect_known_failure};
-use tervol_harness::linux_guest::{LinuxGuest, build_image};
+use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::linux_guest::{Kernel, LinuxGuest};
 use tervol_harness::process::{ChildGuard, locate_binary};
 use tervol_harness::{ClusterOptions, LocalCluster, Role};
 
 use crate::failover::TIMEOUT;
 
 const WAIT_UNTIL_BLOCKED: &str = "until grep -q '^State:.D' /proc/$(cat /tmp/pid)/status; do sleep 0.1; done";
+/// Stops the relay's process for each existing connection. New connections still work.
+const PAUSE_CONNECTIONS: &str =
+    "pgrep -P $(pgrep -o socat) >/tmp/relay-pids; kill -STOP $(cat /tmp/relay-pids) || true";
 
 struct Machine {
     guest: LinuxGuest,
@@ -19,13 +22,23 @@ struct Machine {
 }
 
 fn start_cluster() -> Result<Machine> {
+    start_cluster_with_kernel(Kernel::Default)
+}
+
+fn start_cluster_with_kernel(kernel: Kernel) -> Result<Machine> {
     // The cluster's namespace has no route to a package mirror.
-    build_image()?;
+    kernel.build_image()?;
     let extra_arguments = ["--wal-size", "16MiB"].map(String::from).into();
     let cluster = LocalCluster::start(ClusterOptions { extra_arguments, ..Default::default() })?;
     cluster.get_network().enter_namespace()?;
     let tervol = format!("tervol={}", locate_binary()?.display());
-    let mut guest = boot_node(1, &["fio", "mkfs.ext4", "resize2fs", "e2fsck", "pkill", "dmsetup", &tervol], "", &[])?;
+    let mut guest = boot_node(
+        kernel,
+        1,
+        &["fio", "mkfs.ext4", "resize2fs", "e2fsck", "pgrep", "pkill", "dmsetup", &tervol],
+        "",
+        &[],
+    )?;
     let credentials_path = cluster.get_cluster_directory().join("credentials/admin.pem");
     let mut relays = install_client_config(&cluster, &mut guest, &credentials_path)?;
     relays.push(relay_gateway(&cluster, 1)?);
@@ -211,13 +224,33 @@ fn map_volume_with_token_only_if_this_machine_had_it() -> Result<()> {
 fn force_unmap_while_socket_is_full() -> Result<()> {
     let Machine { mut guest, _relays, cluster } = start_cluster()?;
     guest.run_command("tervol volume create db --size 64MiB; head -c 1 $(tervol volume map db) >/dev/null")?;
-    cluster.pause_node("gateway-1")?;
-    guest.run_command("dd if=/dev/zero of=/dev/nbd0 bs=32M count=1 oflag=direct 2>/dev/null &")?;
-    guest.run_command("sleep 10; tervol volume unmap db --force >/tmp/unmap.log 2>&1 & sleep 10")?;
-    expect_intermittent_failure("the command waits", || {
-        ensure!(guest.run_command("cat /tmp/unmap.log")?.contains("Unmapped"), "the command waits");
-        Ok(())
-    })?;
+    guest.run_command("tervol volume create other --size 1MiB; tervol volume map other")?;
+    guest.run_command(PAUSE_CONNECTIONS)?;
+    guest
+        .run_command("(dd if=/dev/zero of=/dev/nbd0 bs=32M count=1 oflag=direct || touch /tmp/failed) 2>/dev/null &")?;
+    guest.run_command("until grep -qs sock_alloc_send /proc/*/stack; do sleep 0.1; done")?;
+    guest.run_command("tervol volume unmap db --force >/tmp/unmap.log 2>&1 &")?;
+    guest.run_command("until grep -q Unmapped /tmp/unmap.log && [ -e /tmp/failed ]; do sleep 0.1; done")?;
+    guest.run_command("if dmesg | grep 'nbd1: Receive control failed'; then exit 1; fi")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn reconnect_after_gateway_crash_while_growth_waits_for_request() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster_with_kernel(Kernel::Linux6_12)?;
+    guest.run_command("tervol volume create db --size 1MiB; head -c 1 $(tervol volume map db) >/dev/null")?;
+    guest.run_command(PAUSE_CONNECTIONS)?;
+    guest
+        .run_command("(dd if=/dev/zero of=/dev/nbd0 bs=4096 count=1 oflag=direct; touch /tmp/written) 2>/dev/null &")?;
+    guest.run_command("until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.1; done")?;
+    guest.run_command("(tervol volume resize db --size 2MiB; touch /tmp/resized) >/dev/null &")?;
+    guest.run_command("until grep -qs blk_mq_freeze_queue /proc/*/task/*/stack; do sleep 0.1; done")?;
+    cluster.kill_node("gateway-1")?;
+    guest.run_command("kill -9 $(cat /tmp/relay-pids) || true")?;
+    cluster.start_node("gateway-1")?;
+    guest.run_command("until [ -e /tmp/written ] && [ -e /tmp/resized ]; do sleep 0.1; done")?;
+    assert_eq!(guest.run_command("cat /sys/block/nbd0/size")?, "4096\n");
     cluster.close();
     Ok(())
 }
