@@ -45,7 +45,6 @@ Model testers and fixers noted these, from reading unless stated.
 
 - With one region held, other differing regions stayed unheld for 60 s, and held snapshot reads seemed to fail one per 30 s. Seen once.
 - A server that was started without its disk, on a nearly full file system, received rebuilds of deleted volumes and so caused their purge, in 1 of 3 attempts.
-- The controllers' double fault of the guarantees is usually caught by their lock, because the restored controller starts locked. It is not if the third one is the former leader, which keeps its authority while it is cut off.
 - A late server's inventory can commit revocations at any time after a controller recovery.
 - `recovery resume` once said "stays unavailable" for a serving volume whose backups had lost only their links to the controllers.
 - A rejoin ends a move of the balancer or of the rack separation, and a removed server whose process has kept running can rejoin.

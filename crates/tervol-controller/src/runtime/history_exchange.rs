@@ -78,7 +78,7 @@ pub(super) async fn collect_histories(context: &Context, log_store: &mut LogStor
         tokio::time::sleep(context.timeouts.campaign_delay).await;
     }
     let own_vote = log_store.read_vote().await.ok().flatten();
-    context.recovery.lock().find_higher_vote(own_vote)
+    context.recovery.lock().choose_start_vote(own_vote)
 }
 
 /// Returns when this member's own log is sufficient, so that it may campaign.

@@ -6,7 +6,8 @@
 //!
 //! A cluster must also start with a member missing. Each directory therefore has a version that grows once per
 //! failure timeout, and the peers record it. A member stops waiting for a silent peer after a grace period, but never if
-//! another peer's record shows a rollback.
+//! another peer's record shows a rollback. If it then completes a quorum, it ends the current term: the next leader needs an
+//! unlocked majority or the servers' proof, whereas the current one could have been deposed with this member's forgotten vote.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -56,6 +57,8 @@ pub(super) struct Recovery {
     /// Durable.
     pub versions: BTreeMap<u64, u64>,
     answers: BTreeMap<u64, PeerAnswer>,
+    /// The vote with which this process has started Raft.
+    start_vote: Option<VoteOf<TypeConfig>>,
     pub is_caught_up: bool,
 }
 
@@ -67,6 +70,7 @@ impl Recovery {
             started_at: Instant::now(),
             versions: database.read_json(VERSIONS_KEY).map_err(|error| database.wrap_error(error))?.unwrap_or_default(),
             answers: BTreeMap::new(),
+            start_vote: None,
             is_caught_up: false,
         })
     }
@@ -82,9 +86,18 @@ impl Recovery {
 
     /// Returns one element for each voting peer. No peer can be restored and elected within `max_age`.
     pub fn list_authority_reports(&self, max_age: Duration) -> Vec<Option<AuthorityReport>> {
-        let find_report =
-            |answer: &PeerAnswer| answer.history.authority.filter(|_| answer.received_at.elapsed() < max_age);
+        let find_report = |answer: &PeerAnswer| {
+            let report = answer.history.authority.filter(|_| answer.received_at.elapsed() < max_age)?;
+            Some(AuthorityReport { is_leader: report.is_leader && self.may_unlock_member(answer), ..report })
+        };
         self.list_voter_answers().into_iter().map(|answer| answer.and_then(find_report)).collect()
+    }
+
+    /// Returns whether the leader that has sent `answer` proves that this member's log lacks no entry from before its start.
+    /// A deposed leader reports its authority until its own timeout, and the first report after a pause is older still.
+    fn may_unlock_member(&self, answer: &PeerAnswer) -> bool {
+        let vote = answer.history.vote.filter(|vote| vote.committed);
+        vote.is_some() && vote >= self.start_vote && answer.own_log_id >= answer.required_log_id
     }
 
     /// Returns one element for each voting peer.
@@ -106,13 +119,21 @@ impl Recovery {
         History { vote, last_log_id, versions: self.versions.clone(), is_caught_up: self.is_complete(), authority }
     }
 
-    /// The result is uncommitted, so that it refuses earlier leaders without making this member anyone's follower or a leader.
-    pub fn find_higher_vote(&self, own_vote: Option<VoteOf<TypeConfig>>) -> Option<VoteOf<TypeConfig>> {
-        let votes = self.answers.values().filter_map(|answer| answer.history.vote);
-        let votes = votes.map(|vote| Some(Vote::new(vote.leader_id.term, vote.leader_id.node_id)));
-        votes
-            .fold(own_vote, |highest, vote| if vote > highest { vote } else { highest })
-            .filter(|vote| Some(*vote) != own_vote)
+    /// Returns the vote that must replace `own_vote` before Raft starts, if any. It is uncommitted, so that it refuses earlier
+    /// leaders without making this member anyone's follower or a leader.
+    pub fn choose_start_vote(&mut self, own_vote: Option<VoteOf<TypeConfig>>) -> Option<VoteOf<TypeConfig>> {
+        let voter_answers = self.list_voter_answers();
+        let answer_count = voter_answers.iter().flatten().count();
+        // Otherwise a quorum of this member and the silent peers may have elected a leader that no answer shows.
+        let are_votes_complete = 2 * (voter_answers.len() - answer_count + 1) <= voter_answers.len() + 1;
+        let votes = self.answers.values().filter_map(|answer| answer.history.vote).map(|vote| {
+            Some(match vote.committed && !are_votes_complete {
+                true => Vote::new(vote.leader_id.term + 1, 0),
+                false => Vote::new(vote.leader_id.term, vote.leader_id.node_id),
+            })
+        });
+        self.start_vote = votes.fold(own_vote, |highest, vote| if vote > highest { vote } else { highest });
+        self.start_vote.filter(|vote| Some(*vote) != own_vote)
     }
 
     pub fn record_silence(&mut self, member_id: u64) {

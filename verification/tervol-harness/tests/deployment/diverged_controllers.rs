@@ -1,6 +1,9 @@
 //! Controllers start cold, on their current directories or on restored ones.
 
+use std::process::Command;
+
 use anyhow::{Result, ensure};
+use tervol_harness::process::run_command;
 use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
 
 use crate::support::*;
@@ -117,6 +120,42 @@ fn recover_from_current_directory_that_a_locked_leader_has_overwritten() -> Resu
     Ok(())
 }
 
+/// The former leader's timeout has not expired when the restored controller returns its quorum to it.
+#[test]
+fn return_no_authority_to_deposed_leader_through_restored_controller() -> Result<()> {
+    let cluster = start_cluster()?;
+    let deposed = elect_leader_with_long_timeout(&cluster)?;
+    let mut followers = cluster.list_node_names("controller")?;
+    followers.retain(|name| *name != deposed);
+    let restored = &followers[0];
+    let (directory, copy) = (cluster.get_node(restored)?.data_directory, cluster.get_scratch_directory().join("copy"));
+    cluster.isolate_node(&deposed)?;
+    cluster.pause_node(restored)?;
+    run_command(Command::new("cp").arg("--archive").arg(&directory).arg(&copy))?;
+    cluster.resume_node(restored)?;
+    wait_until(TIMEOUT, || run_line(&cluster, "grant remove gateway-1 *"))?;
+
+    // A connected server would refuse the deposed leader.
+    [cluster.list_node_names("server")?, followers.clone()]
+        .concat()
+        .iter()
+        .try_for_each(|name| cluster.kill_node(name))?;
+    cluster.wipe_node(restored)?;
+    std::fs::rename(copy, directory)?;
+    cluster.heal_partitions()?;
+    cluster.start_node(restored)?;
+    let config = load_credentials(&cluster, "admin")?.build_client_config(tervol_transport::Role::Controller);
+    let response = wait_until(TIMEOUT, || {
+        let client = TlsClient::connect(&cluster, &deposed, API_PORT, config.clone())?;
+        let response = client.send_http_request("GET", "/v1/grants", "")?;
+        ensure!(response.contains("gateway-1") || cluster.get_counter(&deposed, "is_leader")? == 0, "it still leads");
+        Ok(response)
+    })?;
+    ensure!(!response.contains("gateway-1"), "the deposed leader has answered: response={response}");
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn stay_unlocked_through_rolling_restart_while_half_of_the_servers_are_down() -> Result<()> {
     let cluster = LocalCluster::start(ClusterOptions { server_count: 4, ..Default::default() })?;
@@ -159,6 +198,27 @@ fn give_reused_name_to_no_volume_after_restore_and_recovery() -> Result<()> {
     run_line(&cluster, &format!("volume delete {}", names[0]))?;
     run_line(&cluster, &format!("volume restore {} --as db", names[0]))?;
     cluster.wait_until_healthy("db", TIMEOUT)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_token_of_connected_guest_through_recovery_without_directory() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let uri = run_line(&cluster, "volume attach db --token-only")?;
+    let volume = tervol_harness::CheckedVolume::new("db", uri.trim(), MIB);
+    let mut guest = volume.connect()?;
+    guest.write_at(0, &[1; 4096])?;
+    let controllers = cluster.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| cluster.kill_node(name).and_then(|()| cluster.wipe_node(name)))?;
+    controllers.iter().try_for_each(|name| cluster.start_node(name))?;
+    run_line(&cluster, &format!("recovery start --server-count {}", cluster.list_node_names("server")?.len()))?;
+    run_line(&cluster, "grant add gateway-1 *")?;
+    guest.write_at(0, &[2; 4096])?;
+    drop(guest);
+    wait_until_detached(&cluster, "db")?;
+    volume.connect()?.write_at(0, &[3; 4096])?;
     cluster.close();
     Ok(())
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tervol_api::ClusterStatus;
 use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::ChildGuard;
 use tervol_harness::{LocalCluster, Role, wait_until};
@@ -76,30 +75,6 @@ fn fail_read_of_deleted_snapshot_on_partitioned_gateway_and_replica() -> Result<
     assert_eq!(reader.split().1.receive_reply()?.error_code, 5);
     cluster.close();
     Ok(())
-}
-
-/// Returns a leader that keeps leading for 40 s without a quorum. Its followers have the default `failure_timeout`.
-fn elect_leader_with_long_timeout(cluster: &LocalCluster) -> Result<String> {
-    let restart_controller = |name: &str, failure_timeout: &str| {
-        cluster.set_config_value(name, "failure_timeout", failure_timeout)?;
-        cluster.restart_node(name)?;
-        wait_until(TIMEOUT, || {
-            let status: ClusterStatus = serde_json::from_str(&run_line(cluster, "status --json")?)?;
-            let is_ready = status.controllers.iter().all(|member| member.is_reachable && member.is_caught_up);
-            ensure!(is_ready, "controllers={:?} are not all caught up", status.controllers);
-            Ok(())
-        })
-    };
-    let first_leader = find_leader(cluster)?;
-    let mut followers = cluster.list_node_names("controller")?;
-    followers.retain(|name| *name != first_leader);
-    followers.iter().try_for_each(|name| restart_controller(name, "20s"))?;
-    cluster.kill_node(&first_leader)?;
-    let leader = wait_until(TIMEOUT, || find_leader(cluster))?;
-    cluster.start_node(&first_leader)?;
-    followers.retain(|name| *name != leader);
-    [&first_leader, &followers[0]].into_iter().try_for_each(|name| restart_controller(name, "1s"))?;
-    find_leader(cluster)
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tervol_api::ClusterStatus;
 use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
 use tervol_protocol::Message;
@@ -92,6 +93,30 @@ pub fn wait_for_controllers(cluster: &LocalCluster) -> Result<()> {
         ensure!((0..3).all(|index| status["controllers"][index]["is_caught_up"] == true), "status={status}");
         Ok(())
     })
+}
+
+/// Returns a leader that keeps leading for 40 s without a quorum. Its followers have the default `failure_timeout`.
+pub fn elect_leader_with_long_timeout(cluster: &LocalCluster) -> Result<String> {
+    let restart_controller = |name: &str, failure_timeout: &str| {
+        cluster.set_config_value(name, "failure_timeout", failure_timeout)?;
+        cluster.restart_node(name)?;
+        wait_until(TIMEOUT, || {
+            let status: ClusterStatus = serde_json::from_str(&run_line(cluster, "status --json")?)?;
+            let is_ready = status.controllers.iter().all(|member| member.is_reachable && member.is_caught_up);
+            ensure!(is_ready, "controllers={:?} are not all caught up", status.controllers);
+            Ok(())
+        })
+    };
+    let first_leader = find_leader(cluster)?;
+    let mut followers = cluster.list_node_names("controller")?;
+    followers.retain(|name| *name != first_leader);
+    followers.iter().try_for_each(|name| restart_controller(name, "20s"))?;
+    cluster.kill_node(&first_leader)?;
+    let leader = wait_until(TIMEOUT, || find_leader(cluster))?;
+    cluster.start_node(&first_leader)?;
+    followers.retain(|name| *name != leader);
+    [&first_leader, &followers[0]].into_iter().try_for_each(|name| restart_controller(name, "1s"))?;
+    find_leader(cluster)
 }
 
 pub fn show_volume(cluster: &LocalCluster, name: &str) -> Result<serde_json::Value> {
