@@ -21,8 +21,9 @@ would stay unprotected.
 
 **Cost.** Up to 29 MB of stored state. The filter's false positives refuse new tokens, and their rate grows with the cluster's history: by the usual formula, 5 in 1,000 after
 12 million keys. No bounded state avoids that without a false negative. A client that retries only briefly sends `tervol-recent-token`, which skips the filter; the command line and the CSI driver do.
+`accept_every_new_token_after_many_have_expired` is an expected failure.
 
-**Limit.** Tokens that were dropped before the finalization, or lost with all controllers' directories, are unknown.
+**Limit.** Tokens that were dropped before the finalization are unknown. [Another rule](retry-ran-again-after-controller-recovery.md) covers those that a controller recovery has lost.
 
 **Tests.** `execute_no_update_again_after_many_others`, `execute_no_rollback_again_after_many_others`, `create_no_volume_again_after_many_deletions`, `suppress_retry_within_8192_tokens_and_refuse_it_later`,
 `refuse_keys_that_have_left_the_exact_list_also_after_recovery`, `refuse_grant_removal_whose_token_has_expired`, `create_no_volume_of_the_directory_again_after_its_discard`, `execute_no_request_of_the_directory_again`, `refuse_rollback_with_revision_from_before_the_recovery`.

@@ -7,6 +7,10 @@ use utoipa::{IntoParams, ToSchema};
 /// ago. A new token is then never mistaken for an expired one.
 pub const RECENT_TOKEN_HEADER: &str = "tervol-recent-token";
 
+/// In a leader's response: the generation of the last controller recovery if one has lost idempotency tokens, or else 0.
+/// In a request with a token: that value from before its first attempt. A lower one is refused, and the default is 0.
+pub const GENERATION_HEADER: &str = "tervol-generation";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub struct IdempotencyQuery {

@@ -4,6 +4,7 @@ mod access;
 mod cluster;
 mod controller_recovery;
 mod controllers;
+mod generation;
 mod imports;
 mod retention;
 mod servers;
@@ -16,7 +17,7 @@ mod volumes;
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -24,8 +25,9 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tervol_transport::{ClusterInfoFile, Credentials, RevocationStore, Role};
 
+use self::generation::RequestGeneration;
 use crate::{ApiError, GROWN_CLUSTER_HEADER, IdempotencyQuery, RECENT_TOKEN_HEADER, REVOCATION_VERSION_HEADER};
-use crate::{validate_name, validate_node_name};
+use crate::{GENERATION_HEADER, validate_name, validate_node_name};
 
 const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Includes the TLS handshake, so a paused controller costs no more than this.
@@ -64,6 +66,8 @@ pub struct ApiClient {
     leader_index: Arc<AtomicUsize>,
     /// Whether a response, to this process or an earlier one, has listed added controllers.
     has_cluster_grown: Arc<AtomicBool>,
+    /// The `GENERATION_HEADER` of the last response that had one.
+    generation: Arc<AtomicU64>,
     leader_timeout: Duration,
     revocation_store: Option<RevocationStore>,
     cluster_info_file: Option<ClusterInfoFile>,
@@ -82,6 +86,7 @@ impl ApiClient {
             names: Arc::default(),
             leader_index: Arc::default(),
             has_cluster_grown: Arc::default(),
+            generation: Arc::default(),
             leader_timeout: DEFAULT_LEADER_TIMEOUT,
             revocation_store: None,
             cluster_info_file: None,
@@ -136,7 +141,8 @@ impl ApiClient {
     ) -> Result<T, ClientError> {
         let timeout = if method == Method::GET { READ_TIMEOUT } else { WRITE_TIMEOUT };
         let started_at = Instant::now();
-        loop {
+        let mut generation = RequestGeneration::new(self.generation.load(Ordering::Relaxed));
+        'rounds: loop {
             // A request to a leader that lost power can outlast the timeout, and its successor must still be tried.
             let is_last_round = started_at.elapsed() >= self.leader_timeout;
             let mut causes = Vec::new();
@@ -148,15 +154,23 @@ impl ApiClient {
                 let request =
                     self.http.request(method.clone(), format!("https://{address}/v1/{path}")).timeout(timeout);
                 // No token outlasts this call, whose last round starts after `leader_timeout`.
-                let mut request = request.header(RECENT_TOKEN_HEADER, "true");
+                let mut request =
+                    request.header(RECENT_TOKEN_HEADER, "true").header(GENERATION_HEADER, generation.generation);
                 if self.has_cluster_grown.load(Ordering::Relaxed) {
                     request = request.header(GROWN_CLUSTER_HEADER, "true");
                 }
-                match execute_request(self, add_parameters(request), read_body).await {
+                let outcome = execute_request(self, add_parameters(request), read_body).await;
+                if let Ok((result, headers)) = &outcome
+                    && generation.record_response(headers.generation, result.as_ref().err())
+                {
+                    self.leader_index.store(index, Ordering::Relaxed);
+                    continue 'rounds;
+                }
+                match outcome {
                     Ok((Err(error @ (ApiError::NotLeader | ApiError::Overloaded)), _)) => {
                         causes.push(format!("{}: {error}", self.describe_controller(address)))
                     }
-                    Ok((result, revocation_version)) => {
+                    Ok((result, ResponseHeaders { revocation_version, .. })) => {
                         self.leader_index.store(index, Ordering::Relaxed);
                         if let Err(error) = self.update_revocations(address, revocation_version).await {
                             // The request itself has its result, and the next one repeats the update.
@@ -169,6 +183,9 @@ impl ApiClient {
                         return Err(ClientError::IncompatibleResponse { address: address.clone(), cause });
                     }
                     Err(RequestError::Transport(error)) => {
+                        if !error.is_connect() {
+                            generation.record_lost_response();
+                        }
                         tls_error_count += usize::from(is_tls_error(&error));
                         causes.push(format!("{}: {}", self.describe_controller(address), describe_root_cause(&error)));
                     }
@@ -194,16 +211,25 @@ enum RequestError {
     Transport(reqwest::Error),
 }
 
-/// Also returns the version of the controller's revocations.
+struct ResponseHeaders {
+    revocation_version: u64,
+    generation: Option<u64>,
+}
+
 async fn execute_request<T, Body: Future<Output = reqwest::Result<T>>>(
     client: &ApiClient,
     request: RequestBuilder,
     read_body: fn(Response) -> Body,
-) -> Result<(Result<T, ApiError>, u64), RequestError> {
+) -> Result<(Result<T, ApiError>, ResponseHeaders), RequestError> {
     let response = request.send().await.map_err(RequestError::Transport)?;
     client.record_added_controllers(&response);
     client.record_controller_names(&response);
-    let version = response.headers().get(REVOCATION_VERSION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+    let parse_header = |name| response.headers().get(name)?.to_str().ok()?.parse().ok();
+    let headers = ResponseHeaders {
+        revocation_version: parse_header(REVOCATION_VERSION_HEADER).unwrap_or(0),
+        generation: parse_header(GENERATION_HEADER),
+    };
+    headers.generation.inspect(|generation| client.generation.store(*generation, Ordering::Relaxed));
     // `is_decode` is also true for a truncated body.
     let classify_error = |error: reqwest::Error| match error.source() {
         Some(source) if source.is::<serde_json::Error>() => RequestError::IncompatibleResponse(error),
@@ -214,7 +240,7 @@ async fn execute_request<T, Body: Future<Output = reqwest::Result<T>>>(
     } else {
         Err(response.json().await.map_err(RequestError::Transport)?)
     };
-    Ok((result, version.unwrap_or(0)))
+    Ok((result, headers))
 }
 
 /// A valid name needs no escaping.

@@ -56,6 +56,9 @@ pub(super) struct ExpiredTokens {
     /// Empty until the first key leaves `exact_keys`.
     #[n(1)]
     filter_words: Vec<u64>,
+    /// Whether a controller recovery has lacked the tokens of some requests.
+    #[cbor(n(2), default, skip_if = "tervol_protocol::encoding::is_default")]
+    pub is_incomplete: bool,
 }
 
 /// Iterates over the word index and the mask of each bit of `key`.
@@ -114,6 +117,11 @@ impl VolumeRecord {
 }
 
 impl ClusterState {
+    /// Returns a generation from which on this state knows the token of every executed request.
+    pub fn get_token_generation(&self) -> u64 {
+        if self.expired_tokens.is_incomplete { self.revision.get_generation() } else { 0 }
+    }
+
     pub(crate) fn validate_token(&self, scope: TokenScope, token: u64, age: TokenAge) -> Result<(), ApiError> {
         self.expired_tokens.validate_key(scope.compute_key(token), age)
     }
@@ -139,7 +147,7 @@ impl ClusterState {
 
     /// Returns the commands that make recovered controllers refuse all tokens of this state. A recovery keeps no history of results.
     pub(super) fn list_token_imports(&self) -> Vec<RecoveryCommand> {
-        let ExpiredTokens { exact_keys, filter_words } = &self.expired_tokens;
+        let ExpiredTokens { exact_keys, filter_words, .. } = &self.expired_tokens;
         let cluster_tokens = self.token_history.completed_tokens.iter();
         let creations = self.retention.deleted_creations.iter();
         let keys: Vec<_> = (exact_keys.iter().flatten().copied())
@@ -169,6 +177,10 @@ impl Transaction<'_> {
         history.drain(capacity.min(history.len())..).for_each(|token| self.expire_token(scope, token));
     }
 
+    pub(super) fn record_token_loss(&mut self, is_lost: bool) {
+        self.state.expired_tokens.is_incomplete |= is_lost && self.state.has_corrected_transitions();
+    }
+
     pub(super) fn import_token_keys(&mut self, keys: &[u64]) -> Option<()> {
         self.state.validate_recovery_start().ok()?;
         keys.iter().for_each(|key| self.state.expired_tokens.insert_key(*key));
@@ -187,6 +199,18 @@ impl Transaction<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A known issue: no bounded state without false negatives avoids false positives.
+    #[test]
+    #[should_panic(expected = "a new token is refused")]
+    fn accept_every_new_token_after_many_have_expired() {
+        let mut tokens = ExpiredTokens { filter_words: vec![0; FILTER_WORD_COUNT], ..ExpiredTokens::default() };
+        let build_key = |token| TokenScope::Cluster.compute_key(token);
+        let bits = (0..6_000_000).map(build_key).flat_map(iter_filter_bits);
+        bits.for_each(|(index, mask)| tokens.filter_words[index] |= mask);
+        let is_accepted = |token| tokens.validate_key(build_key(token), TokenAge::Unknown).is_ok();
+        assert!((6_000_000..7_000_000).all(is_accepted), "a new token is refused");
+    }
 
     #[test]
     fn refuse_keys_that_have_left_the_exact_list_also_after_recovery() {

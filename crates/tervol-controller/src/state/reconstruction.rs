@@ -378,6 +378,7 @@ impl Transaction<'_> {
         if !self.state.is_collecting_inventories() {
             self.state.cluster_id = Some(cluster_id);
             self.state.reconstruction.proved_revision = proved_revision;
+            self.record_token_loss(proved_revision.is_none());
             self.state.witnesses =
                 Witnesses { revision: Revision::from_generation(generation), ..Witnesses::default() };
         }

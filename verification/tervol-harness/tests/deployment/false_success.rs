@@ -14,10 +14,21 @@ use crate::support::*;
 
 /// Returns the HTTP status.
 pub fn call_api(cluster: &LocalCluster, method: &str, path: &str, body: Value) -> Result<u16> {
+    Ok(send_api_request(cluster, method, path, "", body)?["HTTP/1.1 ".len()..][..3].parse()?)
+}
+
+/// Returns the whole response. Each of `headers` ends with CRLF.
+pub fn send_api_request(
+    cluster: &LocalCluster,
+    method: &str,
+    path: &str,
+    headers: &str,
+    body: Value,
+) -> Result<String> {
     let config = load_credentials(cluster, "admin")?.build_client_config(Role::Controller);
     let (client, body) = (TlsClient::connect(cluster, &find_leader(cluster)?, API_PORT, config)?, body.to_string());
-    let headers = format!("Content-Type: application/json\r\nContent-Length: {}\r\n", body.len());
-    Ok(client.send_with_body(method, &format!("/v1/{path}"), &headers, &body)?["HTTP/1.1 ".len()..][..3].parse()?)
+    let headers = format!("{headers}Content-Type: application/json\r\nContent-Length: {}\r\n", body.len());
+    client.send_with_body(method, &format!("/v1/{path}"), &headers, &body)
 }
 
 #[test]

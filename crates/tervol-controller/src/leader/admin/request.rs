@@ -75,7 +75,7 @@ impl AdminRequest {
     }
 
     /// Returns `None` unless a client has chosen the request's token.
-    fn find_token_age(&self) -> Option<TokenAge> {
+    pub(crate) fn find_token_age(&self) -> Option<TokenAge> {
         let has_token = match self {
             Self::WithRecentToken(request) => return request.find_token_age().map(|_| TokenAge::Recent),
             Self::ExecuteAfterUpdate { request, .. } => return request.find_token_age(),

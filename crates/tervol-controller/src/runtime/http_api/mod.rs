@@ -124,6 +124,7 @@ async fn confirm_leadership(context: &Context) -> Result<(), ApiError> {
     let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
     let is_confirmed = super::query_gate::is_leadership_confirmed(raft, context.timeouts.failure).await;
     is_confirmed.then_some(()).ok_or(ApiError::NotLeader)?;
+    idempotency::set_response_generation(context.shared.lock().0.core.get_state());
     // The client's handshake may precede the entry that revokes it. The handshake of its retry then names the cause.
     super::revocation::publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
     if super::actor::is_actor_refused(&context.credentials) {
@@ -172,6 +173,8 @@ async fn execute_checked_request(
 ) -> ApiResult {
     confirm_leadership(context).await?;
     release::wait_for_release(context, &request).await;
+    // Only a token that the leader has chosen is recent at this point.
+    let has_client_token = request.find_token_age() == Some(TokenAge::Unknown);
     let request = match idempotency::get_token_age() {
         TokenAge::Recent => AdminRequest::WithRecentToken(request.into()),
         TokenAge::Unknown => request,
@@ -179,6 +182,9 @@ async fn execute_checked_request(
     let (sender, receiver) = oneshot::channel();
     {
         let (mut locked, now) = context.shared.lock();
+        if has_client_token {
+            idempotency::validate_generation(locked.core.get_state())?;
+        }
         check_state(locked.core.get_state())?;
         let request_id = locked.core.submit_request_as(now, super::actor::find_actor(), request)?;
         locked.admin_waiters.insert(request_id, sender);

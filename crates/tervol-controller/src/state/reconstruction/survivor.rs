@@ -36,6 +36,8 @@ pub struct SurvivingSettings {
     timeline_ends: Vec<(TimelineId, Revision)>,
     #[n(9)]
     revision: Revision,
+    #[cbor(n(10), default, skip_if = "tervol_protocol::encoding::is_default")]
+    has_lost_tokens: bool,
 }
 
 impl RecoveryCommand {
@@ -66,6 +68,7 @@ impl ClusterState {
             revision: self.revision,
             attach_only_names: self.reconstruction.attach_only_names.clone(),
             timeline_ends: self.iter_timeline_ends().collect(),
+            has_lost_tokens: self.expired_tokens.is_incomplete,
         };
         // The volumes that an earlier recovery left unresolved still have their names.
         let records: Vec<_> =
@@ -79,6 +82,7 @@ impl Transaction<'_> {
     pub(super) fn import_settings(&mut self, settings: &SurvivingSettings) -> Option<()> {
         self.state.validate_recovery_start().ok()?;
         self.import_access(&settings.access);
+        self.record_token_loss(settings.has_lost_tokens);
         self.state.limits = settings.limits;
         self.state.space_limits = settings.space_limits;
         self.state.retention.settings = settings.retention;
