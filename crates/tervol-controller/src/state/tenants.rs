@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tervol_api::{ApiError, EventKind, TenantQuota, TenantStatus, TenantUsage, find_tenant_name};
+use tervol_protocol::SnapshotAction;
 
 use super::{
     ClusterState, Command, ImportStep, SnapshotCommand, SnapshotCommandKind, Transaction, VolumeRecord, VolumeUpdate,
@@ -23,7 +24,13 @@ impl VolumeRecord {
 
     /// Includes a pending resize, a pending snapshot and that of a running import.
     fn compute_usage(&self, state: &ClusterState) -> TenantUsage {
-        let has_pending_snapshot = self.registry.pending.as_ref().is_some_and(adds_snapshot)
+        // The second operation of a reversible rollback follows the registration of its hidden snapshot.
+        let is_registered = state.has_corrected_transitions()
+            && self
+                .config
+                .snapshot_operation
+                .is_some_and(|operation| matches!(operation.action, SnapshotAction::Rollback(_)));
+        let has_pending_snapshot = self.registry.pending.as_ref().is_some_and(adds_snapshot) && !is_registered
             || state.has_corrected_transitions() && self.find_barrier_snapshot().is_some();
         TenantUsage {
             provisioned_bytes: self.config.get_target_size_bytes(),
@@ -58,7 +65,7 @@ impl ClusterState {
     }
 
     /// Returns the tenant `name`, or without it all tenants.
-    pub(crate) fn describe_tenants(&self, name: Option<&str>) -> Vec<TenantStatus> {
+    pub fn describe_tenants(&self, name: Option<&str>) -> Vec<TenantStatus> {
         let mut tenants = BTreeMap::new();
         for (name, &quota) in self.tenants.iter().filter(|(other, _)| name.is_none_or(|name| name == *other)) {
             let mut usage = TenantUsage::default();

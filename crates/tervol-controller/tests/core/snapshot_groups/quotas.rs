@@ -39,6 +39,16 @@ fn count_all_clones_of_a_group_toward_the_provisioning_limit() {
 }
 
 #[test]
+fn count_the_hidden_snapshot_of_a_running_rollback_once() {
+    let mut fixture = start_group_rollback();
+    report_operation(&mut fixture, VOLUMES[1], false).unwrap();
+    assert_eq!(VOLUMES.map(|name| get_record(&fixture, name).registry.snapshots.len()), [2, 2]);
+    assert_eq!(fixture.count_events(EventKind::RolledBack), 0);
+    set_snapshot_quota(&mut fixture, 4);
+    assert_eq!(fixture.core.get_state().describe_tenants(None)[0].usage.snapshot_count, 4);
+}
+
+#[test]
 fn undo_one_rollback_of_each_volume_at_the_quota() {
     let mut fixture = start_group_rollback();
     finish_request(&mut fixture).unwrap();
