@@ -9,6 +9,8 @@
 **Regression.** The wait had no upper limit at first. With a failure timeout of 150 s, a model tester's `volume delete` failed at the client's timeout, and the leader then deleted the volume when its
 guest exited. The wait now ends after 5 s at most.
 
-**Cost.** A true refusal takes that long. A slower release is still refused.
+**Second fix.** Half a second was too short. A gateway notices that a killed guest has exited only when it prepares its next report, every 2 s. Both requests, and a rollback, now wait until the holder has reported again.
 
-**Tests.** `wait_for_release_before_refusing_deletion_or_detach`, `wait_for_release_only_seconds_with_longest_failure_timeout`.
+**Cost.** A true refusal takes 1 to 3 s, and 5 s if the gateway has just stopped reporting. A release that takes longer than that is still refused.
+
+**Tests.** `wait_for_release_before_refusing_deletion_or_detach`, `wait_for_release_only_seconds_with_longest_failure_timeout`, `wait_for_release_until_the_holder_has_reported_again`.

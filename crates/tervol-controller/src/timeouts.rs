@@ -112,7 +112,7 @@ pub(crate) struct Timeouts {
 }
 
 /// A request must not outlast its client, which would report a failure before the change.
-const MAX_CLIENT_RELEASE: Duration = Duration::from_secs(5);
+pub(crate) const MAX_CLIENT_RELEASE: Duration = Duration::from_secs(5);
 
 impl Timeouts {
     pub fn new(failure_timeout: Duration, replacement_delay: Duration) -> Self {

@@ -100,6 +100,13 @@ impl GatewayTable {
 }
 
 impl StatusReader<'_> {
+    /// Returns the time of the gateway's last report, or else the start of this leader. Returns `None` if the gateway is offline.
+    pub(crate) fn find_report_time(&self, gateway_id: GatewayId) -> Option<Timestamp> {
+        let report_time = self.leader.gateways.observations.get(&gateway_id).map(|gateway| gateway.report_time);
+        Some(report_time.unwrap_or(self.leader.servers.get_start_time()))
+            .filter(|time| self.now - *time < SILENCE_TIMEOUT)
+    }
+
     pub(super) fn count_volumes_of_offline_gateways(&self) -> BTreeMap<String, usize> {
         let start_time = self.leader.servers.get_start_time();
         let counts = self.leader.gateways.count_volumes_of_offline_holders(self.now, start_time, self.state);
