@@ -15,7 +15,17 @@ idle volume would fail while it is unavailable.
 But the end of a token need only wait until the primary has seen the *release*, which for an idle volume happened long ago. A released attachment with a token now counts as ended access, for which an
 attach, a detach and a handoff already wait. A confirmation by the gateway was not built: it needs a new state for the time until it arrives.
 
-**Cost.** If a guest with a token disconnects while its volume is unavailable, the next attach or detach times out, and stays stored.
+That wait had two faults. If a guest with a token exited while its volume was unavailable, every attach and detach timed out. And the end that such a command had stored was still lost in a recovery.
 
-**Tests.** `restore_no_token_from_primary_that_a_header_contradicts`, `acknowledge_no_end_of_token_before_the_primary_has_seen_the_release`.
-An end whose command has timed out can still be lost: `restore_no_token_whose_end_no_replica_has_seen` stays an expected failure.
+**Third fix.** The gateway knows whether it has released an attachment, so its confirmation was built after all. A recovery without a current directory marks a restored token as unconfirmed. A gateway that still has
+the attachment sees the mark in its config, and clears it. If the attachment ends first, or that gateway requests a new one, the token is lost like any other. From cluster version 7, the wait is gone.
+
+**Rejected.** Taking the gateway's `Detach` or `GetVolume` for the confirmation: it repeats a `Detach` whose response was lost, and a pushed config ends its `GetVolume`.
+
+**Cost.** After such a recovery, a guest with a token gets `EIO` if its gateway has restarted since the loss of the controllers. One field in the config, and one log entry per restored token.
+
+**Limit.** A forced command that has timed out, and that has reached neither the primary nor the gateway, has had no effect outside the lost controllers. Its guest keeps running.
+
+**Tests.** `restore_no_token_from_primary_that_a_header_contradicts`, `acknowledge_no_end_of_token_before_the_primary_has_seen_the_release`, `acknowledge_end_of_released_token_while_all_servers_are_down`,
+`keep_restored_token_only_if_its_holder_confirms_it_before_the_release`, `repeat_confirmation_of_restored_token`, `keep_token_of_connected_guest_through_recovery_without_directory`.
+`restore_no_token_whose_end_no_replica_has_seen` was an expected failure that inspected the recovered config, which must keep the token for a running guest. It now attaches with that token.

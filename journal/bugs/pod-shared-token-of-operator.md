@@ -14,7 +14,11 @@ Refusing an unknown token only while it has a connection was rejected, because i
 
 **Cost.** A repeated publish is refused for a token of 0.3.0. The attacher repeats one only if it has not recorded the result, so no pod has that token, and deleting the waiting pod ends it.
 
-**Still open.** An unpublish ends an operator's token from before the finalization or a recovery, because it may be that of a pod of 0.3.0.
+**Third fix.** The record of the first fix was lost in a controller recovery. From cluster version 7, the mark is part of the token in the config, which a recovery restores
+(`keep_restored_token_only_if_its_holder_confirms_it_before_the_release`).
+
+**Still open.** An unpublish ends an operator's token from before the finalization, because it may be that of a pod of 0.3.0. That release stores the same entry for both, and the call names only the volume and the node.
+Taking a refused publish for the proof that no pod has the token was considered. But the token may be the driver's own, from a publish whose response was lost, and it would then reserve the volume for good.
 
 **Tests.** `neither_share_nor_end_token_of_operator`, `publish_no_token_of_operator_from_before_finalization_or_recovery`, `keep_origin_of_restored_token_and_replace_only_a_substitute`, `skip_device_of_fenced_pod_in_volume_map`.
-`end_no_token_of_operator_from_before_finalization_or_recovery` is an expected failure.
+`end_no_token_of_operator_from_before_finalization` is an expected failure.

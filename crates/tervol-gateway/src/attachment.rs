@@ -15,7 +15,7 @@ use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     Attachment, AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, Lsn,
     Message, NetworkOutput, NodeId, OperationOutput, PeerMonitor, Position, StreamId, Timestamp, VolumeConfig,
-    VolumeSummary,
+    VolumeSummary, WriterUpdate,
 };
 
 use self::admission::ProbeState;
@@ -210,7 +210,18 @@ impl AttachedVolume {
         {
             self.switch_primary(now, outputs);
         }
+        // A detach may follow before the next tick.
+        self.confirm_token(outputs);
         true
+    }
+
+    /// Tells recovered controllers that this gateway has never released the attachment that they have restored.
+    fn confirm_token(&self, outputs: &mut Outputs) {
+        if self.is_holder() && self.config.writer.is_token_unconfirmed() {
+            let (volume_id, generation) = (self.config.volume_id, self.get_generation());
+            let update = WriterUpdate { confirms_token: true, ..WriterUpdate::default() };
+            outputs.send_control(ControlRequest::UpdateWriter { volume_id, generation, update });
+        }
     }
 
     fn switch_primary(&mut self, now: Timestamp, outputs: &mut Outputs) {
@@ -340,6 +351,7 @@ impl AttachedVolume {
             return;
         }
         self.send_size_query(now, outputs);
+        self.confirm_token(outputs);
         let is_idle = self.queue.is_empty() && matches!(self.stream_state, StreamState::Open { .. });
         let is_tick_needed = self.detector.start_tick(now, is_idle);
         if !is_tick_needed {

@@ -48,6 +48,13 @@ pub struct IssuedToken {
     /// The gateway refuses plain names instead of making them read-only. A controller recovery may have lost writes of their guests.
     #[n(4)]
     pub is_plain_name_fenced: bool,
+    /// A controller recovery has taken `token` from replicas that may have missed the release of its attachment, and its end. It
+    /// admits no new attachment until the gateway confirms that it has kept that one.
+    #[cbor(n(5), skip_if = "crate::encoding::is_default")]
+    pub is_unconfirmed: bool,
+    /// A request without `keeps_token` has issued `token`, so it belongs to one particular client. Unset before cluster version 7.
+    #[cbor(n(6), skip_if = "crate::encoding::is_default")]
+    pub is_exclusive: bool,
 }
 
 /// A process on the gateway's machine.
@@ -110,6 +117,10 @@ impl WriterRecord {
         self.token.is_some_and(|issued| issued.is_required)
     }
 
+    pub fn is_token_unconfirmed(&self) -> bool {
+        self.token.is_some_and(|issued| issued.is_unconfirmed)
+    }
+
     pub fn has_writer(&self) -> bool {
         self.is_token_required() || self.has_writer_without_token()
     }
@@ -142,6 +153,9 @@ pub struct WriterUpdate {
     /// Replaces [`WriterRecord::has_lock_writer`]. The leader clears it before cluster version 7.
     #[cbor(n(3), skip_if = "crate::encoding::is_default")]
     pub has_lock_writer: bool,
+    /// The update only clears [`IssuedToken::is_unconfirmed`], and its other fields are ignored.
+    #[cbor(n(4), skip_if = "crate::encoding::is_default")]
+    pub confirms_token: bool,
 }
 
 /// Why the controllers refuse a [`WriterUpdate`].

@@ -162,6 +162,10 @@ impl Transaction<'_> {
             // The gateway repeats its request.
             return None;
         }
+        if self.end_unconfirmed_token(&mut record, gateway_id).is_some() {
+            self.publish_volume(record);
+            return self.attach_volume(command).or(Some(()));
+        }
         let volume_id = record.config.volume_id;
         let is_admitted = self.state.is_gateway_admitted(gateway_id, &record);
         let error = record.validate_attach(command, is_admitted, self.state.has_corrected_transitions()).err();
@@ -306,6 +310,7 @@ impl Transaction<'_> {
         let mut record = self.copy_volume(volume_id)?;
         let attachment = record.config.iter_attachments().find(|attachment| attachment.generation == generation)?;
         record.remove_attachment(attachment);
+        self.end_unconfirmed_token(&mut record, attachment.gateway_id);
         self.log_gateway_event(
             EventKind::Detached,
             &record.config.name,

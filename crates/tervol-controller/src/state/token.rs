@@ -34,7 +34,10 @@ impl VolumeRecord {
 
     /// Whether a request without `keeps_token` is known to have issued `token`, so that it belongs to one particular client.
     pub(crate) fn is_token_exclusive(&self, token: AttachmentToken) -> bool {
-        self.first_exclusive_token.is_some_and(|revision| revision <= token.revision)
+        let mut tokens =
+            [&self.config.writer, &self.config.standby_writer].into_iter().filter_map(|writer| writer.token);
+        tokens.any(|issued| issued.token == token && issued.is_exclusive)
+            || self.first_exclusive_token.is_some_and(|revision| revision <= token.revision)
     }
 }
 
@@ -42,13 +45,20 @@ impl Transaction<'_> {
     fn issue_token(&mut self, record: &mut VolumeRecord, gateway_id: GatewayId, is_required: bool) -> IssuedToken {
         let (cluster_id, volume_id) = (record.config.cluster_id, record.config.volume_id);
         let token = AttachmentToken { cluster_id, volume_id, revision: Revision(self.allocate_global_id()) };
-        if self.state.has_corrected_transitions() {
-            record.first_exclusive_token.get_or_insert(token.revision);
-        }
+        let update_token = record.update_token;
+        let is_exclusive = self.state.has_corrected_transitions() && update_token >> TAG_SHIFT != KEPT_TAG;
         let is_plain_name_fenced = is_required
             && record.fences.may_have_lost_fence(gateway_id)
             && !self.state.is_gateway_admitted(gateway_id, record);
-        IssuedToken { token, gateway_id, is_required, update_token: record.update_token, is_plain_name_fenced }
+        IssuedToken {
+            token,
+            gateway_id,
+            is_required,
+            update_token,
+            is_plain_name_fenced,
+            is_unconfirmed: false,
+            is_exclusive,
+        }
     }
 
     /// Executes `VolumeUpdate::Attach`. The caller must publish `record` with fences.

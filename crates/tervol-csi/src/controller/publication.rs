@@ -122,7 +122,7 @@ mod tests {
     }
 
     #[test]
-    fn end_no_token_of_operator_from_before_finalization_or_recovery() -> anyhow::Result<()> {
+    fn end_no_token_of_operator_from_before_finalization() -> anyhow::Result<()> {
         let (export_name, origin) = (String::new(), Some(TokenOrigin::Other));
         let token = TokenStatus { export_name, gateway: None, is_required: true, is_exclusive: false, origin };
         tervol_harness::known_issue::expect_known_failure("an unpublish ends the token", || {

@@ -88,6 +88,7 @@ impl WriteAccess {
                 processes: record.processes.clone(),
                 used_token: None,
                 has_lock_writer: record.has_lock_writer,
+                confirms_token: false,
             },
             first_versions: record.processes.iter().map(|process| (*process, record.version)).collect(),
         }
@@ -128,6 +129,7 @@ impl WriteAccess {
             processes: processes.into_iter().collect(),
             used_token: pending_claims.iter().rev().find_map(find_new_token),
             has_lock_writer: self.writers.values().chain(pending_claims).any(|claim| *claim == WriteClaim::Lock),
+            confirms_token: false,
         }
     }
 

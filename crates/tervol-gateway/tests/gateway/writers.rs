@@ -43,8 +43,15 @@ fn issue_token(scenario: &mut Scenario) -> String {
     let revision = Revision(config.revision.0 - 1);
     let token = AttachmentToken { cluster_id: config.cluster_id, volume_id: config.volume_id, revision };
     let gateway_id = GatewayId::from_name("gateway");
-    config.writer.token =
-        Some(IssuedToken { token, gateway_id, is_required: false, update_token: 0, is_plain_name_fenced: false });
+    config.writer.token = Some(IssuedToken {
+        token,
+        gateway_id,
+        is_required: false,
+        update_token: 0,
+        is_plain_name_fenced: false,
+        is_unconfirmed: false,
+        is_exclusive: true,
+    });
     ExportName::from_token("db", token).to_string()
 }
 
@@ -54,6 +61,20 @@ pub fn reload_gateway(scenario: &mut Scenario, client_ids: &[ClientId]) -> Vec<C
     let clients =
         GatewayCore::restore_state(&mut [&mut scenario.gateway], scenario.now, decode_tagged(&bytes).unwrap());
     clients.into_iter().map(|(_, client_id)| client_id).collect()
+}
+
+#[test]
+fn repeat_confirmation_of_restored_token() {
+    let mut scenario = Scenario::new();
+    let name = issue_token(&mut scenario);
+    assert!(open_export(&mut scenario, &name, build_peer(1, None)).unwrap().1);
+    let expected = scenario.cluster.config.writer.clone();
+    scenario.cluster.config.revision.0 += 1;
+    scenario.cluster.config.writer.token.as_mut().unwrap().is_unconfirmed = true;
+    scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
+    let _lost_confirmation = scenario.take_requests();
+    scenario.run_for(FAILURE_TIMEOUT * 2);
+    assert_eq!(scenario.cluster.config.writer, expected);
 }
 
 #[test]

@@ -44,6 +44,13 @@ impl VolumeConfig {
     }
 
     pub fn accepts_writer_update(&self, is_standby: bool, update: &WriterUpdate) -> bool {
+        if update.confirms_token {
+            let holder_id = self.attachment.filter(|_| !is_standby).map(|holder| holder.gateway_id);
+            return self
+                .writer
+                .token
+                .is_some_and(|issued| issued.is_unconfirmed && Some(issued.gateway_id) == holder_id);
+        }
         let is_newer = update.version > self.get_writer_record(is_standby).version;
         (is_newer || mutation::is_enabled(Mutation::SkipWriterVersionCheck))
             && self.check_writer_update(is_standby, update).is_ok()
@@ -55,6 +62,10 @@ impl VolumeConfig {
             return false;
         }
         let record = if is_standby { &mut self.standby_writer } else { &mut self.writer };
+        if let Some(issued) = record.token.as_mut().filter(|_| update.confirms_token) {
+            issued.is_unconfirmed = false;
+            return true;
+        }
         record.version = update.version;
         record.processes.clone_from(&update.processes);
         record.has_lock_writer = update.has_lock_writer;

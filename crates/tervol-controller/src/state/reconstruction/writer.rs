@@ -1,6 +1,7 @@
 //! Which attachment and which token outlast a controller recovery. Neither may return once it has ended.
 
-use tervol_protocol::{AttachmentToken, IssuedToken, ReplicaId, Revision, VolumeConfig};
+use tervol_api::EventKind;
+use tervol_protocol::{AttachmentToken, GatewayId, IssuedToken, ReplicaId, Revision, VolumeConfig};
 
 use super::ReportedReplica;
 use super::resolution::Evidence;
@@ -62,9 +63,12 @@ impl<'a> Evidence<'a> {
             config.attachment = previous.attachment;
             config.takeover = previous.takeover;
             config.writer = previous.writer.clone();
+            if let Some(issued) = &mut config.writer.token {
+                issued.is_unconfirmed |= state.has_corrected_transitions() && self.find_current_config().is_none();
+            }
         } else if let Some(previous) = self.find_current_config() {
             // No replica needs to learn of a token's end while no gateway is attached.
-            config.writer.token = previous.writer.token;
+            config.writer.token = previous.writer.token.filter(|issued| !issued.is_unconfirmed);
         }
     }
 
@@ -89,6 +93,23 @@ impl Transaction<'_> {
     /// `issued` may have ended. A token that no client has keeps plain names read-only until the next attach or detach.
     pub(super) fn replace_lost_token(&mut self, record: &mut VolumeRecord, issued: IssuedToken) {
         let token = AttachmentToken { revision: Revision(self.allocate_id()), ..issued.token };
-        record.config.writer.token = Some(IssuedToken { token, update_token: RECOVERY_UPDATE_TOKEN, ..issued });
+        record.config.writer.token =
+            Some(IssuedToken { token, update_token: RECOVERY_UPDATE_TOKEN, is_unconfirmed: false, ..issued });
+    }
+
+    /// The gateway no longer has the attachment that a recovery has restored. Returns `None` unless that ends a token.
+    pub(in crate::state) fn end_unconfirmed_token(
+        &mut self,
+        record: &mut VolumeRecord,
+        gateway_id: GatewayId,
+    ) -> Option<()> {
+        let issued =
+            record.config.writer.token.take_if(|issued| issued.is_unconfirmed && issued.gateway_id == gateway_id)?;
+        if issued.is_required {
+            self.replace_lost_token(record, issued);
+        }
+        let detail = "the token has ended, because its gateway has not kept the attachment".into();
+        self.log_event(EventKind::ControllerRecovery, Some(&record.config.name), None, detail);
+        Some(())
     }
 }

@@ -295,16 +295,75 @@ fn restore_no_token_from_primary_that_a_header_contradicts() {
     assert!(!recover_volume(&lost, None, &entries).get_config().writer.has_token(ended.token));
 }
 
-/// A known issue: the command that has ended the token has timed out.
-#[test]
-#[should_panic(expected = "the ended token has returned")]
-fn restore_no_token_whose_end_no_replica_has_seen() {
-    let (lost, ended, stale_entries) = replace_released_token();
-    let writer = recover_volume(&lost, None, &stale_entries).get_config().writer;
-    assert!(!writer.has_token(ended.token), "the ended token has returned");
+/// Returns whether a new attachment of the token's gateway gets `issued`.
+fn attach_with_token(fixture: &mut Fixture, issued: IssuedToken) -> bool {
+    let IssuedToken { gateway_id, token, .. } = issued;
+    fixture.commit(Command::AddGrant { gateway_id, gateway: "hypervisor".into(), pattern: "*".into() });
+    let mut state = fixture.core.get_state().clone();
+    let command = tervol_controller::AttachCommand {
+        gateway_id,
+        boot_id: BootId(2),
+        request_id: 1,
+        name: "db".into(),
+        is_forced: false,
+        instance: Default::default(),
+        lock_token: None,
+        token: Some(token),
+        released_generation: None,
+    };
+    let result = state.apply(&Command::Attach(command)).attach_result.unwrap();
+    assert!(matches!(result, Ok(_) | Err(AttachError::TokenEnded { .. })), "result={result:?}");
+    assert_eq!(state.find_volume("db").unwrap().config.writer.has_token(token), result.is_ok());
+    result.is_ok()
 }
 
-/// A request that ends a token is acknowledged only once its volume has no unenforced `AccessKind::Attachment`.
+#[test]
+fn restore_no_token_whose_end_no_replica_has_seen() {
+    let (lost, ended, stale_entries) = replace_released_token();
+    assert!(
+        !attach_with_token(&mut recover_volume(&lost, None, &stale_entries), ended),
+        "the ended token has returned"
+    );
+}
+
+#[test]
+fn keep_restored_token_only_if_its_holder_confirms_it_before_the_release() {
+    let mut lost = create_cluster();
+    lost.commit(FINALIZATION);
+    let issued = issue_token(&mut lost, true);
+    let gateway = NodeId::Gateway(issued.gateway_id);
+    let generation = lost.attach(gateway, 1, false).unwrap().unwrap().generation;
+    let volume_id = lost.get_config().volume_id;
+    for (confirmed_generation, expected) in [(generation, true), (AttachmentGeneration(generation.0 + 1), false)] {
+        let fixture = &mut recover_volume(&lost, None, &list_entries(&lost));
+        assert!(fixture.get_status().token.unwrap().is_exclusive, "an unpublish would end the operator's token");
+        let update = WriterUpdate { confirms_token: true, ..WriterUpdate::default() };
+        fixture.deliver(gateway, ControlRequest::UpdateWriter { volume_id, generation: confirmed_generation, update });
+        fixture.run_until_idle();
+        fixture.commit(Command::Detach { volume_id, generation });
+        let writer = fixture.get_config().writer;
+        assert_eq!((writer.is_token_required(), writer.has_token(issued.token)), (true, expected));
+        assert_eq!(attach_with_token(fixture, issued), expected);
+    }
+}
+
+#[test]
+fn acknowledge_end_of_released_token_while_all_servers_are_down() {
+    let mut lost = create_cluster();
+    lost.commit(FINALIZATION);
+    let ended = issue_token(&mut lost, true);
+    let generation = lost.attach(NodeId::Gateway(ended.gateway_id), 1, false).unwrap().unwrap().generation;
+    lost.run_for(TIMEOUT);
+    let (entries, volume_id) = (list_entries(&lost), lost.get_config().volume_id);
+    lost.servers.values_mut().for_each(|server| server.is_running = false);
+    lost.commit(Command::Detach { volume_id, generation });
+    issue_token(&mut lost, true);
+    let accesses = lost.core.read_status(lost.now).unwrap().list_unenforced_access(Some(volume_id));
+    assert!(accesses.iter().all(|access| access.kind != AccessKind::Attachment), "accesses={accesses:?}");
+    assert!(!attach_with_token(&mut recover_volume(&lost, None, &entries), ended), "the ended token has returned");
+}
+
+/// Below cluster version 7, a request that ends a token is acknowledged only once its volume has no unenforced `AccessKind::Attachment`.
 #[test]
 fn acknowledge_no_end_of_token_before_the_primary_has_seen_the_release() {
     let mut lost = create_cluster();
@@ -357,6 +416,21 @@ fn execute_no_request_of_the_directory_again() {
     fixture.run_for(TIMEOUT);
     assert!(fixture.execute(build_request(false, 1)).unwrap_err().to_string().contains("executed earlier"));
     fixture.execute(build_request(false, 3)).unwrap();
+}
+
+#[test]
+fn require_generation_only_after_recovery_that_has_lost_tokens() {
+    let mut lost = create_cluster();
+    let stale_state = lost.core.get_state().clone();
+    change_snapshots(&mut lost, SnapshotCommandKind::Create, "base").unwrap();
+    let entries = list_entries(&lost);
+    for (survivor, expected) in [(Some(lost.core.get_state()), false), (Some(&stale_state), true), (None, true)] {
+        let first = recover_volume(&lost, survivor, &entries);
+        let second = start_recovery(&first, Some(first.core.get_state()), &entries);
+        for state in [first.core.get_state(), second.core.get_state()] {
+            assert_eq!(state.get_token_generation(), u64::from(expected) * state.get_revision().get_generation());
+        }
+    }
 }
 
 #[test]
