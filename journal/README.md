@@ -423,6 +423,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A restore whose host had failed named no way to resume it](bugs/restore-could-not-resume-on-other-host.md)
 - [A connection reset left a restore unprotected, or its backup protected forever](bugs/restore-protection-lost-with-a-connection.md)
 - [A finished restore protected its backup forever](bugs/restore-protection-outlasted-its-restore.md)
+- [A restored controller returned the quorum to a deposed leader](bugs/restored-controller-revived-deposed-leader.md)
 - [Restored controllers were accepted after all servers had restarted](bugs/restored-controllers-accepted.md)
 - [Restored controllers that lacked a volume reported `Safe`](bugs/restored-controllers-reported-safety.md)
 - [Restored controllers reused the IDs of volumes and snapshots](bugs/restored-controllers-reused-ids.md)
@@ -436,6 +437,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A recovery command reported a refusal after it had taken effect](bugs/retried-recovery-reports-refusal.md)
 - [A retried revocation covered the replacement credentials](bugs/retried-revocation-covered-later-credentials.md)
 - [A retried update changed a later volume of the same name](bugs/retried-update-reaches-later-volume.md)
+- [A retry ran again after a controller recovery](bugs/retry-ran-again-after-controller-recovery.md)
 - [A retry recreated a deleted volume, or returned a later snapshot](bugs/retry-reaches-later-object.md)
 - [A retried request undid a later change](bugs/retry-undoes-later-change.md)
 - [After a controller recovery, a replaced replica returned as `diverged`](bugs/returning-disk-listed-as-diverged.md)
@@ -455,6 +457,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Controllers accepted revoked credentials](bugs/revoked-credentials-accepted.md)
 - [A revocation succeeded while the gateway still read snapshots](bugs/revoked-gateway-reads-snapshots.md)
 - [A gateway that was revoked under 0.3.0 failed every revocation of an NBD client](bugs/revoked-reader-outlasted-finalization.md)
+- [A running rollback counted its hidden snapshot twice](bugs/rollback-counted-its-snapshot-twice.md)
 - [A rollback ran while the client of a handoff's token was reconnecting](bugs/rollback-under-token-of-handoff.md)
 - [A running import lost the room for its snapshot](bugs/running-import-lost-its-quota.md)
 - [A restarted gateway gave away the volume of a running writer](bugs/running-writer-released.md)

@@ -155,6 +155,34 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn keep_directory_of_old_controller_that_no_peer_answers() -> Result<()> {
+    let version_override = VersionOverride::create(Some(5))?;
+    let cluster = LocalCluster::start(ClusterOptions {
+        environment: version_override.build_environment(),
+        ..Default::default()
+    })?;
+    wait_for_controllers(&cluster)?;
+    cluster.kill_all_nodes()?;
+    version_override.set_version(None)?;
+    let mut names = Vec::from_iter(cluster.list_nodes()?.into_iter().map(|node| node.name));
+    names.retain(|name| name != "controller-3");
+    names.iter().try_for_each(|name| cluster.start_node(name))?;
+    wait_until(TIMEOUT, || run_line(&cluster, "upgrade finalize --ignore-offline"))?;
+    cluster.kill_all_nodes()?;
+
+    version_override.set_version(Some(5))?;
+    let hashes = hash_files(&cluster, "controller-3")?;
+    cluster.start_node("controller-3")?;
+    cluster.kill_node("controller-3")?;
+    let is_unchanged = hash_files(&cluster, "controller-3")? == hashes;
+    cluster.close();
+    tervol_harness::known_issue::expect_known_failure("has written to its directory", || {
+        anyhow::ensure!(is_unchanged, "the old controller has written to its directory");
+        Ok(())
+    })
+}
+
 /// A gateway of an earlier node protocol is in this state permanently once the servers are upgraded.
 #[test]
 fn reload_gateway_while_no_server_answers_a_write() -> Result<()> {
