@@ -502,7 +502,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A gateway's stored revocations stalled its guests in a new cluster](bugs/stored-revocations-stall-new-cluster.md)
 - [A superseded process became writable through a forked worker](bugs/superseded-process-wrote-through-worker.md)
 - [A superseded TLS client overwrote its successor after a restart of the gateway](bugs/superseded-tls-client-returned-after-restart.md)
-- [A survivor that crashes just after `--confirm` needs a second recovery (open)](bugs/survivor-crash-needs-second-recovery.md)
+- [A survivor that crashed just after `--confirm` needed a second recovery](bugs/survivor-crash-needs-second-recovery.md)
 - [The survivor of a forced recovery served a snapshot that the plan had declared damaged](bugs/survivor-served-damaged-snapshot.md)
 - [A tenant's client trusted a revoked controller](bugs/tenant-trusted-revoked-controller.md)
 - [The test guest sometimes hung at boot](bugs/test-guest-hung-at-boot.md)

@@ -131,7 +131,7 @@ impl Replica {
     }
 
     fn apply_config(&mut self, context: &mut Context) {
-        self.local.accept_recovery();
+        self.local.accept_recovery(context);
         self.local.store_config(context);
         self.seal_epoch(context, self.local.config.epoch);
         let local = &mut self.local;

@@ -34,18 +34,19 @@ impl LocalState {
     }
 
     /// Ends the suspicion of the survivor. The caller then seals the config's epoch, which writes the header.
-    pub fn accept_recovery(&mut self) {
+    pub fn accept_recovery(&mut self, context: &mut Context) {
         if self.find_own_recovery().is_some_and(|recovery| self.header.sealed_epoch < recovery.epoch) {
             self.header.is_suspect = false;
+            if self.is_quarantined && self.is_accepted_survivor() {
+                self.is_quarantined = false;
+                // The store replaces the replica, and logs the seal only once no start can quarantine its successor.
+                context.io.set_coverage(self.coverage.clone());
+            }
         }
     }
 
     /// Logs the first record of this primary's epoch, and then those that discard the damage. Returns the LSN of the first.
     pub fn start_epoch(&mut self, context: &mut Context) -> Lsn {
-        if std::mem::take(&mut self.is_quarantined) {
-            // The store takes no record for a quarantined replica.
-            context.io.set_coverage(self.coverage.clone());
-        }
         let epoch = self.header.sealed_epoch;
         let start_lsn = self.log.sequence_record(context, epoch, RecordBody::EpochStart);
         for body in self.list_damage_records() {

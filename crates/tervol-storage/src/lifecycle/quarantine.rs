@@ -55,6 +55,8 @@ impl Lifecycle {
         let successor = self.replicas.find_public(public_id).expect("the replica was just created");
 
         // The next start might read other frames of a damaged log, so the successor has no checkpoint before the rewrites.
+        // That start would also quarantine it, and a survivor that has logged the seal of its recovery is not accepted again.
+        successor.modify_state(|state| state.is_awaiting_source_rewrite = is_content_kept);
         let sequence = successor.register_merge();
         let lifecycle = self.clone();
         let owner = successor.clone();
@@ -64,6 +66,8 @@ impl Lifecycle {
                 lifecycle.rewrite_quarantined_index(&source).await;
                 clone = source;
             }
+            owner.modify_state(|state| state.is_awaiting_source_rewrite = false);
+            lifecycle.log.schedule_writes(&owner);
             owner.finish_merge(sequence);
             lifecycle.checkpointer.request_checkpoint(&owner).await;
             lifecycle.delete_replica(replica);

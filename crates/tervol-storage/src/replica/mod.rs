@@ -88,6 +88,8 @@ pub(crate) struct ReplicaState {
 
     pub map: BlockMap,
     pub map_excess: MapExcess,
+    /// The queued writes of a quarantined replica's successor stay out of the WAL until the index of its source is rewritten.
+    pub is_awaiting_source_rewrite: bool,
     /// The block after the last applied write.
     next_sequential_block: u64,
     /// The sequential streams after the last appended record.

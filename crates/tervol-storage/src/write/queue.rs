@@ -113,10 +113,11 @@ impl LogWriter {
 
     /// Lets the ready writes of `replica` compete for the WAL.
     pub fn schedule_writes(&self, replica: &Rc<DiskReplica>) {
-        let schedule_next_write = |state: &mut ReplicaState| match state.map_excess.blocks_writes() {
-            true => None,
-            false => state.queued_writes.schedule_next_write(),
-        };
+        let schedule_next_write =
+            |state: &mut ReplicaState| match state.map_excess.blocks_writes() || state.is_awaiting_source_rewrite {
+                true => None,
+                false => state.queued_writes.schedule_next_write(),
+            };
         while let Some(cost) = replica.modify_state(schedule_next_write) {
             self.queue.borrow_mut().scheduler.push(Class::Guest, replica.id, cost, replica.clone());
         }

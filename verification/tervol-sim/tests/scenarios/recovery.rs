@@ -1,5 +1,7 @@
 //! Forced recovery, and the replicas and gateways of the lost history.
 
+use std::time::Duration;
+
 use tervol_api::{FinishImportRequest, StartImportRequest, WriteLoss};
 use tervol_controller::{AdminRequest, ImportCommand, ImportStep, SnapshotCommandKind as Kind, VolumeUpdate};
 use tervol_protocol::{BLOCK_BYTES, ControlRequest, Message, RepairMessage};
@@ -17,6 +19,8 @@ define_tests!(
     abandoned_plan_does_not_block_rebuild,
     sole_survivor_discards_damage,
     recover_from_sole_survivor_with_damaged_index,
+    heal_after_crash_of_survivor_with_damaged_index,
+    heal_after_crash_of_survivor_during_rewrite_of_its_index,
     sole_survivor_discards_damage_in_branch_point,
     delete_snapshot_that_successor_has_taken_again,
     keep_volume_incomplete_whose_survivor_lacks_end_of_import
@@ -199,22 +203,40 @@ fn damage_index_of_sole_survivor(seed: u64) -> Outcome<(Simulation, usize, Write
     Ok((simulation, a, expected))
 }
 
-/// An expected failure: the recovery's records are durable before the survivor's new index is.
-#[test]
-#[should_panic(expected = "the volume needs a second recovery")]
-fn heal_after_crash_of_survivor_with_damaged_index() {
-    let (mut simulation, a, _) = damage_index_of_sole_survivor(0).unwrap();
+/// The rewrite of A's index is slow. A crashes as soon as it has logged a record of the recovery, or else after `max_delay`.
+fn check_crash_of_survivor_with_damaged_index(seed: u64, max_delay: Duration) -> Outcome {
+    const REWRITE_DELAY: Duration = Duration::from_millis(200);
+    let (mut simulation, a, expected) = damage_index_of_sole_survivor(seed)?;
     simulation
         .stall_disk(a, |operation| matches!(operation, DiskOperation::Write { file: FileName::Index { .. }, .. }));
     let last_lsn = simulation.get_last_lsn(a);
-    simulation.recover_volume_from("volume-0", Some(a)).unwrap().expect("no replica is complete");
-    let is_logged = |simulation: &Simulation| simulation.get_replica(a).durable_lsn > last_lsn;
-    simulation.wait_until(TIMEOUT, "A has logged the recovery", is_logged).unwrap();
+    simulation.recover_volume_from("volume-0", Some(a))?.expect("no replica is complete");
+    simulation.wait_until(TIMEOUT, "A has accepted the recovery", |simulation| {
+        !simulation.get_replica(a).header.is_suspect
+    })?;
+    let (step, mut delay) = (Duration::from_micros(100), Duration::ZERO);
+    while delay < max_delay && simulation.get_replica(a).durable_lsn <= last_lsn {
+        if delay == REWRITE_DELAY {
+            simulation.resume_disk(a);
+        }
+        simulation.run_for(step)?;
+        delay += step;
+    }
     simulation.crash_server(a, CrashKind::PowerLoss);
     simulation.resume_disk(a);
     simulation.start_server(a);
-    simulation.run_for(TIMEOUT).unwrap();
-    assert!(simulation.is_healthy(0), "the volume needs a second recovery");
+    simulation.wait_until_healthy(TIMEOUT)?;
+    let client = simulation.attach_volume(0, 0, true)?;
+    assert_eq!(simulation.read_block(client, 5)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+fn heal_after_crash_of_survivor_with_damaged_index(seed: u64) -> Outcome {
+    check_crash_of_survivor_with_damaged_index(seed, TIMEOUT)
+}
+
+fn heal_after_crash_of_survivor_during_rewrite_of_its_index(seed: u64) -> Outcome {
+    check_crash_of_survivor_with_damaged_index(seed, Duration::from_millis(200 + seed % 8))
 }
 
 fn recover_from_sole_survivor_with_damaged_index(seed: u64) -> Outcome {
