@@ -1,6 +1,6 @@
 //! What a server lends to a replica for one call.
 
-use tervol_protocol::{ControlRequest, Lane, Message, NodeId};
+use tervol_protocol::{ControlRequest, Lane, Message, NodeId, Record};
 
 use crate::{ReplicaIo, ServerState};
 
@@ -10,6 +10,17 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
+    pub(crate) fn count_reserve_use(&mut self, record: &Record) {
+        if self.server.is_disk_full && self.io.may_overwrite_take_space() {
+            self.server.reserve.count_record(record);
+        }
+    }
+
+    /// Returns whether a partial trim may take a block of this server's reserve, and none is left for that.
+    pub(crate) fn is_trim_reserve_exhausted(&self) -> bool {
+        self.server.reserve.is_exhausted() && self.io.may_overwrite_take_space()
+    }
+
     pub(crate) fn send_to_controller(&mut self, request: ControlRequest) {
         self.io.send_message(NodeId::Controller, Lane::Control, Message::ControlRequest(Box::new(request)));
     }

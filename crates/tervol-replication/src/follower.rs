@@ -251,7 +251,7 @@ impl Follower {
         } else if matches!(record.body, RecordBody::Write { .. }) {
             context.server.record_guest_traffic();
         }
-        context.server.count_reserve_use(&record);
+        context.count_reserve_use(&record);
         local.log.append(context, record);
         true
     }
@@ -339,7 +339,7 @@ impl Follower {
                 durable_lsn,
                 probe_sequence,
                 is_disk_full,
-                is_trim_reserve_exhausted: context.server.reserve.is_exhausted(),
+                is_trim_reserve_exhausted: context.is_trim_reserve_exhausted(),
                 is_wal_exhausted: context.server.is_wal_exhausted,
                 is_purge_expected: context.server.is_purge_expected(),
                 window_bytes,

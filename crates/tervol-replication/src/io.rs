@@ -48,6 +48,9 @@ pub trait ReplicaIo {
 
     fn count_allocated_regions(&self) -> u64;
 
+    /// Returns false if the space of every overwritten block is reclaimed, so that a partial trim takes none.
+    fn may_overwrite_take_space(&self) -> bool;
+
     /// Returns the number of regions in which a version may have only a CRC32C.
     fn count_unconverted_regions(&self) -> u64;
 

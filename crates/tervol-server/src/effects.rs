@@ -210,6 +210,10 @@ impl ReplicaIo for ReplicaEffects<'_> {
         self.effects.store.count_digest_steps(self.key.replica_id)
     }
 
+    fn may_overwrite_take_space(&self) -> bool {
+        self.effects.store.may_overwrite_take_space(self.key.replica_id)
+    }
+
     fn count_allocated_regions(&self) -> u64 {
         self.effects.store.count_allocated_regions(self.key.replica_id)
     }

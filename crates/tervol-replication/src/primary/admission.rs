@@ -53,12 +53,7 @@ impl Primary {
             }
             let verdict = if self.frontend.writes.is_next_trim() {
                 let needs_space = self.frontend.writes.has_next_payload();
-                self.space_gate.decide_trim_admission(
-                    context.server,
-                    &mut self.peers,
-                    needs_space,
-                    local.log.get_last_lsn(),
-                )
+                self.space_gate.decide_trim_admission(context, &mut self.peers, needs_space, local.log.get_last_lsn())
             } else {
                 self.space_gate.decide_admission(context.server, &mut self.peers)
             };
@@ -80,7 +75,7 @@ impl Primary {
             let previous_lsn = local.log.get_last_lsn();
             self.frontend.writes.sequence_next(local, context, stream, verdict == SpaceVerdict::Refuse);
             for record in local.log.iter_records(previous_lsn, local.log.get_last_lsn()) {
-                context.server.count_reserve_use(record);
+                context.count_reserve_use(record);
             }
             self.peers.iter_mut().for_each(|peer| peer.link.charge_credit(&local.log, context.server, size_bytes));
         }

@@ -3,7 +3,7 @@
 use tervol_protocol::{Lsn, Timestamp};
 
 use super::Peer;
-use crate::ServerState;
+use crate::{Context, ServerState};
 
 /// While a member is full, the partial trims of a volume may take this many blocks of its reserve. Each server also
 /// limits the sum for all its replicas.
@@ -44,11 +44,12 @@ impl SpaceGate {
     /// The call is repeated with the same `last_lsn` while the trim waits.
     pub fn decide_trim_admission(
         &mut self,
-        server: &ServerState,
+        context: &Context,
         peers: &mut [Peer],
         needs_space: bool,
         last_lsn: Lsn,
     ) -> SpaceVerdict {
+        let server = &*context.server;
         if server.is_wal_exhausted
             || peers.iter().any(|peer| is_full_backup(server, peer) && peer.link.is_wal_exhausted)
         {
@@ -56,9 +57,12 @@ impl SpaceGate {
             return if is_admitted { SpaceVerdict::Admit } else { SpaceVerdict::Wait };
         }
         if needs_space {
-            self.reserve_trim_count += u64::from(std::mem::replace(&mut self.reserve_trim_lsn, last_lsn) != last_lsn);
-            let is_limit_reached = self.reserve_trim_count > MAX_RESERVE_TRIM_COUNT
-                || server.reserve.is_exhausted()
+            // If only a backup shares the blocks, the limit of its server applies.
+            let is_counted = context.io.may_overwrite_take_space();
+            self.reserve_trim_count +=
+                u64::from(is_counted && std::mem::replace(&mut self.reserve_trim_lsn, last_lsn) != last_lsn);
+            let is_limit_reached = is_counted && self.reserve_trim_count > MAX_RESERVE_TRIM_COUNT
+                || context.is_trim_reserve_exhausted()
                 || peers.iter().any(|peer| is_full_backup(server, peer) && peer.link.is_trim_reserve_exhausted);
             if is_limit_reached || !has_full_member(server, peers) {
                 return self.decide_admission(server, peers);

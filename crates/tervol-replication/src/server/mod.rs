@@ -16,7 +16,7 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use tervol_protocol::{
-    BootId, Message, NetworkOutput, NodeId, PeerMonitor, PeerState, RebuildSettings, Record, ServerId, Timestamp,
+    BootId, Message, NetworkOutput, NodeId, PeerMonitor, PeerState, RebuildSettings, ServerId, Timestamp,
 };
 
 use self::activity::Activity;
@@ -130,12 +130,6 @@ impl ServerState {
     pub(crate) fn is_purge_expected(&self) -> bool {
         let is_recent = |time: Timestamp| self.now - time < self.timeouts.full_disk_purge;
         self.is_disk_full && is_recent(self.free_space_time) && self.retention_time.is_some_and(is_recent)
-    }
-
-    pub(crate) fn count_reserve_use(&mut self, record: &Record) {
-        if self.is_disk_full {
-            self.reserve.count_record(record);
-        }
     }
 
     /// Returns the size of the logs of this shard.

@@ -19,7 +19,7 @@ use crate::wal::Wal;
 const CENSUS_PAUSE_FACTOR: u32 = 20;
 
 impl ReplicaState {
-    fn has_several_readers(&self) -> bool {
+    pub(crate) fn has_several_readers(&self) -> bool {
         !self.clones.is_empty() || self.metadata.volume_state.catalog.iter_snapshots().next().is_some()
     }
 

@@ -80,6 +80,19 @@ impl ReplicaState {
         self.unmarked_redirects.iter().any(|(other, _)| *other == region)
     }
 
+    /// Queues a merge of each table page of which an unapplied write through `lsn` may supersede a slot. Scattered overwrites
+    /// would otherwise keep their old slots until the deltas reach their limit, which a full disk has no space for.
+    pub fn mark_overwritten_regions(&mut self, lsn: Lsn) {
+        for pending in self.unapplied.iter().take_while(|pending| pending.record.position.lsn <= lsn) {
+            let RecordBody::Write { first_block, payload } = &pending.record.body else { continue };
+            for region in get_regions(&(*first_block..first_block + payload.get_block_count())) {
+                if self.map.find_entry(region).is_none_or(|entry| entry.has_page()) {
+                    self.map.mark_garbage(region);
+                }
+            }
+        }
+    }
+
     /// Returns whether a record was applied.
     pub fn apply_through(&mut self, lsn: Lsn) -> bool {
         let old_count = self.unapplied.len();

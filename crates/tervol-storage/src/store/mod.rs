@@ -217,8 +217,11 @@ impl Store {
     /// Makes the records through `lsn`, which must be committed and durable, visible to reads.
     pub fn apply_through(&self, id: ReplicaId, lsn: Lsn) {
         let Some(replica) = self.find_replica(id) else { return };
-        let StoreContext { wal, replicas, .. } = &self.engine.context;
+        let StoreContext { wal, replicas, space, .. } = &self.engine.context;
         let has_applied = replica.modify_state(|state| {
+            if space.is_disk_full() {
+                state.mark_overwritten_regions(lsn);
+            }
             state.release_marked_redirects(wal.get_status().durable_ticket);
             state.apply_through(lsn)
         });

@@ -6,6 +6,7 @@ use tervol_protocol::{ReplicaId, SnapshotId, SpaceUsage};
 
 use super::Store;
 use crate::context::StoreContext;
+use crate::replica::ReplicaState;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreStatus {
@@ -69,6 +70,14 @@ impl Store {
     /// Describes all files of the store.
     pub fn get_space_usage(&self) -> SpaceUsage {
         self.engine.space_meter.get_space_usage()
+    }
+
+    /// Returns whether the overwrite of a block may take space that no reclamation returns: a snapshot or a clone may keep the old
+    /// version, or the disk is too full for the merge that frees it.
+    pub fn may_overwrite_take_space(&self, id: ReplicaId) -> bool {
+        let may_share_blocks = |state: &ReplicaState| state.has_several_readers() || state.metadata.source.is_some();
+        self.engine.context.space.is_disk_exhausted()
+            || self.find_replica(id).is_none_or(|replica| replica.read_state(may_share_blocks))
     }
 
     pub fn get_status(&self) -> StoreStatus {

@@ -19,6 +19,8 @@ define_tests!(
     deliver_trims_to_evicted_full_replica,
     readmit_returning_backup_on_full_disks,
     keep_reserve_despite_partial_trims,
+    trim_parts_of_unshared_blocks_on_full_disks,
+    trim_parts_of_blocks_of_snapshot_on_full_disks,
     limit_partial_trims_under_snapshot,
     limit_partial_trims_of_blocks_shared_with_clone,
     limit_partial_trims_of_all_volumes_together,
@@ -206,6 +208,45 @@ fn wait_for_purge_instead_of_failing_a_write(seed: u64) -> Outcome {
     }
     write_range(&mut simulation, client, 0..DATA_BYTES)?;
     simulation.finish().map(drop)
+}
+
+/// Writes scattered blocks, which take slots, and trims their sectors on full disks, more often than both limits of the reserve allow.
+fn trim_sectors_on_full_disks(seed: u64, has_snapshot: bool) -> Outcome {
+    const BLOCK_COUNT: u64 = 700;
+    let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    config.store.reserve_margin_bytes = 16 << 20;
+    let (mut simulation, client, members) = start_cluster(config)?;
+    (0..BLOCK_COUNT).rev().try_for_each(|block| simulation.write_block(client, block).map(drop))?;
+    if has_snapshot {
+        simulation.change_snapshots(0, SnapshotCommandKind::Create, "old")?;
+    }
+    simulation.run_for(OBSERVATION_DURATION)?;
+    members.into_iter().for_each(|server| limit_free_space(&mut simulation, server, -(DATA_BYTES as i64)));
+    simulation.run_for(Duration::from_secs(2))?;
+    let used_bytes = members.map(|server| simulation.get_used_bytes(server));
+    for offset in (0..6).flat_map(|sector| (0..BLOCK_COUNT).map(move |block| block * BLOCK_BYTES + sector * 512)) {
+        let trim = simulation.submit_trim(client, offset..offset + 512);
+        simulation.wait_for_success(TIMEOUT, trim)?;
+    }
+    simulation.run_for(OBSERVATION_DURATION)?;
+    for (server, old_bytes) in members.into_iter().zip(used_bytes).filter(|_| !has_snapshot) {
+        let new_bytes = simulation.get_used_bytes(server);
+        assert!(new_bytes < old_bytes + DATA_BYTES / 2, "old_bytes={old_bytes} new_bytes={new_bytes}");
+    }
+    simulation.finish().map(drop)
+}
+
+fn trim_parts_of_unshared_blocks_on_full_disks(seed: u64) -> Outcome {
+    trim_sectors_on_full_disks(seed, false)
+}
+
+fn trim_parts_of_blocks_of_snapshot_on_full_disks(seed: u64) -> Outcome {
+    let outcome = trim_sectors_on_full_disks(seed, true).map_err(|violation| match violation {
+        Violation::UnexpectedError { error: IoError::NoSpace, .. } => anyhow::anyhow!("a trim fails with ENOSPC"),
+        violation => anyhow::anyhow!("{violation}"),
+    });
+    expect_known_failure("a trim fails with ENOSPC", || outcome).unwrap();
+    Ok(())
 }
 
 fn limit_partial_trims_under_snapshot(seed: u64) -> Outcome {
