@@ -68,7 +68,7 @@ pub struct SpaceReport {
     /// Ascending by volume.
     #[n(6)]
     pub replicas: Vec<ReplicaSpace>,
-    /// Only an unreadable table page makes the server refuse writes, so no purge would help.
+    /// Only an unreadable table page makes the server refuse writes, so no purge would help. Current servers report that per replica.
     #[n(7)]
     #[cbor(default)]
     pub is_blocked_by_damage: bool,
@@ -97,6 +97,9 @@ pub struct ReplicaSpace {
     /// The nonzero parts of `usage.snapshot_bytes`.
     #[n(4)]
     pub snapshot_bytes: Vec<(SnapshotId, u64)>,
+    /// An unreadable table page makes this replica refuse writes, as if its server were full.
+    #[cbor(n(5), skip_if = "crate::encoding::is_default")]
+    pub is_blocked_by_damage: bool,
 }
 
 impl ReplicaSpace {

@@ -10,6 +10,11 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Returns whether this replica refuses writes.
+    pub(crate) fn is_replica_full(&self) -> bool {
+        self.server.is_disk_full || self.io.is_blocked_by_damage()
+    }
+
     pub(crate) fn count_reserve_use(&mut self, record: &Record) {
         if self.server.is_disk_full && self.io.may_overwrite_take_space() {
             self.server.reserve.count_record(record);

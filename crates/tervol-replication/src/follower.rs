@@ -331,7 +331,7 @@ impl Follower {
             self.acknowledged_lsn = durable_lsn;
             self.is_reply_requested = false;
             let probe_sequence = self.probe_sequence;
-            let is_disk_full = context.server.is_disk_full;
+            let is_disk_full = context.is_replica_full();
             let window_bytes = context.server.get_receive_window_bytes();
             let digest_step_count = if self.running_digest_count > 0 { context.io.count_digest_steps() } else { 0 };
             let is_converting = local.log.get_applied_state().checksum_phase.is_in_progress();

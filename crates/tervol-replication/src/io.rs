@@ -51,6 +51,9 @@ pub trait ReplicaIo {
     /// Returns false if the space of every overwritten block is reclaimed, so that a partial trim takes none.
     fn may_overwrite_take_space(&self) -> bool;
 
+    /// Returns whether damage keeps the store from reclaiming what further writes to this replica would add.
+    fn is_blocked_by_damage(&self) -> bool;
+
     /// Returns the number of regions in which a version may have only a CRC32C.
     fn count_unconverted_regions(&self) -> u64;
 

@@ -214,6 +214,10 @@ impl ReplicaIo for ReplicaEffects<'_> {
         self.effects.store.may_overwrite_take_space(self.key.replica_id)
     }
 
+    fn is_blocked_by_damage(&self) -> bool {
+        self.effects.store.is_blocked_by_damage(self.key.replica_id)
+    }
+
     fn count_allocated_regions(&self) -> u64 {
         self.effects.store.count_allocated_regions(self.key.replica_id)
     }

@@ -82,6 +82,7 @@ fn build_space_report(set: &ReplicaSet) -> SpaceReport {
                 inherited_bytes,
                 image_bytes,
                 snapshot_bytes,
+                is_blocked_by_damage: store.is_blocked_by_damage(replica_id),
             }
         })
         .collect();
@@ -92,7 +93,7 @@ fn build_space_report(set: &ReplicaSet) -> SpaceReport {
         free_bytes: status.free_bytes,
         min_free_bytes: status.reserved_bytes,
         is_full: status.is_disk_full,
-        is_blocked_by_damage: status.is_blocked_by_damage,
+        is_blocked_by_damage: false,
         is_out_of_resources: !status.can_create_replica,
         usage: store.get_space_usage(),
         replicas,

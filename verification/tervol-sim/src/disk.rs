@@ -69,6 +69,8 @@ pub(crate) struct SimulatedDisk {
     pub has_write_error: bool,
     /// This many of the next reads return EIO.
     pub read_error_count: u32,
+    /// The operations that match it return EIO. They must change nothing.
+    pub error_predicate: Option<StallPredicate>,
     pub write_fault: Option<WriteFault>,
     pub last_wal_damage_time: Option<std::time::Duration>,
     /// The effects of `write_fault` that the simulation has yet to record.
@@ -108,6 +110,7 @@ impl SimulatedDisk {
             stalled_requests: Vec::new(),
             has_write_error: false,
             read_error_count: 0,
+            error_predicate: None,
             write_fault: None,
             last_wal_damage_time: None,
             new_damage: Vec::new(),
@@ -237,6 +240,10 @@ impl SimulatedDisk {
             DiskOperation::Read { file, .. } if self.read_error_count > 0 => {
                 self.failed_read_files.push(*file);
                 self.read_error_count -= 1;
+                return create_error();
+            }
+            operation if self.error_predicate.as_ref().is_some_and(|predicate| predicate(operation)) => {
+                self.failed_read_files.extend(operation.get_file());
                 return create_error();
             }
             _ => {}

@@ -95,7 +95,7 @@ impl Election {
                 Some(report.replica_id) == handover_target,
                 Some(report.replica_id) != deposed_replica,
                 record.mode.allows_primaries() && view.config.retiring_member != Some(report.replica_id),
-                !server.space.is_full(),
+                !server.space.is_replica_full(view.config.volume_id),
                 !view.servers.performance.is_slow(server_id),
                 report.position,
                 Reverse(detector.find_deposition_time(report.replica_id)),

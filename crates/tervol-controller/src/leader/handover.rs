@@ -112,7 +112,7 @@ pub(super) fn iter_candidates<'a>(view: &VolumeView<'a>) -> impl Iterator<Item =
 fn iter_writable_backups<'a>(view: &VolumeView<'a>) -> impl Iterator<Item = &'a ReplicaLocation> {
     let members = view.config.members.iter().filter(|member| view.is_in_sync(member));
     let locations = members.map(|member| &member.location);
-    let is_full = |location: &ReplicaLocation| view.get_server(location).space.is_full();
+    let is_full = |location: &ReplicaLocation| view.get_server(location).space.is_replica_full(view.config.volume_id);
     let backups = locations.filter(|location| !view.record.is_primary(location.replica_id));
     backups.filter(move |backup| !is_full(backup) || view.is_out_of_space())
 }
@@ -125,7 +125,8 @@ pub(super) fn find_required_target<'a>(view: &VolumeView<'a>) -> Option<&'a Repl
 /// `failed_target` may lag too far to catch up within the pause of a handover.
 fn choose_required_target<'a>(view: &VolumeView<'a>, failed_target: Option<ServerId>) -> Option<&'a ReplicaLocation> {
     // A primary cannot evict itself, so on a full disk it holds up writes that its backups have room for.
-    let is_blocking_writes = |primary| view.get_server(primary).space.is_full() && !view.is_out_of_space();
+    let is_blocking_writes =
+        |primary| view.get_server(primary).space.is_replica_full(view.config.volume_id) && !view.is_out_of_space();
     let primary = view.config.find_primary_location().filter(|_| view.is_primary_online());
     let primary = primary.filter(|primary| !may_lead(view, primary) || is_blocking_writes(primary))?;
     // Moves wait for the end of a maintenance, so a draining server must be able to let that maintenance start.

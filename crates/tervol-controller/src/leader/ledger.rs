@@ -67,6 +67,20 @@ impl SpaceAccount {
         self.report.is_full
     }
 
+    /// Returns whether the server's replica of the volume refuses writes.
+    pub fn is_replica_full(&self, volume_id: VolumeId) -> bool {
+        self.report.is_full || self.find_replica(volume_id).is_some_and(|replica| replica.is_blocked_by_damage)
+    }
+
+    fn list_blocked_volumes(&self) -> BTreeSet<VolumeId> {
+        self.report
+            .replicas
+            .iter()
+            .filter(|replica| replica.is_blocked_by_damage)
+            .map(|replica| replica.volume_id)
+            .collect()
+    }
+
     pub fn is_measured(&self) -> bool {
         self.is_measured
     }
@@ -120,13 +134,15 @@ impl SpaceAccount {
         self.report.free_bytes = registration.free_bytes;
     }
 
-    /// `demands` has the current demand of each arriving volume. Returns those that gained or lost their reservation.
+    /// `demands` has the current demand of each arriving volume. Returns those that gained or lost their reservation,
+    /// and those whose replica has started or ceased to be blocked by damage.
     pub fn record_report(
         &mut self,
         report: SpaceReport,
         has_assignments: bool,
         demands: &[(VolumeId, Demand)],
     ) -> Vec<VolumeId> {
+        let blocked_volumes = self.list_blocked_volumes();
         let previous_report = std::mem::replace(&mut self.report, report);
         if !has_assignments {
             self.report.replicas = previous_report.replicas;
@@ -143,7 +159,7 @@ impl SpaceAccount {
             let reserved_bytes = self.has_reservation(volume_id).then(|| demand.copy_bytes.saturating_sub(held_bytes));
             self.set_arrival(volume_id, Some(Arrival { reserved_bytes }));
         }
-        let mut changed_volumes = Vec::new();
+        let mut changed_volumes = Vec::from_iter(&blocked_volumes ^ &self.list_blocked_volumes());
         for &(volume_id, demand) in demands {
             let had_reservation = self.has_reservation(volume_id);
             self.set_claim(volume_id, Some(Claim::Arriving(demand)));
@@ -184,7 +200,7 @@ impl SpaceAccount {
     fn compute_reservation(&self, volume_id: VolumeId, demand: Demand) -> Option<u64> {
         let held_bytes = self.get_held_bytes(volume_id);
         let remainder = Demand { copy_bytes: demand.copy_bytes.saturating_sub(held_bytes), ..demand };
-        let is_granted = if self.report.is_full {
+        let is_granted = if self.is_replica_full(volume_id) {
             // Only a catch-up delivers the trims that an evicted replica has missed.
             let is_freeing_space = demand.is_urgent
                 && held_bytes > demand.copy_bytes

@@ -330,7 +330,7 @@ impl<'a> StatusReader<'a> {
             }),
             usage: view.find_space().map(|space| space.usage),
             full_servers: (config.iter_locations())
-                .filter(|location| view.get_server(location).space.is_full())
+                .filter(|location| view.get_server(location).space.is_replica_full(config.volume_id))
                 .map(|location| self.state.get_server_name(location.server_id).to_owned())
                 .collect(),
             is_out_of_space: view.is_out_of_space(),

@@ -154,7 +154,9 @@ impl<'a> VolumeView<'a> {
 
     /// Returns whether writes fail, because full disks leave fewer than two members to save them.
     pub fn is_out_of_space(&self) -> bool {
-        let is_full = |member: &&Member| self.get_server(&member.location).space.is_full() && self.is_in_sync(member);
+        let is_full = |member: &&Member| {
+            self.get_server(&member.location).space.is_replica_full(self.config.volume_id) && self.is_in_sync(member)
+        };
         let full_count = self.config.members.iter().filter(is_full).count();
         full_count > 0 && self.count_in_sync() - full_count < 2
     }

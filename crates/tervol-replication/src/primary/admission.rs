@@ -55,7 +55,7 @@ impl Primary {
                 let needs_space = self.frontend.writes.has_next_payload();
                 self.space_gate.decide_trim_admission(context, &mut self.peers, needs_space, local.log.get_last_lsn())
             } else {
-                self.space_gate.decide_admission(context.server, &mut self.peers)
+                self.space_gate.decide_admission(context, &mut self.peers)
             };
             if verdict == SpaceVerdict::Wait {
                 return Some(Throttle { cause: ThrottleCause::DiskSpace, replica_id: self.find_full_member(local) });

@@ -35,8 +35,8 @@ fn is_full_backup(server: &ServerState, peer: &Peer) -> bool {
     peer.link.is_disk_full && peer.is_healthy_backup(server)
 }
 
-fn has_full_member(server: &ServerState, peers: &[Peer]) -> bool {
-    server.is_disk_full || peers.iter().any(|peer| is_full_backup(server, peer))
+fn has_full_member(context: &Context, peers: &[Peer]) -> bool {
+    context.is_replica_full() || peers.iter().any(|peer| is_full_backup(context.server, peer))
 }
 
 impl SpaceGate {
@@ -53,7 +53,7 @@ impl SpaceGate {
         if server.is_wal_exhausted
             || peers.iter().any(|peer| is_full_backup(server, peer) && peer.link.is_wal_exhausted)
         {
-            let is_admitted = self.decide_admission(server, peers) == SpaceVerdict::Admit;
+            let is_admitted = self.decide_admission(context, peers) == SpaceVerdict::Admit;
             return if is_admitted { SpaceVerdict::Admit } else { SpaceVerdict::Wait };
         }
         if needs_space {
@@ -64,8 +64,8 @@ impl SpaceGate {
             let is_limit_reached = is_counted && self.reserve_trim_count > MAX_RESERVE_TRIM_COUNT
                 || context.is_trim_reserve_exhausted()
                 || peers.iter().any(|peer| is_full_backup(server, peer) && peer.link.is_trim_reserve_exhausted);
-            if is_limit_reached || !has_full_member(server, peers) {
-                return self.decide_admission(server, peers);
+            if is_limit_reached || !has_full_member(context, peers) {
+                return self.decide_admission(context, peers);
             }
         }
         // The next write waits until the backups have had time to report the space that the trim frees.
@@ -74,8 +74,9 @@ impl SpaceGate {
     }
 
     /// If this server and one backup have room, detaches the full backups, which the membership rule then evicts.
-    pub fn decide_admission(&mut self, server: &ServerState, peers: &mut [Peer]) -> SpaceVerdict {
-        if !has_full_member(server, peers) {
+    pub fn decide_admission(&mut self, context: &Context, peers: &mut [Peer]) -> SpaceVerdict {
+        let server = &*context.server;
+        if !has_full_member(context, peers) {
             *self = Self::default();
             return SpaceVerdict::Admit;
         }
@@ -86,7 +87,7 @@ impl SpaceGate {
         self.shortage = Some(Shortage { first_write_time, last_write_time: server.now });
         let duration = server.now - first_write_time;
         let has_free_space = |peer: &&Peer| !peer.link.is_disk_full && peer.is_healthy_backup(server);
-        match (server.is_disk_full, peers.iter().filter(has_free_space).count()) {
+        match (context.is_replica_full(), peers.iter().filter(has_free_space).count()) {
             _ if duration < report_delay => SpaceVerdict::Wait,
             (true, 2..) if duration < server.timeouts.full_disk_handover => SpaceVerdict::Wait,
             (false, 1..) => {

@@ -67,7 +67,6 @@ fn merge_holdings(merged: Holdings, part: Holdings) -> Holdings {
 
 fn merge_space_reports(mut merged: SpaceReport, part: SpaceReport) -> SpaceReport {
     merged.usage += part.usage;
-    let has_shortage = merged.has_shortage() || part.has_shortage();
     let mut replicas = concatenate_lists(merged.replicas, part.replicas);
     replicas.sort_by_key(|replica| replica.volume_id);
     SpaceReport {
@@ -75,7 +74,7 @@ fn merge_space_reports(mut merged: SpaceReport, part: SpaceReport) -> SpaceRepor
         free_bytes: merged.free_bytes.min(part.free_bytes),
         min_free_bytes: merged.min_free_bytes.max(part.min_free_bytes),
         is_full: merged.is_full || part.is_full,
-        is_blocked_by_damage: !has_shortage && (merged.is_full || part.is_full),
+        is_blocked_by_damage: false,
         is_out_of_resources: merged.is_out_of_resources || part.is_out_of_resources,
         usage: merged.usage,
         replicas,

@@ -61,8 +61,6 @@ impl MapLimiter {
         let replicas = self.replicas.list_all();
         let sizes = replicas.iter().map(|replica| replica.modify_state(ReplicaState::measure_summary_bytes));
         self.map_budget.set_summary_bytes(sizes.sum());
-        let region_count = self.replicas.sum_states(|state| state.kept_pages.count_write_blocking_pages());
-        self.map_budget.set_write_blocking_region_count(region_count);
     }
 
     /// Tells the other stores what this one uses, and returns memory that they have claimed, even if this one is idle.

@@ -40,7 +40,6 @@ pub(crate) struct MapBudget {
     is_wal_blocked: Cell<bool>,
     /// The rewrite of a map with this many changes must start, even if it waits for the recovery of a frame.
     forced_change_count: Cell<Option<usize>>,
-    has_write_blocking_region: Cell<bool>,
 }
 
 impl MapBudget {
@@ -86,19 +85,6 @@ impl MapBudget {
     /// Returns whether what cannot be evicted exceeds its limit. The server then refuses writes, as with a full disk.
     pub fn is_full(&self) -> bool {
         self.summary_bytes.get() + self.other_summary_bytes.get() > self.get_summary_limit_bytes()
-    }
-
-    pub fn has_write_blocking_region(&self) -> bool {
-        self.has_write_blocking_region.get()
-    }
-
-    pub fn set_write_blocking_region_count(&self, region_count: usize) {
-        if !self.has_write_blocking_region.replace(region_count > 0) && region_count > 0 {
-            tracing::warn!(
-                region_count,
-                "a clone needs an unreadable table page until its repair; writes are refused as on a full disk"
-            );
-        }
     }
 
     pub fn request_check(&self) {

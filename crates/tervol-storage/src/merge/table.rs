@@ -44,7 +44,7 @@ const MIN_COLD_PERIOD_COUNT: u8 = 2;
 /// Cold deltas stay unless a replica has deltas in this many times more regions than a barrier would scan anyway.
 const COLD_MERGE_FACTOR: u64 = 16;
 
-/// The store refuses writes once the region of a page that clones require has this many more deltas than live versions.
+/// A replica counts as full once the region of a page that clones require has this many more deltas than live versions.
 const MAX_DEAD_DELTA_COUNT: usize = 16 * REGION_BLOCK_COUNT;
 
 /// Per table page of a learner that does not read back as it was written. The page then counts as damaged.
@@ -415,10 +415,19 @@ impl TableMerger {
             && replica.has_clones()
             && (replica.read_state(|state| state.kept_pages.is_recently_kept(content.region, now))
                 || is_page_needed_by_clones(&self.replicas, &self.reader, replica, content).await);
+        let is_blocked = || replica.read_state(|state| state.kept_pages.has_write_blocking_page());
+        let was_blocked = is_blocked();
         replica.modify_state(|state| match is_needed {
             true => state.kept_pages.keep_page(content.region, now, state.is_at_dead_delta_limit(content)),
             false => state.kept_pages.release_page(content.region),
         });
+        if is_blocked() && !was_blocked {
+            tracing::warn!(
+                replica_id = %replica.get_public_id(),
+                region = content.region,
+                "a clone needs an unreadable table page until its repair; this replica refuses writes as on a full disk"
+            );
+        }
         is_needed
     }
 

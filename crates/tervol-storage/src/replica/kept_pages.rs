@@ -37,8 +37,7 @@ impl KeptPages {
         self.0.iter().filter(move |(_, page)| now >= page.retry_time).map(|(region, _)| *region)
     }
 
-    /// While there is one, the store reports a full disk.
-    pub fn count_write_blocking_pages(&self) -> usize {
-        self.0.values().filter(|page| page.blocks_writes).count()
+    pub fn has_write_blocking_page(&self) -> bool {
+        self.0.values().any(|page| page.blocks_writes)
     }
 }

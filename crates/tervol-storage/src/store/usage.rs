@@ -20,8 +20,6 @@ pub struct StoreStatus {
     pub can_create_replica: bool,
     /// Free and reclaimable space is less than the reserve, a write waits for space, or the block maps cannot grow any more.
     pub is_disk_full: bool,
-    /// `is_disk_full` is set only because a clone needs an unreadable table page.
-    pub is_blocked_by_damage: bool,
     /// A write waits for space, so no checkpoint may end, and at most an eighth of the WAL is free.
     pub is_wal_exhausted: bool,
     /// Size of the entries that are not yet durable.
@@ -80,18 +78,23 @@ impl Store {
             || self.find_replica(id).is_none_or(|replica| replica.read_state(may_share_blocks))
     }
 
+    /// Returns whether the replica must get no further writes, because its clones need an unreadable table page whose region has
+    /// too many dead deltas.
+    pub fn is_blocked_by_damage(&self, id: ReplicaId) -> bool {
+        self.find_replica(id)
+            .is_some_and(|replica| replica.read_state(|state| state.kept_pages.has_write_blocking_page()))
+    }
+
     pub fn get_status(&self) -> StoreStatus {
         let StoreContext { runtime, io, wal, space, map_budget, .. } = &self.engine.context;
         let disk_space = space.get_budget().get_disk_space();
-        let has_shortage = space.is_disk_full() || map_budget.is_full();
         StoreStatus {
             wal_position: wal.get_status().durable_position,
             capacity_bytes: disk_space.capacity_bytes,
             free_bytes: disk_space.free_bytes,
             reserved_bytes: space.get_budget().get_reserve_bytes(),
             can_create_replica: !disk_space.is_out_of_files && !map_budget.is_full(),
-            is_disk_full: has_shortage || map_budget.has_write_blocking_region(),
-            is_blocked_by_damage: !has_shortage && map_budget.has_write_blocking_region(),
+            is_disk_full: space.is_disk_full() || map_budget.is_full(),
             is_wal_exhausted: space.has_blocked_write() && wal.get_status().is_nearly_full(),
             backlog_bytes: self.engine.log.get_backlog_bytes(),
             stall_duration: io.get_disk().get_stall_duration(runtime.get_time()),

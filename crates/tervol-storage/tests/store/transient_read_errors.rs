@@ -272,7 +272,7 @@ fn start_with_dead_deltas() -> (Fixture, Content) {
         _ => Fault::None,
     });
     fixture.repair_blocks(0..256);
-    assert!(!fixture.driver.store.get_status().is_disk_full);
+    assert!(!fixture.driver.store.is_blocked_by_damage(REPLICA));
     for _ in 0..110 {
         fixture.commit_body(RecordBody::Trim { blocks: (0..40).map(|index| 2 * index..2 * index + 1).collect() });
         fixture.write_blocks(0..20);
@@ -284,11 +284,11 @@ fn start_with_dead_deltas() -> (Fixture, Content) {
 #[test]
 fn refuse_writes_instead_of_discarding_the_table_page_of_a_member() {
     let (mut fixture, clone_content) = start_with_dead_deltas();
-    let was_disk_full = fixture.driver.store.get_status().is_disk_full;
+    let was_blocked = fixture.driver.store.is_blocked_by_damage(REPLICA);
     fixture.end_read_errors();
     verify_content(&mut fixture.driver, CLONE, &clone_content);
     verify_content(&mut fixture.driver, REPLICA, &fixture.content);
-    assert!(was_disk_full && !fixture.driver.store.get_status().is_disk_full);
+    assert!(was_blocked && !fixture.driver.store.is_blocked_by_damage(REPLICA));
 }
 
 #[test]
@@ -298,21 +298,19 @@ fn refuse_writes_instead_of_discarding_the_table_page_of_a_former_member() {
     let membership = Some(Box::new(StoredMembership { member_ids, ..StoredMembership::default() }));
     fixture.driver.store.write_header(CLONE, ReplicaHeader { membership, ..create_header(0) });
     fixture.driver.run_for(8 * SECOND);
-    let was_disk_full = fixture.driver.store.get_status().is_disk_full;
+    let was_blocked = fixture.driver.store.is_blocked_by_damage(REPLICA);
     fixture.end_read_errors();
     verify_content(&mut fixture.driver, CLONE, &clone_content);
     verify_content(&mut fixture.driver, REPLICA, &fixture.content);
-    assert!(was_disk_full && !fixture.driver.store.get_status().is_disk_full);
+    assert!(was_blocked && !fixture.driver.store.is_blocked_by_damage(REPLICA));
 }
 
 #[test]
 fn accept_writes_of_other_volumes_while_a_clone_needs_an_unreadable_table_page() {
     let (fixture, _) = start_with_dead_deltas();
-    let check_status = || {
-        assert!(!fixture.driver.store.get_status().is_disk_full, "the whole store reports a full disk");
-        Ok(())
-    };
-    tervol_harness::known_issue::expect_known_failure("the whole store reports a full disk", check_status).unwrap();
+    let store = &fixture.driver.store;
+    assert!(store.is_blocked_by_damage(REPLICA) && !store.is_blocked_by_damage(CLONE));
+    assert!(!store.get_status().is_disk_full);
 }
 
 #[test]
@@ -320,7 +318,7 @@ fn accept_writes_once_the_clone_that_needs_an_unreadable_table_page_is_deleted()
     let (mut fixture, _) = start_with_dead_deltas();
     fixture.driver.store.delete_replica(CLONE);
     fixture.driver.run_for(8 * SECOND);
-    assert!(!fixture.driver.store.get_status().is_disk_full);
+    assert!(!fixture.driver.store.is_blocked_by_damage(REPLICA));
     fixture.end_read_errors();
     verify_content(&mut fixture.driver, REPLICA, &fixture.content);
 }
@@ -329,11 +327,11 @@ fn accept_writes_once_the_clone_that_needs_an_unreadable_table_page_is_deleted()
 fn replace_an_unreadable_table_page_after_the_requested_repair_of_its_clone() {
     let (mut fixture, clone_content) = start_with_dead_deltas();
     let driver = &mut fixture.driver;
-    assert!(driver.store.get_status().is_disk_full && driver.store.get_status().is_blocked_by_damage);
+    assert!(driver.store.is_blocked_by_damage(REPLICA));
     assert_eq!(Vec::from_iter(driver.store.take_repair_requests()), [(create_header(0).volume_id, 0)]);
     driver.resolve_future(driver.store.merge_versions(CLONE, clone_content.read_versions(0..256, ALL_STAMPS))).unwrap();
     driver.run_for(16 * SECOND);
-    assert!(!driver.store.get_status().is_disk_full);
+    assert!(!driver.store.is_blocked_by_damage(REPLICA));
     let mut driver = fixture.driver.restart_randomly();
     verify_content(&mut driver, CLONE, &clone_content);
 }

@@ -197,6 +197,7 @@ impl Simulation {
                     for disk in &mut self.servers[server].disks {
                         disk.has_write_error = false;
                         disk.read_error_count = 0;
+                        disk.error_predicate = None;
                         disk.write_fault = None;
                     }
                     if self.servers[server].has_disk_failed() {

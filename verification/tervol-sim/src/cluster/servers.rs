@@ -292,6 +292,14 @@ impl Simulation {
         self.servers[server].is_corrupted = true;
     }
 
+    /// The reads and opens that match `predicate` return EIO until the next call, or until the faults end.
+    pub fn fail_disk_operations(&mut self, server: usize, predicate: impl Fn(&DiskOperation) -> bool + 'static) {
+        trace!(self, "FAULT some reads or opens of server-{server} fail");
+        let predicate = std::rc::Rc::new(predicate);
+        self.servers[server].disks.iter_mut().for_each(|disk| disk.error_predicate = Some(predicate.clone()));
+        self.servers[server].is_corrupted = true;
+    }
+
     /// In each shard, the next `write_count` writes to files of `file_kind` succeed without reaching their location.
     pub fn inject_write_fault(&mut self, server: usize, kind: WriteFaultKind, file_kind: FileKind, write_count: u32) {
         trace!(

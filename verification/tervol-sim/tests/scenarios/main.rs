@@ -60,5 +60,6 @@ mod snapshot_groups;
 mod snapshots;
 mod stale_sessions;
 mod support;
+mod unreadable_files;
 mod writers;
 mod writes;
