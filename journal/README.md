@@ -532,7 +532,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A lock client outside the gateway's PID namespace counted as no writer](bugs/unidentified-lock-client-was-no-writer.md)
 - [`volume unmap` removed a device that was in use](bugs/unmap-removed-open-device.md)
 - [One manifest copy that could not be opened stopped the start](bugs/unopenable-manifest-copy.md)
-- [One replica file that cannot be opened stops the server's start (kept)](bugs/unopenable-replica-file.md)
+- [One replica file that could not be opened stopped the server's start](bugs/unopenable-replica-file.md)
 - [A gateway assumed a writer's exit or identity across PID namespaces](bugs/unproved-writer-identity.md)
 - [Space that nothing reads stays allocated (open)](bugs/unread-space-stays-allocated.md)
 - [An unreadable object stopped `verify`, `prune` and every later backup](bugs/unreadable-backup-object-stopped-commands.md)

@@ -1,10 +1,22 @@
-# One replica file that cannot be opened stops the server's start (kept)
+# One replica file that could not be opened stopped the server's start
 
-**Found by** a model, by reading. A store test confirmed it: with one damaged inode, the start fails with an error that names the file.
+**Found by** a model, by reading. A store test confirmed it: with one damaged inode, the start failed with an error that named the file.
 
-**Attempt.** The start quarantined that replica and its clones instead, and their checkpoints omitted the writes to that file so that the WAL could be freed.
+**Cause.** The start opened every file, and took any error for one of the whole directory.
 
-**Why it was undone.** A model tester noted that the same errors can be transient. The omitted writes may then be the only copy of saved data, and an intact replica needs a
-rebuild or a forced recovery. A server that does not start loses nothing, and its replicas are rebuilt elsewhere like those of any dead server.
+**Fix.** The start quarantines that replica and its clones, but only in memory: they get no checkpoint, so the manifest and the WAL keep all that a later start needs. The server reports a stalled disk and runs nothing in that shard
+until a list of assignments shows that each of those volumes has evicted the replica and has two voters. Only then does the quarantine become permanent, and the controllers retain and replace the replica as after any damaged index.
+Otherwise the server exits after 20 failure timeouts. A missing permission still stops the start, because the operator can correct it without a rebuild.
 
-**Test.** `start_although_one_replica_file_cannot_be_opened` is an expected failure.
+**Failed attempts.**
+
+- The first fix quarantined the replica at once, and its checkpoints omitted the writes to that file. A model tester noted that the error can be transient, and that those writes may be the only copy of saved data. It was undone.
+- Without the reported stall, the waiting server answered pings, so its peers evicted it only after ten failure timeouts.
+
+**Remains.** If the volume may need the replica, the server cannot run its other volumes either: the replica's entries keep the shared WAL from being reused. Moving them to a file of their own would need a new format.
+The start also fails if the quarantine itself would write to that file, which is true of the last data file and of a later generation of the index.
+
+**Cost.** Such a start takes about one failure timeout longer. The file stays until a start can open it. `replica export` treats the replica as incomplete, and no longer refuses the others of its shard.
+
+**Tests.** `start_although_one_replica_file_cannot_be_opened`, and the scenarios `rebuild_replica_with_unopenable_file` and `keep_last_copy_with_unopenable_file`.
+`start_beside_unopenable_file_of_degraded_volume` is an expected failure.

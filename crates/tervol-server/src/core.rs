@@ -14,6 +14,7 @@ use crate::conversion::ConversionPacer;
 use crate::effects::Effects;
 use crate::metrics::{Gauges, collect_gauges};
 use crate::performance::{PerformanceMonitor, build_echo, build_echo_output};
+use crate::quarantine::QuarantineGate;
 use crate::registration::DiskHistory;
 use crate::replicas::ReplicaSet;
 use crate::scrub::Scrubber;
@@ -28,6 +29,7 @@ const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 struct RunningServer {
     set: ReplicaSet,
     assignments: Assignments,
+    quarantine_gate: Option<QuarantineGate>,
     history: DiskHistory,
     scrubber: Scrubber,
     clone_tasks: CloneTasks,
@@ -193,7 +195,9 @@ impl ShardCore {
 
 impl RunningServer {
     fn new(options: &ServerOptions, store: Store, recovery: Recovery, now: Timestamp) -> Self {
-        let Recovery { disk_id, boot_generation, recent_boot_ids, wal_position, replicas } = recovery;
+        let Recovery { disk_id, boot_generation, recent_boot_ids, wal_position, replicas, provisional_quarantine } =
+            recovery;
+        let quarantine_gate = provisional_quarantine.map(|quarantine| QuarantineGate::new(quarantine, &replicas));
         let controller_position = store.get_durable_controller_position();
         tracing::info!(%disk_id, boot_generation, wal_position, replica_count = replicas.len(), "store opened");
         let mut server = ServerState::new(options.boot_id, options.failure_timeout, options.limits);
@@ -208,6 +212,7 @@ impl RunningServer {
         Self {
             set: ReplicaSet::new(server, Effects::new(store)),
             assignments,
+            quarantine_gate,
             history: DiskHistory { disk_id, boot_generation, recent_boot_ids, wal_position },
             scrubber: Scrubber::new(options.scrub, now),
             clone_tasks: CloneTasks::new(),
@@ -233,13 +238,23 @@ impl RunningServer {
             ControlCommand::Assignments { boot_id, position, configs, unclaimed_ids, .. }
                 if boot_id == options.boot_id =>
             {
+                if let Some(gate) = &mut self.quarantine_gate {
+                    if !gate.are_replicas_expendable(position.revision, &configs, &unclaimed_ids) {
+                        return gate.start_timeout(self.set.server.now);
+                    }
+                    self.quarantine_gate = None;
+                    self.set.effects.store.confirm_quarantines();
+                }
                 self.assignments.apply_full_list(&mut self.set, position, configs, unclaimed_ids);
             }
             ControlCommand::StorePosition { boot_id, position, .. } if boot_id == options.boot_id => {
                 self.assignments.witness_position(&self.set, position);
             }
             ControlCommand::TakeInventory { boot_id, generation, .. } if boot_id == options.boot_id => {
-                self.assignments.send_inventory(&mut self.set, generation);
+                match &mut self.quarantine_gate {
+                    Some(gate) => gate.start_timeout(self.set.server.now),
+                    None => self.assignments.send_inventory(&mut self.set, generation),
+                }
             }
             ControlCommand::Volume(config) => self.assignments.apply_config(&mut self.set, config),
             ControlCommand::VolumeDeleted { volume_id, revision, timeline_id, .. } => {
@@ -287,7 +302,8 @@ impl RunningServer {
         self.set.server.set_disk_full(status.is_disk_full, status.is_wal_exhausted);
         let is_reserve_low = status.is_disk_full && status.free_bytes < status.reserved_bytes / 2;
         self.set.server.set_low_reserve(is_reserve_low.then_some(status.free_bytes));
-        self.is_store_stalled = status.stall_duration > disk_stall;
+        // A server that waits for evictions must look failed to its peers, and get no new replica.
+        self.is_store_stalled = status.stall_duration > disk_stall || self.quarantine_gate.is_some();
         let is_disk_stalled = self.is_store_stalled || other_load.is_disk_stalled;
         if now >= self.next_tick_time {
             self.next_tick_time = now + tick_interval;
@@ -389,6 +405,11 @@ impl Node for ShardCore {
             Some(Err(error)) => self.fatal_error = Some(ServerError::Open(error)),
             None if self.open_task.is_runnable() => return now,
             None => {}
+        }
+        if let Some(gate) = self.running.as_ref().and_then(|running| running.quarantine_gate.as_ref())
+            && let Err(error) = gate.check_timeout(now, self.options.failure_timeout)
+        {
+            self.fatal_error.get_or_insert(error);
         }
         match self.advance_running(now) {
             Some(Ok(deadline)) => return deadline,

@@ -14,6 +14,7 @@ mod inventory;
 mod metrics;
 mod options;
 mod performance;
+mod quarantine;
 mod registration;
 mod replicas;
 pub mod runtime;

@@ -36,6 +36,13 @@ impl StoreError {
     pub fn is_out_of_space(&self) -> bool {
         matches!(self, Self::Io { source, .. } if is_resource_exhausted(source))
     }
+
+    /// Returns false if the cause is a limit or a permission, which the operator can correct.
+    pub(crate) fn may_be_damage(&self) -> bool {
+        let is_correctable =
+            |source: &io::Error| matches!(source.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::OutOfMemory);
+        !self.is_out_of_space() && matches!(self, Self::Io { source, .. } if !is_correctable(source))
+    }
 }
 
 /// Why an on-disk structure is invalid.

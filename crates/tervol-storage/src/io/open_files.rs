@@ -10,6 +10,8 @@ use crate::file_name::FileName;
 #[derive(Default)]
 pub(crate) struct OpenFiles {
     files: RefCell<BTreeSet<FileName>>,
+    /// The files that the start could not open. Their names can be neither removed nor reused.
+    unopenable_files: RefCell<BTreeSet<FileName>>,
     /// The number of unfinished removals of all files with a replica ID.
     removal_counts: RefCell<BTreeMap<ReplicaId, usize>>,
 }
@@ -35,6 +37,19 @@ impl OpenFiles {
 
     pub fn insert_file(&self, file: FileName) {
         self.files.borrow_mut().insert(file);
+    }
+
+    pub fn insert_unopenable_file(&self, file: FileName) {
+        self.unopenable_files.borrow_mut().insert(file);
+    }
+
+    pub fn list_unopenable_files(&self, replica_id: ReplicaId) -> Vec<FileName> {
+        self.unopenable_files
+            .borrow()
+            .iter()
+            .copied()
+            .filter(|file| file.get_replica_id() == Some(replica_id))
+            .collect()
     }
 
     pub fn remove_file(&self, file: FileName) {

@@ -49,7 +49,9 @@ impl Lifecycle {
         }
 
         let mut candidates = (0..).map(|attempt: u64| ReplicaId(metadata.replica_id.0 ^ attempt.reverse_bits()));
-        let id = candidates.find(|id| self.replicas.find_by_id(*id).is_none()).expect("an ID is unused");
+        let id = candidates
+            .find(|id| self.replicas.find_by_id(*id).is_none() && self.open_files.list_unopenable_files(*id).is_empty())
+            .expect("an ID is unused");
         let replica = self.replicas.insert_replica(id, ReplicaState::new(metadata.clone()));
         self.replicas.change_replica(&replica, ReplicaState::initialize_chunks);
         self.replicas.link_clone(&replica);

@@ -4,6 +4,9 @@
 //! of the volume. A quarantined replica is therefore readable and incomplete, and none of its space is ever overwritten,
 //! reused or punched. It cannot take new records, so a successor with its public ID replaces it: an empty replica for a
 //! rebuild, or a clone of it for a forced recovery. It is then deleted like any other source.
+//!
+//! A file that cannot be opened may be intact, so its replica's quarantine is *provisional*: nothing stores it, and the WAL keeps
+//! the replica's entries, until the server knows that the volumes do not need it.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,6 +18,16 @@ use crate::metadata::{CloneSource, ReplicaCondition, ReplicaMetadata};
 use crate::replica::{DiskReplica, ReplicaState};
 
 impl Lifecycle {
+    /// Makes all provisional quarantines permanent.
+    pub fn confirm_quarantines(&self) {
+        for replica in self.replicas.list_all() {
+            if let Some(sequence) = replica.modify_state(|state| state.provisional_quarantine.take()) {
+                replica.finish_merge(sequence);
+                drop(self.checkpointer.request_checkpoint(&replica));
+            }
+        }
+    }
+
     /// Returns `replica`, or its new and empty successor if it is quarantined.
     pub fn discard_quarantined_content(self: &Rc<Self>, replica: Rc<DiskReplica>) -> Rc<DiskReplica> {
         if !replica.is_quarantined() {

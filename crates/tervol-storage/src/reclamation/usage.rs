@@ -19,10 +19,6 @@ use crate::wal::Wal;
 const CENSUS_PAUSE_FACTOR: u32 = 20;
 
 impl ReplicaState {
-    pub(crate) fn has_several_readers(&self) -> bool {
-        !self.clones.is_empty() || self.metadata.volume_state.catalog.iter_snapshots().next().is_some()
-    }
-
     /// A snapshot's content is constant, so its size as of the census is not scaled to later writes.
     fn find_cloned_bytes(&self, snapshot_lsn: Lsn) -> Option<u64> {
         let CensusResult { census, referenced_bytes, .. } = &self.last_census;

@@ -2,7 +2,7 @@
 
 mod replay;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tervol_protocol::{BootId, DiskId};
@@ -13,10 +13,11 @@ use crate::disk::{DiskOperation, DiskQueue, PAGE_BYTES, PAGE_SIZE};
 use crate::engine::Engine;
 use crate::error::StoreError;
 use crate::file_name::FileName;
+use crate::geometry::{Extent, locate_address};
 use crate::manifest::{ALLOWED_WAL_BYTES, COPIES, Manifest, SLACK_SIZE};
 use crate::migration::decode_manifest;
 use crate::options::StoreOptions;
-use crate::replica::ReplicaState;
+use crate::replica::{FIRST_QUARANTINE_SLOT, ReplicaState};
 use crate::runtime::{Runtime, TaskReceiver};
 
 /// A recovered store that has not changed the directory yet.
@@ -24,14 +25,16 @@ pub(crate) struct LoadedStore {
     pub engine: Rc<Engine>,
     pub task_receiver: TaskReceiver,
     pub damage: Vec<Damage>,
+    /// The cause of the first provisional quarantine.
+    pub open_error: Option<StoreError>,
     /// The manifest copy that was loaded, which may be the only intact one, and the second one of this boot.
     copies: [FileName; 2],
 }
 
 /// Formats the directory if it holds no store and no remains of one.
 pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: DiskId) -> Result<(), StoreError> {
-    let (files, _) = open_files(disk).await?;
-    let has_content = files.iter().any(|file| file.get_replica_id().is_some())
+    let (files, errors) = open_files(disk).await?;
+    let has_content = files.iter().chain(errors.keys()).any(|file| file.get_replica_id().is_some())
         || (files.contains(&FileName::Wal)
             && disk.read(FileName::Wal, 0, PAGE_SIZE).await?.iter().any(|byte| *byte != 0));
     if has_content
@@ -51,21 +54,36 @@ pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: D
     disk.write_durably(COPIES[0], 0, frame).await
 }
 
-/// Returns the open files, and the manifest copies that cannot be opened.
-async fn open_files(disk: &DiskQueue) -> Result<(BTreeSet<FileName>, Vec<FileName>), StoreError> {
+/// Returns the open files, and the errors of the manifest copies and the replicas' files that cannot be opened.
+async fn open_files(disk: &DiskQueue) -> Result<(BTreeSet<FileName>, BTreeMap<FileName, StoreError>), StoreError> {
     let mut files = BTreeSet::new();
-    let mut unusable_copies = Vec::new();
+    let mut errors = BTreeMap::new();
     for file in disk.list_files().await? {
         match disk.execute(DiskOperation::Open { file, should_create: false }).await {
             Ok(_) => drop(files.insert(file)),
             Err(error) if matches!(file, FileName::Manifest { .. }) && !error.is_out_of_space() => {
                 tracing::error!(%error, "a manifest copy cannot be opened; a file with another name replaces it");
-                unusable_copies.push(file);
+                errors.insert(file, error);
+            }
+            Err(error) if file.get_replica_id().is_some() && error.may_be_damage() => {
+                tracing::error!(%error, "a replica's file cannot be opened");
+                errors.insert(file, error);
             }
             Err(error) => return Err(error),
         }
     }
-    Ok((files, unusable_copies))
+    Ok((files, errors))
+}
+
+/// Returns whether the checkpoints of a quarantined replica may write to `file`.
+fn is_written_in_quarantine(state: &ReplicaState, file: FileName) -> bool {
+    match file {
+        FileName::Index { generation, .. } => generation > state.index_extent.generation,
+        FileName::Data { segment, .. } => {
+            segment == locate_address(Extent::Slot(FIRST_QUARANTINE_SLOT).get_address(0)).0
+        }
+        _ => false,
+    }
 }
 
 fn is_unused_index(state: &ReplicaState, file: FileName) -> bool {
@@ -79,19 +97,32 @@ fn is_unused_index(state: &ReplicaState, file: FileName) -> bool {
 
 impl LoadedStore {
     pub async fn load(disk: DiskQueue, options: StoreOptions) -> Result<Self, StoreError> {
-        let (files, unusable_copies) = open_files(&disk).await?;
+        let (files, open_errors) = open_files(&disk).await?;
         let (manifest, current_copy) = Manifest::read(&disk, &files, decode_manifest).await?;
         // A name with a damaged inode can be neither removed nor reused.
         let mut names = (0..=u8::MAX).map(|copy| FileName::Manifest { copy });
-        let other_copy = names.find(|file| *file != current_copy && !unusable_copies.contains(file));
+        let other_copy = names.find(|file| *file != current_copy && !open_errors.contains_key(file));
         let copies = [current_copy, other_copy.expect("fewer than 255 manifest copies are unusable")];
         // Unlike damage within it, a missing WAL is an error: its preallocation is gone too.
         disk.execute(DiskOperation::Open { file: FileName::Wal, should_create: false }).await?;
         let (runtime, task_receiver) = Runtime::new();
         let engine = Rc::new(Engine::new(runtime, disk, options, manifest.clone()));
         files.into_iter().for_each(|file| engine.context.open_files.insert_file(file));
+        open_errors.keys().for_each(|file| engine.context.open_files.insert_unopenable_file(*file));
         let damage = recover_replicas(&engine, &manifest).await?;
-        Ok(Self { engine, task_receiver, damage, copies })
+        let mut open_error = None;
+        for (file, error) in open_errors {
+            let Some(replica) = file.get_replica_id().and_then(|id| engine.context.replicas.find_by_id(id)) else {
+                continue;
+            };
+            if replica.read_state(|state| is_written_in_quarantine(state, file)) {
+                return Err(error);
+            }
+            if replica.read_state(|state| state.provisional_quarantine.is_some()) {
+                open_error.get_or_insert(error);
+            }
+        }
+        Ok(Self { engine, task_receiver, damage, open_error, copies })
     }
 
     /// Makes the recovered state and the new boot generation durable. Needs no free space.

@@ -40,6 +40,10 @@ pub(crate) enum Damage {
     LogGap { replica_id: ReplicaId, applied_lsn: Lsn },
     #[error("the source of the clone replica_id={replica_id} is missing or damaged; the clone is quarantined")]
     CloneSource { replica_id: ReplicaId },
+    #[error(
+        "replica_id={replica_id} needs a file that cannot be opened; it is quarantined if its volume has two other members"
+    )]
+    UnopenableFile { replica_id: ReplicaId },
     #[error("damaged record at lsn={lsn}; the log of replica_id={replica_id} ends before it, and is suspect")]
     Record { replica_id: ReplicaId, lsn: Lsn },
 }
@@ -56,6 +60,7 @@ pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Re
         creations: BTreeMap::new(),
         deferred_commits: BTreeMap::new(),
         damaged_ids: BTreeSet::new(),
+        unopenable_ids: BTreeSet::new(),
         damage: Vec::new(),
         load_count: 0,
     };
@@ -66,6 +71,7 @@ pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Re
     replay.check_clones();
     replay.repeat_retirements();
     replay.mark_garbage_of_deleted_clones();
+    replay.start_provisional_quarantines();
     replay.load_redirected_records().await;
     replay.quarantine_damaged_replicas();
     replay.retire_replaced_replicas();
@@ -88,6 +94,8 @@ struct Replay<'a> {
     deferred_commits: BTreeMap<ReplicaId, Lsn>,
     /// Replicas whose content may differ from what the last boot read, so that their clones are affected too.
     damaged_ids: BTreeSet<ReplicaId>,
+    /// Replicas with a file that cannot be opened. They and their clones get a provisional quarantine.
+    unopenable_ids: BTreeSet<ReplicaId>,
     damage: Vec<Damage>,
     load_count: usize,
 }
@@ -109,12 +117,42 @@ impl Replay<'_> {
                 self.damaged_ids.insert(replica_id);
             }
             let replica = self.replicas.insert_replica(replica_id, state);
+            self.check_open_files(&replica);
             if replica.is_quarantined() || self.damaged_ids.contains(&replica_id) {
                 replica.modify_state(|state| state.start_quarantine());
             }
         }
         self.link_clones(|_| true);
         Ok(())
+    }
+
+    /// Must precede the application of any record, so that none is written to a file that cannot be opened.
+    fn check_open_files(&mut self, replica: &DiskReplica) {
+        let files = self.engine.context.open_files.list_unopenable_files(replica.id);
+        let lacks_index = files.contains(&replica.get_index_extent().get_file(replica.id));
+        // An earlier generation of the index has at most replaced frames, and a quarantined replica changes no table page or block.
+        let lacks_blocks =
+            !replica.is_quarantined() && files.iter().any(|file| !matches!(file, FileName::Index { .. }));
+        if lacks_index || lacks_blocks {
+            self.unopenable_ids.insert(replica.id);
+            replica.modify_state(|state| {
+                state.start_quarantine();
+                state.is_rewrite_requested |= lacks_index;
+            });
+        }
+    }
+
+    fn start_provisional_quarantines(&mut self) {
+        for replica in self.replicas.list_all().iter().filter(|_| !self.unopenable_ids.is_empty()) {
+            if self.iter_chain(replica).any(|replica| self.unopenable_ids.contains(&replica.id)) {
+                self.damage.push(Damage::UnopenableFile { replica_id: replica.id });
+                let sequence = replica.register_merge();
+                replica.modify_state(|state| {
+                    state.start_quarantine();
+                    state.provisional_quarantine = Some(sequence);
+                });
+            }
+        }
     }
 
     /// Yields `replica` and its sources. Ends after more elements than there are replicas if the chain has a cycle.
@@ -226,6 +264,7 @@ impl Replay<'_> {
                 let content = ManifestContent::Checkpoint(Box::new(checkpoint));
                 self.creations.insert(replica_id, ManifestEntry { last_entry: entry_id, content });
                 let replica = self.replicas.insert_replica(replica_id, ReplicaState::new(*metadata));
+                self.check_open_files(&replica);
                 self.replicas.change_replica(&replica, |_| ());
                 // A clone may have a checkpoint before its source has one.
                 let is_clone = |other: &DiskReplica| other.get_source().is_some_and(|source| source.id == replica_id);
@@ -237,6 +276,7 @@ impl Replay<'_> {
             self.resets.remove(&replica_id);
             self.deferred_commits.remove(&replica_id);
             self.damaged_ids.remove(&replica_id);
+            self.unopenable_ids.remove(&replica_id);
             return self.engine.lifecycle.remove_replica(replica, entry_id);
         }
         if let WalEntry::Retire = entry {
@@ -355,6 +395,9 @@ impl Replay<'_> {
             state.metadata.header.is_suspect = true;
             state.metadata.header.clone()
         });
+        if replica.read_state(|state| state.provisional_quarantine.is_some()) {
+            return;
+        }
         self.engine.log.log_entry(replica.id, WalEntry::Header(Box::new(header)));
         self.engine.log.log_entry(replica.id, WalEntry::Truncate { last_lsn });
     }
@@ -395,7 +438,8 @@ impl Replay<'_> {
     /// The conditions become durable with the start, because a rewrite of the index removes the damage that caused them.
     fn quarantine_damaged_replicas(&mut self) {
         for replica in &self.replicas.list_all() {
-            if !replica.is_quarantined() && !self.is_damaged(replica) {
+            let is_provisional = replica.read_state(|state| state.provisional_quarantine.is_some());
+            if is_provisional || !replica.is_quarantined() && !self.is_damaged(replica) {
                 continue;
             }
             replica.modify_state(|state| state.start_quarantine());

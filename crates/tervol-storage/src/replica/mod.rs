@@ -54,7 +54,7 @@ use crate::table::{Retention, ShadowedBlocks};
 use crate::wal::WalTicket;
 
 /// The start of the last data file, which is unused unless the replica has 15 TiB of slots.
-const FIRST_QUARANTINE_SLOT: u32 = (15 * BLOCKS_PER_SEGMENT) as u32;
+pub(crate) const FIRST_QUARANTINE_SLOT: u32 = (15 * BLOCKS_PER_SEGMENT) as u32;
 
 pub(crate) struct DiskReplica {
     /// Names the files and the WAL entries. It equals the public ID, unless a retired replica had that at the creation.
@@ -88,6 +88,8 @@ pub(crate) struct ReplicaState {
 
     pub map: BlockMap,
     pub map_excess: MapExcess,
+    /// The quarantine is only in memory. The merge with this sequence prevents every checkpoint, which would make it permanent.
+    pub provisional_quarantine: Option<u64>,
     /// The queued writes of a quarantined replica's successor stay out of the WAL until the index of its source is rewritten.
     pub is_awaiting_source_rewrite: bool,
     /// The block after the last applied write.
@@ -253,6 +255,10 @@ impl ReplicaState {
     /// Until this call no chunk is allocated, because WAL replay has yet to find those of redirected writes.
     pub fn initialize_chunks(&mut self) {
         self.map.allocator.initialize_chunks(self.unapplied.iter().flat_map(PendingRecord::iter_chunks));
+    }
+
+    pub fn has_several_readers(&self) -> bool {
+        !self.clones.is_empty() || self.metadata.volume_state.catalog.iter_snapshots().next().is_some()
     }
 
     pub fn get_retention(&self) -> Retention {

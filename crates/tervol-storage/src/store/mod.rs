@@ -60,6 +60,16 @@ pub struct Recovery {
     pub recent_boot_ids: Vec<BootId>,
     pub wal_position: u64,
     pub replicas: Vec<StoredReplica>,
+    pub provisional_quarantine: Option<ProvisionalQuarantine>,
+}
+
+/// The replicas that need a file which cannot be opened. A later start that opens it finds them unchanged, unless the caller uses them,
+/// or calls [`Store::confirm_quarantines`]. Until that call, they keep the WAL from being reused.
+#[derive(Clone, Debug)]
+pub struct ProvisionalQuarantine {
+    pub replica_ids: Vec<ReplicaId>,
+    /// The error of the first such file.
+    pub cause: String,
 }
 
 impl Store {
@@ -81,7 +91,7 @@ impl Store {
         Ok(Self::from_loaded(loaded))
     }
 
-    fn from_loaded(LoadedStore { engine, task_receiver, damage, .. }: LoadedStore) -> (Self, Recovery) {
+    fn from_loaded(LoadedStore { engine, task_receiver, damage, open_error, .. }: LoadedStore) -> (Self, Recovery) {
         damage.iter().for_each(|damage| tracing::error!("{damage}"));
         let describe_replica = |state: &ReplicaState| StoredReplica {
             replica_id: state.metadata.replica_id,
@@ -93,7 +103,14 @@ impl Store {
             is_quarantined: state.is_quarantined(),
         };
         let StoreContext { disk_id, wal, replicas, .. } = &engine.context;
+        let describe_quarantine = |error: StoreError| {
+            let mut replicas = replicas.list_public();
+            replicas.retain(|replica| replica.read_state(|state| state.provisional_quarantine.is_some()));
+            let replica_ids = replicas.iter().map(|replica| replica.get_public_id()).collect();
+            ProvisionalQuarantine { replica_ids, cause: error.to_string() }
+        };
         let recovery = Recovery {
+            provisional_quarantine: open_error.map(describe_quarantine),
             disk_id: *disk_id,
             boot_generation: wal.get_status().boot_generation,
             recent_boot_ids: engine.manifest.list_recent_boot_ids(),
@@ -109,6 +126,11 @@ impl Store {
         let receiver = self.task_receiver.take().expect("`Store::run` is called once");
         spawn_periodic_tasks(&self.engine);
         self.engine.context.runtime.clone().run_tasks(receiver)
+    }
+
+    /// See [`ProvisionalQuarantine`].
+    pub fn confirm_quarantines(&self) {
+        self.engine.lifecycle.confirm_quarantines();
     }
 
     /// Sets the clock, fires timers and closes the open WAL batch. Must be called at least every 50 ms.

@@ -200,9 +200,8 @@ async fn keep_two_manifest_copies_if_one_cannot_be_opened() {
     }
 }
 
-/// An expected failure.
+/// Once the file is back, the replica is intact, because nothing has confirmed its quarantine.
 #[tokio::test]
-#[should_panic(expected = "the start fails")]
 async fn start_although_one_replica_file_cannot_be_opened() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
@@ -210,13 +209,29 @@ async fn start_although_one_replica_file_cannot_be_opened() {
     wait_for_unlock(path);
     run_store(FileDisk::open(path).unwrap(), async |store, _| store.checkpoint(REPLICA).await).await;
     wait_for_unlock(path);
-    let mut files = std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
-    let index_file = files.find(|file| file.file_name().unwrap().to_string_lossy().contains(".index.")).unwrap();
-    std::fs::remove_file(&index_file).unwrap();
-    std::fs::create_dir(&index_file).unwrap();
-    let (mut disk, queue) = (FileDisk::open(path).unwrap(), DiskQueue::new());
-    let open = Store::open(queue.clone(), StoreOptions::new_tiny(), DiskId(1), BootId(1));
-    assert!(disk.run_until(&queue, open).await.is_ok(), "the start fails");
+    let mut files: Vec<_> = std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("replica."));
+    assert!(files.len() >= 2, "files={files:?}");
+    let original = path.join("original");
+    for file in files {
+        std::fs::rename(&file, &original).unwrap();
+        std::fs::create_dir(&file).unwrap();
+        run_store(FileDisk::open(path).unwrap(), async |_, recovery| {
+            assert_eq!(recovery.provisional_quarantine.unwrap().replica_ids, [REPLICA]);
+            assert!(recovery.replicas[0].is_quarantined);
+        })
+        .await;
+        wait_for_unlock(path);
+        std::fs::remove_dir(&file).unwrap();
+        std::fs::rename(&original, &file).unwrap();
+    }
+    run_store(FileDisk::open(path).unwrap(), async |store, recovery| {
+        assert!(recovery.provisional_quarantine.is_none() && !recovery.replicas[0].header.is_suspect);
+        store.apply_through(REPLICA, Lsn(201));
+        let expected = Content::from_records(&create_records()).head.read_blocks(0..400);
+        assert!(store.read_blocks(REPLICA, 0..400).await.unwrap() == expected);
+    })
+    .await;
 }
 
 #[tokio::test]

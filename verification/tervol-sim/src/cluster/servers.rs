@@ -499,7 +499,8 @@ impl Simulation {
         trace!(self, "FAULT server-{server} exits: {error}");
         let is_open_error = matches!(error, ServerError::Open(_));
         let is_out_of_space = matches!(error, ServerError::Open(error) if error.is_out_of_space());
-        if state.has_disk_failed() || is_out_of_space {
+        let is_unopenable = matches!(error, ServerError::UnopenableReplica { .. }) && state.is_corrupted;
+        if state.has_disk_failed() || is_out_of_space || is_unopenable {
             self.count_state("exits_after_io_error");
             self.crash_server(server, CrashKind::Process);
         } else if is_open_error && state.is_corrupted {
