@@ -283,6 +283,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A late conditional detach fenced a later guest with a plain name](bugs/late-detach-fenced-plain-guest.md)
 - [A late publish or `volume map` took a volume](bugs/late-publish-reserved-volume.md)
 - [A late retry repeated a rollback](bugs/late-retry-repeated-a-rollback.md)
+- [Only the first handover of an epoch waited for a lagging backup](bugs/later-handover-did-not-wait.md)
 - [A leader's crash lost a rotation](bugs/leader-crash-lost-rotation.md)
 - [A leader that servers or a gateway could not reach kept leading](bugs/leader-that-nodes-cannot-reach.md)
 - [The leader started a transfer to both followers at once](bugs/leader-transfers-to-both-followers.md)

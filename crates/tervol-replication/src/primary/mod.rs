@@ -93,7 +93,7 @@ pub(crate) struct Primary {
     snapshot_operation: Option<snapshots::SequencedOperation>,
     handover: Option<Handover>,
     handover_time: Option<Timestamp>,
-    /// The start of the handover that has waited for a backup behind `overflow_lsn`.
+    /// The start of the handover that has waited for a backup behind `overflow_lsn`, until no backup is behind it.
     delayed_handover_time: Option<Timestamp>,
     paced_time: Option<Timestamp>,
     heartbeat_interval: Option<u64>,
@@ -428,6 +428,7 @@ impl Primary {
         let server = &*context.server;
         self.handover
             .take_if(|_| self.handover_time.is_some_and(|time| server.now - time > server.timeouts.handover_pause));
+        self.delayed_handover_time.take_if(|_| !membership::has_backup_behind(&self.peers, self.overflow_lsn));
         let Some(handover) = &mut self.handover else { return };
         let is_ready = self.peers.iter().any(|peer| {
             peer.link.endpoint.replica_id == handover.target

@@ -14,6 +14,7 @@ define_tests!(
     hand_over_to_new_member_whose_config_was_late,
     hand_over_to_rejoined_backup_while_other_backup_lags,
     hand_over_to_backup_that_has_exceeded_its_memory_budget,
+    wait_for_backup_again_after_abandoned_handover,
     hand_over_although_other_backup_stays_behind,
     choose_other_target_after_failed_handover,
 );
@@ -113,12 +114,36 @@ fn hand_over_to_rejoined_backup_while_other_backup_lags(seed: u64) -> Outcome {
     hand_over_after_late_config(simulation, client, [c, b], proposal_rule)
 }
 
-/// C lags in two volumes. The second one, which B leads, makes B release the log of the first.
 fn hand_over_to_backup_that_has_exceeded_its_memory_budget(seed: u64) -> Outcome {
+    hand_over_after_memory_overflow(seed, |_, _, _| Ok(()))
+}
+
+/// An earlier handover of the same primary has waited for C, and the controller has given it up.
+fn wait_for_backup_again_after_abandoned_handover(seed: u64) -> Outcome {
+    hand_over_after_memory_overflow(seed, |simulation, client, [a, b, c]| {
+        let drop_rule = simulation.drop_appends_to(c);
+        let report_rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::HandoverReady);
+        simulation.write_blocks(client, 0..16)?;
+        assert!(simulation.request_handover(0, b));
+        simulation.run_for(2 * SETTLE_DURATION)?;
+        simulation.disable_rule(drop_rule);
+        simulation.run_for(TIMEOUT / 2)?;
+        simulation.disable_rule(report_rule);
+        assert_eq!(simulation.find_primary(0), Some(a));
+        Ok(())
+    })
+}
+
+/// C lags in two volumes. The second one, which B leads, makes B release the log of the first.
+fn hand_over_after_memory_overflow(
+    seed: u64,
+    prepare_cluster: impl Fn(&mut Simulation, Client, [usize; 3]) -> Outcome,
+) -> Outcome {
     let mut config = SimulationConfig { server_count: 3, volume_count: 2, ..SimulationConfig::new(seed) };
     config.replication_limits.server_retention_bytes = 256 << 10;
     config.replication_limits.window_bytes = 32 << 10;
-    let (mut simulation, client, [_, b, c]) = start_cluster(config)?;
+    let (mut simulation, client, members @ [_, b, c]) = start_cluster(config)?;
+    prepare_cluster(&mut simulation, client, members)?;
     assert!(simulation.request_handover(1, b));
     simulation.wait_until(TIMEOUT, "B leads volume 1", |simulation| simulation.find_primary(1) == Some(b))?;
     let other_client = simulation.attach_volume(0, 1, false)?;
