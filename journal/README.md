@@ -349,6 +349,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Groups and imports exceeded quotas, and a quota blocked an undo](bugs/quotas-missed-pending-and-hidden-snapshots.md)
 - [Rate-limited volumes filled the gateway's memory](bugs/rate-limited-volumes-fill-gateway-memory.md)
 - [Reads failed although their blocks had intact copies](bugs/read-errors-despite-intact-copies.md)
+- [A read of a stale block held only its own region](bugs/read-held-only-its-region.md)
 - [A read-only publication was writable outside the driver's container](bugs/read-only-publication-was-writable.md)
 - [After a reload, a read overtook a closed connection's write](bugs/read-overtakes-write-after-reload.md)
 - [A reader continued on another snapshot after the upgrade from 5c46859](bugs/reader-crossed-snapshots-after-upgrade.md)

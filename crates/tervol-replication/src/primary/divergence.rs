@@ -34,6 +34,7 @@ pub(super) struct DivergenceMonitor {
     pub retries: ComparisonRetries,
     next_metadata_time: Timestamp,
     had_failed_proof: bool,
+    had_differing_read: bool,
     /// The members whose metadata was compared since a retirement or a promotion has needed that.
     compared_ids: Vec<ReplicaId>,
     queued_ranges: Vec<HeldRange>,
@@ -53,6 +54,7 @@ impl DivergenceMonitor {
             retries: ComparisonRetries::default(),
             next_metadata_time: now + ELECTION_DELAY + jitter,
             had_failed_proof: false,
+            had_differing_read: false,
             compared_ids: Vec::new(),
             queued_ranges: Vec::new(),
             last_queued_regions: HeldRegions::default(),
@@ -201,9 +203,14 @@ impl DivergenceMonitor {
 }
 
 impl Primary {
-    /// A read has found that the members differ in `region`. The comparison holds it.
+    /// A read has found that the members differ in `region`. The comparison holds it. That of all data follows, because the
+    /// operator's choice of a replica applies to every region.
     pub fn request_comparison(&mut self, now: Timestamp, region: u64) {
-        self.divergence_monitor.retries.insert_scope(now, ComparisonScope::Regions(region..region + 1), false);
+        let monitor = &mut self.divergence_monitor;
+        if !std::mem::replace(&mut monitor.had_differing_read, true) {
+            monitor.retries.insert_scope(now, ComparisonScope::AllData, false);
+        }
+        monitor.retries.insert_scope(now, ComparisonScope::Regions(region..region + 1), false);
     }
 }
 

@@ -24,6 +24,7 @@ define_tests!(
     repair_damage_that_the_conversion_finds,
     refuse_stale_block_before_its_conversion,
     refuse_stale_block_that_only_the_primary_has_converted,
+    hold_all_differing_regions_after_one_differing_read,
     refuse_stale_block_of_snapshot,
     refuse_snapshot_read_whose_region_becomes_held,
     read_unconverted_snapshot_once_a_second_member_returns,
@@ -212,6 +213,16 @@ fn refuse_stale_block_that_only_the_primary_has_converted(seed: u64) -> Outcome 
     assert_eq!(simulation.count_crc_only_versions(a, 0)?, 0);
     let read = simulation.submit_read(client, 0..512);
     expect_io_error(&mut simulation, read)
+}
+
+/// No read shows B's stale block, which the operator must know of before choosing B.
+fn hold_all_differing_regions_after_one_differing_read(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_without_conversion(seed)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    simulation.inject_crc_collision(b, 0, 2 * BLOCKS_PER_REGION);
+    let read = simulation.submit_read(client, 0..512);
+    expect_io_error(&mut simulation, read)?;
+    wait_for_held_regions(&mut simulation, 0, &[0, 2])
 }
 
 fn refuse_stale_block_of_snapshot(seed: u64) -> Outcome {
