@@ -346,6 +346,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [After a restore, a purged volume took the name of a live one](bugs/purged-volume-kept-name-after-restore.md)
 - [The test of priority queues depended on one placement](bugs/queue-test-depended-on-placement.md)
 - [Without a quorum, the error listed only the controllers' addresses](bugs/quorum-error-named-no-controller.md)
+- [Rebuild sessions timed out while they waited for a disk quota](bugs/quota-timed-out-sessions.md)
 - [Groups and imports exceeded quotas, and a quota blocked an undo](bugs/quotas-missed-pending-and-hidden-snapshots.md)
 - [Rate-limited volumes filled the gateway's memory](bugs/rate-limited-volumes-fill-gateway-memory.md)
 - [Reads failed although their blocks had intact copies](bugs/read-errors-despite-intact-copies.md)

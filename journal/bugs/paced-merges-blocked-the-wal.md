@@ -17,7 +17,7 @@ The merges of a resumed session read their table pages behind all reads of the p
 
 **Cost.** In those moments, rebuilds compete with guests for the quota.
 
-**Remains.** If guests use the whole quota, some sessions still time out and resume.
+**Later find.** If guests used the whole quota, [sessions still timed out](quota-timed-out-sessions.md).
 
 **Tests.** `free_the_wal_although_the_merges_of_a_learner_are_paced` and `free_the_wal_although_a_paced_learner_pins_only_its_end`, whose longest writes took 3.7 and 5.2 s without the fixes.
 `alternate_between_bulk_transfers_although_one_always_asks_first` and `merge_a_chunk_before_the_paced_reads_of_a_proof`.

@@ -128,7 +128,8 @@ pub enum FollowerMessage {
     },
     /// Cumulative. It does not wait for the disk.
     BaseChunkReceived(ChunkReceipt),
-    /// These chunks are merged and written.
+    /// These chunks are merged and written. An empty range means that a disk quota delays the learner, and starts at the
+    /// recipient's oldest chunk that waits for it, or at `u64::MAX`.
     BaseChunkWritten {
         sequences: Range<u64>,
         is_cpu_saturated: bool,

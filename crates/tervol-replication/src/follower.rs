@@ -273,7 +273,7 @@ impl Follower {
                     delegated.lane.handle_read_result(first_block, output);
                 }
             }
-            (tag, _, Some(learner)) => learner.handle_job_result(local, context, tag),
+            (tag, _, Some(learner)) => learner.handle_job_result(local, context, tag, output),
             _ => {}
         }
     }

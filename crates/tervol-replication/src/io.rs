@@ -57,6 +57,9 @@ pub trait ReplicaIo {
     /// Returns the number of regions in which a version may have only a CRC32C.
     fn count_unconverted_regions(&self) -> u64;
 
+    /// Returns whether a disk quota delays the jobs of rebuilds. They can then take longer than any timeout.
+    fn is_delayed_by_quota(&self) -> bool;
+
     /// Increases whenever a digest job completes a read or a computation.
     fn count_digest_steps(&self) -> u64;
 }
@@ -121,6 +124,8 @@ pub enum JobOutput {
     Digest(Digest),
     BlockDigests(Vec<BlockDigest>),
     Done,
+    /// Base chunks were not merged.
+    Failed,
     /// The job needed a block in this range that fails its checksum.
     Damaged(Range<u64>),
     /// Replaces `Damaged` for the reads of a guest once the peers have persistently failed to provide the blocks.

@@ -175,7 +175,8 @@ impl ReplicaIo for ReplicaEffects<'_> {
             }
             Job::MergeBaseChunks(chunks) => {
                 let (key, merge) = (self.key, store.merge_base_chunks(id, chunks));
-                self.effects.jobs.spawn(async move { merge.await.ok().map(|()| (key, tag, JobOutput::Done)) })
+                let create_output = |result: Result<(), _>| result.map_or(JobOutput::Failed, |()| JobOutput::Done);
+                self.effects.jobs.spawn(async move { Some((key, tag, create_output(merge.await))) })
             }
             Job::RestoreVersions { versions, watermark } => {
                 self.spawn_job(tag, store.restore_versions(id, versions, watermark), |()| JobOutput::Done)
@@ -204,6 +205,10 @@ impl ReplicaIo for ReplicaEffects<'_> {
 
     fn count_unconverted_regions(&self) -> u64 {
         self.effects.store.count_unconverted_regions(self.key.replica_id)
+    }
+
+    fn is_delayed_by_quota(&self) -> bool {
+        self.effects.store.is_delayed_by_quota()
     }
 
     fn count_digest_steps(&self) -> u64 {

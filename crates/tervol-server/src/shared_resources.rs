@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tervol_protocol::MAX_SHARD_COUNT;
 use tervol_replication::{LinkLimits, ReplicationLoad};
-use tervol_storage::{DiskQuotas, StoreLoad};
+use tervol_storage::{DiskQuota, DiskQuotas, StoreLoad};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ShardLoad {
@@ -57,6 +57,10 @@ impl SharedResources {
 
     pub(crate) fn iter_loads(&self) -> impl Iterator<Item = ShardLoad> {
         (0..MAX_SHARD_COUNT).map(|shard| *self.lock_load(shard))
+    }
+
+    pub fn set_disk_quotas(&self, quotas: &[DiskQuota]) {
+        self.disk_quotas.set_known_quotas(quotas);
     }
 
     pub(crate) fn set_cpu_saturated(&self, is_saturated: bool) {

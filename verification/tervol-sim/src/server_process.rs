@@ -65,6 +65,7 @@ impl ThreadDelays {
 
 pub(crate) struct ServerProcess {
     options: ServerOptions,
+    pub resources: SharedResources,
     shards: Vec<Shard>,
     /// `None` until every shard has opened its store.
     coordinator: Option<Result<Coordinator, ServerError>>,
@@ -96,6 +97,7 @@ impl ServerProcess {
             echo_shards: BTreeMap::new(),
             outputs: VecDeque::new(),
             options,
+            resources,
         }
     }
 

@@ -137,6 +137,10 @@ impl BaseLane {
             .is_some_and(|reservation| reservation.is_active(server.now, server.settings.max_bytes_per_second))
     }
 
+    pub fn is_reading(&self) -> bool {
+        self.buffers.iter().any(|buffer| buffer.unsent.is_none())
+    }
+
     /// A slow disk can queue chunks for longer than the timeout, so a chunk's time starts when it becomes the oldest.
     pub fn is_timed_out(&self, server: &ServerState) -> bool {
         let write_time =
@@ -300,6 +304,12 @@ impl BaseLane {
                 }
                 let chunks = self.unwritten_chunks.extract_if(sequences, |_, _| true);
                 self.written_bytes += chunks.map(|(_, chunk)| chunk.byte_count).sum::<u64>();
+            }
+            // A disk quota delays the chunks from `sequences.start` on. An earlier one is lost.
+            FollowerMessage::BaseChunkWritten { sequences, .. }
+                if self.unwritten_chunks.keys().next().is_some_and(|oldest| *oldest >= sequences.start) =>
+            {
+                self.write_progress_time = server.now;
             }
             _ => {}
         }

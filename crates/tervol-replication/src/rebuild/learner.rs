@@ -1,9 +1,11 @@
 //! The learner's side of one rebuild session.
 
+use std::ops::Range;
+
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Coverage, DigestScope, END_REGION, EpochHistory, FollowerMessage, Lsn, PrimaryMessage, RecordFate, Sharing,
-    StartRebuild, Watermark,
+    Coverage, DigestScope, END_REGION, EpochHistory, FollowerMessage, Lsn, PrimaryMessage, RecordFate, ServerId,
+    Sharing, StartRebuild, Watermark,
 };
 
 use super::checkpoints::CheckpointSchedule;
@@ -11,7 +13,7 @@ use super::receiver::BaseReceiver;
 use super::watermarks;
 use crate::local_state::LocalState;
 use crate::upstream::Upstream;
-use crate::{Context, Counters, Job, JobTag, ServerState};
+use crate::{Context, Counters, Job, JobOutput, JobTag, ServerState};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -31,6 +33,7 @@ pub(crate) struct Learner {
     pub receiver: BaseReceiver,
     checkpoints: CheckpointSchedule,
     base_lsn: Lsn,
+    delay_report_interval: Option<u64>,
 }
 
 impl Learner {
@@ -98,6 +101,7 @@ impl Learner {
             receiver: BaseReceiver::new(session),
             checkpoints: CheckpointSchedule::new(context.server.now),
             base_lsn: start.base.lsn,
+            delay_report_interval: None,
         };
         learner.start_checkpoint(local, context);
         Some(learner)
@@ -176,6 +180,32 @@ impl Learner {
         if self.phase == Phase::Copying && self.checkpoints.is_checkpoint_due(context.server) {
             self.start_checkpoint(local, context);
         }
+        if context.server.poll_heartbeat(&mut self.delay_report_interval) && context.io.is_delayed_by_quota() {
+            self.report_quota_delay(local, context);
+        }
+    }
+
+    /// Keeps the lanes and the session from timing out. A reset waits for the merges of the previous session.
+    fn report_quota_delay(&self, local: &LocalState, context: &mut Context) {
+        let mut oldest_merges = self.receiver.collect_oldest_merges();
+        if !oldest_merges.is_empty() || self.phase == Phase::Resetting {
+            oldest_merges.entry(self.upstream.server_id).or_insert(u64::MAX);
+        }
+        for (sender, sequence) in oldest_merges {
+            self.report_written_chunks(local, context, sender, sequence..sequence);
+        }
+    }
+
+    fn report_written_chunks(
+        &self,
+        local: &LocalState,
+        context: &mut Context,
+        sender: ServerId,
+        sequences: Range<u64>,
+    ) {
+        let message =
+            FollowerMessage::BaseChunkWritten { sequences, is_cpu_saturated: context.server.is_cpu_saturated };
+        Upstream { server_id: sender, ..self.upstream }.send(local, context, message);
     }
 
     fn start_checkpoint(&mut self, local: &LocalState, context: &mut Context) {
@@ -195,15 +225,14 @@ impl Learner {
         self.upstream.send(local, context, message);
     }
 
-    pub fn handle_job_result(&mut self, local: &mut LocalState, context: &mut Context, tag: JobTag) {
+    pub fn handle_job_result(&mut self, local: &mut LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         match tag {
-            // A failed merge has no result, so its region never counts as copied, and its lane times out.
             JobTag::BaseWrite { session, sender, sequences } if session == self.upstream.session => {
-                Upstream { server_id: sender, session }.send(
-                    local,
-                    context,
-                    FollowerMessage::BaseChunkWritten { sequences, is_cpu_saturated: context.server.is_cpu_saturated },
-                );
+                self.receiver.record_merge_end(sender, sequences.start);
+                // After a failed merge, its region never counts as copied, and its lane times out.
+                if matches!(output, JobOutput::Done) {
+                    self.report_written_chunks(local, context, sender, sequences);
+                }
             }
             JobTag::LearnerCheckpoint { session, is_complete } if session == self.upstream.session => {
                 self.checkpoints.record_completion();

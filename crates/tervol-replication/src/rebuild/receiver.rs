@@ -2,6 +2,7 @@
 //!
 //! Chunks are small to keep network queues short, and are joined up to `BATCH_BYTES` to save disk requests.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -28,11 +29,13 @@ pub(crate) struct BaseReceiver {
     session: Session,
     /// At most one per sender.
     batches: Vec<Batch>,
+    /// The sender and the first sequence of each running merge.
+    merges: BTreeSet<(ServerId, u64)>,
 }
 
 impl BaseReceiver {
     pub fn new(session: Session) -> Self {
-        Self { session, batches: Vec::new() }
+        Self { session, batches: Vec::new(), merges: BTreeSet::new() }
     }
 
     pub fn handle_chunk(
@@ -75,7 +78,7 @@ impl BaseReceiver {
         };
         let mut open_batch = self.batches.extract_if(.., |batch| batch.sender == sender).next();
         if let Some(batch) = open_batch.take_if(|batch| !is_continued(batch)) {
-            batch.start_merge(context, self.session);
+            self.start_merge(context, batch);
         }
         let sequences = sequence..sequence;
         let mut batch =
@@ -84,7 +87,7 @@ impl BaseReceiver {
         batch.byte_count += byte_count;
         batch.chunks.push(versions);
         if batch.byte_count >= BATCH_BYTES || flow.is_last_of_read {
-            batch.start_merge(context, self.session);
+            self.start_merge(context, batch);
         } else {
             self.batches.push(batch);
         }
@@ -93,16 +96,25 @@ impl BaseReceiver {
     /// A slow lane must see progress before its batch is full.
     pub fn merge_overdue_batches(&mut self, context: &mut Context) {
         let now = context.server.now;
-        for batch in self.batches.extract_if(.., |batch| now - batch.start_time >= MAX_BATCH_DELAY) {
-            batch.start_merge(context, self.session);
+        for batch in Vec::from_iter(self.batches.extract_if(.., |batch| now - batch.start_time >= MAX_BATCH_DELAY)) {
+            self.start_merge(context, batch);
         }
     }
-}
 
-impl Batch {
-    fn start_merge(self, context: &mut Context, session: Session) {
-        let Self { sender, sequences, chunks, .. } = self;
-        let tag = JobTag::BaseWrite { session, sender, sequences };
+    fn start_merge(&mut self, context: &mut Context, Batch { sender, sequences, chunks, .. }: Batch) {
+        self.merges.insert((sender, sequences.start));
+        let tag = JobTag::BaseWrite { session: self.session, sender, sequences };
         context.io.start_job(tag, Job::MergeBaseChunks(chunks));
+    }
+
+    pub fn record_merge_end(&mut self, sender: ServerId, first_sequence: u64) {
+        self.merges.remove(&(sender, first_sequence));
+    }
+
+    /// Returns the first sequence of each sender's oldest running merge.
+    pub fn collect_oldest_merges(&self) -> BTreeMap<ServerId, u64> {
+        let mut oldest_merges = BTreeMap::new();
+        self.merges.iter().for_each(|(sender, sequence)| _ = oldest_merges.entry(*sender).or_insert(*sequence));
+        oldest_merges
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tervol_protocol::{
     BaseImage, BaseProgress, Bottleneck, ControlRequest, END_REGION, FollowerMessage, Lane, Learner, Lsn,
     PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, RebuildState, SessionEndReason, StartRebuild,
+    Timestamp,
 };
 
 use super::base_copy::{BackupSource, BaseCopy};
@@ -27,6 +28,7 @@ struct SessionProgress {
     copied_region: u64,
     written_bytes: u64,
     proof_progress_count: u64,
+    quota_delay_time: Timestamp,
     /// Counts only while the log lane is congested, because the base lane then yields to it.
     log_lane_bytes: Option<u64>,
 }
@@ -58,6 +60,8 @@ pub(crate) struct Rebuild {
     copy_wait: RepairWait,
     base_progress: BaseProgress,
     peak_retained_bytes: u64,
+    /// When a disk quota last delayed the learner or the primary's lane.
+    quota_delay_time: Timestamp,
     watchdog: Watchdog<SessionProgress>,
 }
 
@@ -81,6 +85,7 @@ impl Rebuild {
             copy_wait: RepairWait::default(),
             base_progress: BaseProgress::default(),
             peak_retained_bytes: 0,
+            quota_delay_time: Timestamp::default(),
             watchdog: Watchdog::new(),
         };
         link.detach();
@@ -174,6 +179,12 @@ impl Rebuild {
         commit_lsn: Lsn,
         message: FollowerMessage,
     ) {
+        if matches!(&message, FollowerMessage::BaseChunkWritten { sequences, .. } if sequences.is_empty()) {
+            self.quota_delay_time = context.server.now;
+            if matches!(self.phase, Phase::Starting(_)) {
+                link.restart(context.server, LinkState::Starting, self.base_lsn);
+            }
+        }
         match (&mut self.phase, message) {
             (
                 Phase::Starting(_),
@@ -276,6 +287,7 @@ impl Rebuild {
             copied_region: self.base_progress.copied_region,
             written_bytes: self.base_progress.written_bytes,
             proof_progress_count: self.proof.prover.get_progress_count(),
+            quota_delay_time: self.quota_delay_time,
             log_lane_bytes: link.is_congested(server).then_some(link.acknowledged_bytes),
         };
         self.watchdog.record_progress(server.now, can_progress.then_some(progress));
@@ -299,6 +311,9 @@ impl Rebuild {
         let is_waiting = copy.drive_senders(local, context, limits, backups);
         copy.announce_progress(context, self.proof.prover.total_region_count);
         self.base_progress = copy.progress;
+        if copy.get_local_lane().is_some_and(|lane| lane.is_reading()) && context.io.is_delayed_by_quota() {
+            self.quota_delay_time = context.server.now;
+        }
         let is_retry_due = self.copy_wait.poll_retry(context.server.now);
         match copy.get_local_lane() {
             Some(lane) if is_retry_due => lane.repeat_failed_reads(context),

@@ -25,7 +25,7 @@ pub(super) fn start_host_monitor(
             let quotas = [&configured_quotas[..], &read_disk_quotas(&data_directory)].concat();
             if quotas != known_quotas {
                 tracing::info!(?quotas, "the quotas of the disk have changed");
-                resources.disk_quotas.set_known_quotas(&quotas);
+                resources.set_disk_quotas(&quotas);
                 known_quotas = quotas;
             }
             resources.set_cpu_saturated(cpu_monitor.poll_saturation(&resources));

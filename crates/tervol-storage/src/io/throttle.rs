@@ -15,6 +15,8 @@ use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT};
 use crate::runtime::{Runtime, Signal};
 
 const FOREGROUND_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+/// A transfer that waits for a quota asks again much sooner.
+const QUOTA_DELAY_LIFETIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Throttle {
     runtime: Rc<Runtime>,
@@ -24,6 +26,8 @@ pub(crate) struct Throttle {
     scheduler: IoScheduler,
     pacer: RefCell<WritebackPacer>,
     quotas: RefCell<DiskQuotas>,
+    /// When a quota last delayed a bulk transfer.
+    quota_delay_time: Cell<Option<Timestamp>>,
     is_pacing_enabled: Cell<bool>,
     /// The waits of checkpoints for merges and for their writes.
     checkpoint_wait_count: Cell<usize>,
@@ -45,6 +49,7 @@ impl Throttle {
             scheduler: IoScheduler::new(),
             pacer: RefCell::default(),
             quotas: RefCell::default(),
+            quota_delay_time: Cell::default(),
             is_pacing_enabled: Cell::new(false),
             checkpoint_wait_count: Cell::default(),
             pacer_deadline: Cell::default(),
@@ -75,6 +80,10 @@ impl Throttle {
 
     pub fn share_quotas(&self, quotas: DiskQuotas) {
         self.quotas.replace(quotas);
+    }
+
+    pub fn is_delayed_by_quota(&self) -> bool {
+        self.quota_delay_time.get().is_some_and(|time| self.runtime.get_time() - time < QUOTA_DELAY_LIFETIME)
     }
 
     pub fn get_last_foreground_time(&self) -> Timestamp {
@@ -174,7 +183,9 @@ impl Throttle {
                     quotas.record_transfer(now, transfer);
                     return None;
                 }
-                quotas.request_bulk_transfer(now, arrival_time, transfer).err()
+                let retry_time = quotas.request_bulk_transfer(now, arrival_time, transfer).err()?;
+                self.quota_delay_time.set(Some(now));
+                Some(retry_time)
             };
             self.wait_for_pacer(request_transfer).await;
             return permit;

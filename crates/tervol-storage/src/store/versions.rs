@@ -68,6 +68,11 @@ impl Store {
         }
     }
 
+    /// Returns whether a disk quota delays the reads and merges of versions, which all replicas of the store queue for.
+    pub fn is_delayed_by_quota(&self) -> bool {
+        self.engine.context.throttle.is_delayed_by_quota()
+    }
+
     /// Returns how often the replica's digests have resumed. It tells a slow digest from a stuck one.
     pub fn count_digest_steps(&self, id: ReplicaId) -> u64 {
         self.get_replica(id).map_or(0, |replica| replica.read_state(|state| state.digest_step_count))

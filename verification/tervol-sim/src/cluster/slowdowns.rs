@@ -58,6 +58,11 @@ impl Simulation {
         }
     }
 
+    /// Lasts until the server restarts. Only its own pacing observes `quota`: the disk delays no request.
+    pub fn set_disk_quota(&mut self, server: usize, quota: tervol_storage::DiskQuota) {
+        self.servers[server].core.iter().for_each(|process| process.resources.set_disk_quotas(&[quota]));
+    }
+
     pub fn end_slowdown(&mut self, server: usize) {
         self.resume_disk(server);
         self.network.set_impairment(Address::Server(server), Impairment::NONE);
