@@ -196,6 +196,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`volume delete` and `volume detach` were refused just after the guest had exited](bugs/deletion-overtook-release.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
 - [A gateway's crash during a growth deadlocked all devices](bugs/growth-deadlocked-devices.md)
+- [A serial log without its final newline lost two records](bugs/serial-log-joined-two-records.md)
 - [A format on a lost node left a volume unmountable](bugs/format-on-lost-node.md)
 - [`volume unmap --force` waited for a full socket](bugs/forced-unmap-waited-for-full-socket.md)
 - [The guest of a discarded volume continued on its successor](bugs/discarded-volume-left-no-fence.md)
