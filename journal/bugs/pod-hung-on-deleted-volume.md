@@ -7,6 +7,6 @@ A model tester deleted a claim while its node was lost. After the gateway's rest
 **Fix.** The leader answers that the token has ended if it is from this cluster, and its volume is retained as deleted, or is absent while no recovery is open and no volume is missing.
 Treating every unknown name as final was rejected: a gateway with another cluster's credentials, or a recovery that awaits a server, would fail the requests of healthy pods. Staging still returns `NotFound`, for which it asks with `NBD_OPT_INFO`.
 
-**Still open.** The mapper of `volume map` never disconnects a device by itself, as for any ended token.
+A device of `volume map` has [its own fix](mapped-device-hung-after-deletion.md).
 
 **Tests.** `fail_requests_of_deleted_volume_on_returning_node`, `report_end_of_token_of_deleted_volume_only_in_its_cluster`, `report_no_end_of_token_whose_volume_a_recovery_may_still_find`.

@@ -48,7 +48,6 @@ Model testers and fixers noted these, from reading unless stated.
 - `recovery resume` once said "stays unavailable" for a serving volume whose backups had lost only their links to the controllers.
 - A rejoin ends a move of the balancer or of the rack separation, and a removed server whose process has kept running can rejoin.
 - With reads of 60 ms on a learner, 18 sessions ended with `RetentionExceeded` in one run of 0.3.0.
-- An unstage takes any device with a token of its volume for its own, also an unused one of `volume map --force`.
 - On Linux 6.12, a request can still [enter a growing device](growth-deadlocked-devices.md) between its drain and its new size. A gateway's crash before the answer would deadlock the machine's devices.
 - Not tried at a shutdown: btrfs, loop devices, and Kubernetes pods. The device tests reach the gateway through a relay, so the kernel never holds the gateway's own socket in them.
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::process::Command;
@@ -21,6 +21,8 @@ use crate::{Driver, read_mount_table};
 
 /// Precedes the URI in a device's backend identifier.
 const BACKEND_PREFIX: &str = "tervol ";
+/// Ends the URI of a device that an operator has mapped. Release 0.3.0 neither sets nor reads it.
+const OPERATOR_PARAMETER: &str = "&owner=operator";
 /// The driver resends a request of a replaced socket when the request's timer expires.
 const RESEND_INTERVAL_MILLISECONDS: u32 = 2000;
 /// An NBD transmission flag.
@@ -70,6 +72,15 @@ impl Device {
         let result = device.finish_setup().and_then(|()| device.clear_read_only_flag(flags));
         result.inspect_err(|_| _ = driver.disconnect_device(index))?;
         Ok(device)
+    }
+
+    /// Like [`Self::map_export`], but an orchestrator's driver leaves the device alone.
+    pub fn map_for_operator(driver: &Driver, uri: &str) -> Result<Self> {
+        Self::map_export(driver, &format!("{uri}{OPERATOR_PARAMETER}"))
+    }
+
+    pub fn belongs_to_operator(&self) -> bool {
+        self.uri.ends_with(OPERATOR_PARAMETER)
     }
 
     fn finish_setup(&self) -> Result<()> {
@@ -124,8 +135,13 @@ impl Device {
     pub(crate) fn replace_failed_socket(&self, driver: &Driver) -> Result<u64> {
         let client = NbdClient::connect(&self.uri)?;
         assign_address(client.get_socket().as_fd(), &self.get_name());
-        driver.replace_failed_socket(self.index, &format_backend(&self.uri), client.get_socket().as_fd())?;
+        self.offer_socket(driver, client.get_socket().as_fd())?;
         Ok(client.get_size_bytes())
+    }
+
+    /// Has no effect unless the current socket has failed.
+    pub(crate) fn offer_socket(&self, driver: &Driver, socket: BorrowedFd) -> Result<()> {
+        driver.replace_failed_socket(self.index, &format_backend(&self.uri), socket)
     }
 
     /// Replaces the socket if it has failed, and gives the device the export's current size. That can wait for a mapper.

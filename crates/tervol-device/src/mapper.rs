@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::os::fd::AsFd;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use neli::consts::socket::Msg;
 use rustix::io::Errno;
+use tervol_nbd::FailingSocket;
 use tervol_nbd::client::ClientError;
 use tervol_protocol::{AttachError, ExportName};
 
@@ -19,12 +21,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Longer, because a gateway asks the controllers before it refuses.
 const REFUSAL_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
-/// What happens to the requests of a disconnected device once its gateway has answered that its token has ended.
+/// What happens to a disconnected device once its gateway has answered that its token has ended, or belongs elsewhere.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum EndedTokenPolicy {
-    /// They wait for an operator, who may have started the gateway with the wrong credentials.
+    /// Its requests fail only if the end is confirmed, because the gateway may have the wrong credentials.
     Wait,
-    /// They fail, so that an orchestrator can stop the processes that wait for them.
+    /// It is disconnected, so that an orchestrator can stop the processes that wait for it. An operator's device is not.
     Fail,
 }
 
@@ -33,6 +35,8 @@ struct Reconnection {
     /// The driver announces a failure just before it accepts a replacement, so one success proves nothing.
     success_count: u32,
     logged_error: String,
+    /// A disconnection would also fail the requests, but the next volume could then get the device's path.
+    failing_socket: Option<FailingSocket>,
 }
 
 fn open_lock_file() -> Result<File> {
@@ -62,12 +66,17 @@ pub fn run_mapper(policy: EndedTokenPolicy) -> Result<()> {
     let mut reconnections = BTreeMap::new();
     loop {
         match failures.recv_timeout(if reconnections.is_empty() { Duration::MAX } else { RETRY_INTERVAL }) {
-            Ok(()) => reconnections.extend(Device::list_devices().into_iter().map(|device| {
-                (
-                    device,
-                    Reconnection { next_attempt_time: Instant::now(), success_count: 0, logged_error: String::new() },
-                )
-            })),
+            Ok(()) => {
+                for device in Device::list_devices() {
+                    let failing_socket =
+                        reconnections.remove(&device).and_then(|earlier: Reconnection| earlier.failing_socket);
+                    let (next_attempt_time, logged_error) = (Instant::now(), String::new());
+                    reconnections.insert(
+                        device,
+                        Reconnection { next_attempt_time, success_count: 0, logged_error, failing_socket },
+                    );
+                }
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => bail!("the subscription to the NBD driver's failures has ended"),
         }
@@ -88,27 +97,49 @@ impl Reconnection {
             if self.success_count == 0 {
                 tracing::info!(device = ?device.get_path(), export = device.get_export_name(), "connected");
             }
+            // The driver announces the end of a failing socket, and the next attempt replaces it.
+            self.failing_socket = None;
             self.success_count += 1;
             return;
         };
-        if policy == EndedTokenPolicy::Fail && is_token_ended(&error) && device.unmap_export(driver, true).is_ok() {
+        let is_disconnectable = policy == EndedTokenPolicy::Fail && !device.belongs_to_operator();
+        if is_disconnectable && is_token_ended(&error) && device.unmap_export(driver, true).is_ok() {
             self.success_count = u32::MAX;
             return tracing::warn!(device = ?device.get_path(), %error, "disconnected; the device's requests fail");
         }
         if !matches!(error.downcast_ref(), Some(ClientError::Connect { .. })) {
             self.next_attempt_time = Instant::now() + REFUSAL_RETRY_INTERVAL;
         }
+        let are_requests_failing = has_access_ended(device, &error) && self.fail_requests(driver, device).is_ok();
         let error = format!("{error:#}");
         if self.logged_error != error {
-            tracing::warn!(device = ?device.get_path(), error, "cannot reconnect; the device's requests wait");
+            let effect = if are_requests_failing { "fail" } else { "wait" };
+            tracing::warn!(device = ?device.get_path(), error, "cannot reconnect; the device's requests {effect}");
             self.logged_error = error;
         }
     }
+
+    fn fail_requests(&mut self, driver: &Driver, device: &Device) -> Result<()> {
+        let socket =
+            self.failing_socket.take().filter(FailingSocket::is_connected).map_or_else(FailingSocket::create, Ok)?;
+        device.offer_socket(driver, self.failing_socket.insert(socket).as_fd())
+    }
 }
 
-/// NBD has no reply type for this refusal, so only its message identifies it.
+/// Whether a connection that had stayed open would fail its requests. The refusal of a snapshot needs no confirmation,
+/// because a failed read loses nothing, and the device recovers if a later attempt succeeds.
+fn has_access_ended(device: &Device, error: &anyhow::Error) -> bool {
+    let is_snapshot = device.get_export_name().parse().is_ok_and(|name: ExportName| name.is_snapshot());
+    is_snapshot && error.downcast_ref().is_some_and(ClientError::is_permanent_refusal)
+        || has_refusal(error, |name| AttachError::TokenEndConfirmed { name })
+}
+
 pub fn is_token_ended(error: &anyhow::Error) -> bool {
+    has_refusal(error, |name| AttachError::TokenEnded { name })
+}
+
+/// NBD has no reply types for these refusals, so only their messages identify them.
+fn has_refusal(error: &anyhow::Error, build_refusal: fn(String) -> AttachError) -> bool {
     let Some(ClientError::ExportRefused { export, message, .. }) = error.downcast_ref() else { return false };
-    let format_refusal = |name: ExportName| AttachError::TokenEnded { name: name.volume }.to_string();
-    export.parse().is_ok_and(|name| message.contains(&format_refusal(name)))
+    export.parse().is_ok_and(|name: ExportName| message.contains(&build_refusal(name.volume).to_string()))
 }

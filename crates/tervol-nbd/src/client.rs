@@ -38,6 +38,11 @@ impl ClientError {
     pub fn is_unknown_export(&self) -> bool {
         matches!(self, Self::ExportRefused { reply_type: REP_ERR_UNKNOWN, .. })
     }
+
+    /// Whether the server has refused the export itself, and not only for the moment.
+    pub fn is_permanent_refusal(&self) -> bool {
+        matches!(self, Self::ExportRefused { reply_type: REP_ERR_UNKNOWN | REP_ERR_POLICY, .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -7,6 +7,7 @@ pub mod client;
 mod connection;
 mod constants;
 mod context;
+mod failing_socket;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz_target;
 #[cfg(test)]
@@ -27,6 +28,7 @@ pub use connection::suspension::{ConnectionState, IdleConnection};
 pub use connection::{
     ConnectionError, MAX_CONNECTION_REQUESTS, OpenExport, SecuredHandshake, await_starttls, serve_connection,
 };
+pub use failing_socket::FailingSocket;
 pub use hangup::cancel_at_hangup;
 pub use listener::{ListenError, Listener, format_export_uri, format_tls_uri};
 pub use memory::{ExportMemory, MAX_PAYLOAD_BYTES, MemoryPool};

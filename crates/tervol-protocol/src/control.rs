@@ -834,6 +834,14 @@ pub enum AttachError {
         #[n(0)]
         name: String,
     },
+    /// No gateway of any cluster accepts the token under this name again. Since cluster version 7. The CSI driver of release 0.3.0 looks for
+    /// the message of `TokenEnded`.
+    #[error("{} (this refusal is final)", Self::TokenEnded { name: name.clone() })]
+    #[n(8)]
+    TokenEndConfirmed {
+        #[n(0)]
+        name: String,
+    },
 }
 
 /// The credentials of `holder` with a serial below `min_serial` are refused.

@@ -57,7 +57,7 @@ mod witnesses;
 
 use std::collections::VecDeque;
 
-use tervol_protocol::{ControlCommand, NetworkOutput, NodeId, Revision, ServerId, Timestamp, VolumeId};
+use tervol_protocol::{AttachError, ControlCommand, NetworkOutput, NodeId, Revision, ServerId, Timestamp, VolumeId};
 
 use self::admin::{OperationTable, Outcome};
 use self::balancer::Balancer;
@@ -221,10 +221,7 @@ impl Leader {
             self.servers.confirm_member(member.location.server_id, proposal.volume_id);
         }
         if let (Command::Attach(attach), Some(result)) = (command, applied.attach_result) {
-            // Unlike an unknown name, an ended token is final, so a device can fail its requests.
-            let has_ended = || attach.token.is_some_and(|token| self.gate.is_volume_deleted(state, token));
-            let ended_error = || tervol_protocol::AttachError::TokenEnded { name: attach.name.clone() };
-            let result = result.map_err(|error| if has_ended() { ended_error() } else { error });
+            let result = result.map_err(|error| self.find_token_end(state, attach).unwrap_or(error));
             let reply = ControlCommand::AttachResult { boot_id: attach.boot_id, request_id: attach.request_id, result };
             self.outbox.send(NodeId::Gateway(attach.gateway_id), reply);
         }
@@ -243,6 +240,18 @@ impl Leader {
             self.ended_access.record_change(now, state, command, change);
         }
         self.prune_ended_access(now, state);
+    }
+
+    /// Unlike other refusals, the end of a token is final, so a device can fail its requests.
+    fn find_token_end(&self, state: &ClusterState, attach: &crate::AttachCommand) -> Option<AttachError> {
+        let (token, name) = (attach.token?, attach.name.clone());
+        let is_deleted = self.gate.is_volume_deleted(state, token);
+        if !state.has_corrected_transitions() {
+            return is_deleted.then_some(AttachError::TokenEnded { name });
+        }
+        let record = state.get_volumes().get(&token.volume_id).filter(|_| !state.is_recovery_open());
+        let has_ended = is_deleted || record.is_some_and(|record| record.config.has_token_ended(token));
+        has_ended.then_some(AttachError::TokenEndConfirmed { name })
     }
 
     pub fn reconcile_cluster(&mut self, now: Timestamp, state: &ClusterState) -> Timestamp {

@@ -25,9 +25,9 @@ pub fn has_token_of_volume(export_name: &str, volume_id: &str) -> bool {
 impl MappedVolume {
     /// There is at most one, because staging first removes that of an earlier token.
     pub fn find_volume(volume_id: &str) -> Option<Self> {
-        let device = Device::list_devices()
-            .into_iter()
-            .find(|device| has_token_of_volume(&device.get_export_name(), volume_id))?;
+        let device = Device::list_devices().into_iter().find(|device| {
+            !device.belongs_to_operator() && has_token_of_volume(&device.get_export_name(), volume_id)
+        })?;
         Some(Self { volume_id: volume_id.into(), device })
     }
 

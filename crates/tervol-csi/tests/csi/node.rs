@@ -306,6 +306,24 @@ async fn skip_device_of_fenced_pod_in_volume_map() -> Result<()> {
 }
 
 #[tokio::test]
+async fn keep_device_of_operator_in_unstage_and_after_end_of_its_token() -> Result<()> {
+    let mut node =
+        Node::start_with_programs(Kernel::Default, &[&format!("tervol={}", locate_binary()?.display())]).await?;
+    node.fixture.install_client_config(&mut node.guest)?;
+    let volume = &node.provision_volume(build_create_request("db", MIB, "none", None), RAW).await?;
+    node.guest.run_command("[ $(tervol volume map csi.db --force) = /dev/nbd0 ]")?;
+    node.unstage_volume(volume).await?;
+    node.guest.run_command("dd if=/dev/zero of=/dev/nbd0 bs=4096 count=1 oflag=direct")?;
+
+    node.fixture.cluster.kill_node("gateway-1")?;
+    node.fixture.cluster.run_tervol(&["volume", "detach", "csi.db", "--force"])?;
+    node.fixture.cluster.start_node("gateway-1")?;
+    node.guest.run_command("if dd if=/dev/zero of=/dev/nbd0 bs=4096 count=1 oflag=direct; then exit 1; fi")?;
+    node.guest.run_command("tervol volume unmap /dev/nbd0")?;
+    node.finish()
+}
+
+#[tokio::test]
 async fn repeat_interrupted_format_but_never_format_data() -> Result<()> {
     let mut node = Node::start().await?;
     // A discard of this size is split inside the last blocks.

@@ -1,6 +1,6 @@
 //! The clients that have joined an attachment, until each is refused or admitted for reading or writing.
 
-use tervol_protocol::{AttachError, ControlRequest, ExportMode, Revision, Timestamp, WriterConflict};
+use tervol_protocol::{AttachError, AttachmentToken, ControlRequest, ExportMode, Revision, Timestamp, WriterConflict};
 
 use super::AttachedVolume;
 use super::write_access::WriteClaim;
@@ -86,6 +86,12 @@ impl AttachedVolume {
         let name = config.name.to_string();
         let token = request.name.find_token();
         let is_locking = request.name.find_lock_token().is_some();
+        // The token's volume has lost its name, and with it the token.
+        let is_of_other_volume =
+            |token: AttachmentToken| token.cluster_id == config.cluster_id && token.volume_id != config.volume_id;
+        if token.is_some_and(|token| is_of_other_volume(token) || config.has_token_ended(token)) {
+            return Err(AttachError::TokenEndConfirmed { name }.into());
+        }
         if !request.name.matches_ids(config, token.map_or(self.get_generation().0, |token| token.revision.0)) {
             return Err(ControlError::OtherIds { name: request.name.clone() });
         }

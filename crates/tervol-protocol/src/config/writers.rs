@@ -2,11 +2,19 @@
 
 use super::VolumeConfig;
 use crate::mutation::{self, Mutation};
-use crate::{MAX_WRITER_PROCESS_COUNT, WriterConflict, WriterRecord, WriterUpdate};
+use crate::{AttachmentToken, MAX_WRITER_PROCESS_COUNT, WriterConflict, WriterRecord, WriterUpdate};
 
 impl VolumeConfig {
     pub fn get_writer_record(&self, is_standby: bool) -> &WriterRecord {
         if is_standby { &self.standby_writer } else { &self.writer }
+    }
+
+    /// Whether `token` was issued for this volume, and no gateway has it any more.
+    pub fn has_token_ended(&self, token: AttachmentToken) -> bool {
+        (token.cluster_id, token.volume_id) == (self.cluster_id, self.volume_id)
+            && token.revision <= self.revision
+            && !self.writer.has_token(token)
+            && !self.standby_writer.has_token(token)
     }
 
     /// The gateway and the controllers both apply this rule. It ignores `update.version`.

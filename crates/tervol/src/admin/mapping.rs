@@ -122,7 +122,7 @@ async fn map_snapshot(client: &Client, driver: &Driver, volume: &str, snapshot: 
     let is_usable = |device: &Device| {
         device.get_export_name() == export_name && device.refresh_connection(driver).is_ok() && device.is_readable()
     };
-    Device::list_devices().into_iter().find(is_usable).map_or_else(|| Device::map_export(driver, &uri), Ok)
+    Device::list_devices().into_iter().find(is_usable).map_or_else(|| Device::map_for_operator(driver, &uri), Ok)
 }
 
 async fn map_volume(client: &Client, driver: &Driver, name: &str, gateway: &str, is_forced: bool) -> Result<Device> {
@@ -155,7 +155,7 @@ async fn map_volume(client: &Client, driver: &Driver, name: &str, gateway: &str,
     let uri = client.format_volume_uri(&export_name, Some(gateway))?;
     let result = fs::create_dir_all(TOKEN_DIRECTORY).with_context(|| format!("cannot create {TOKEN_DIRECTORY}"));
     let result = result.and_then(|()| replace_file(&token_path, &export_name));
-    let result = result.and_then(|()| Device::map_export(driver, &uri));
+    let result = result.and_then(|()| Device::map_for_operator(driver, &uri));
     if result.is_err() {
         // The first error names the cause.
         _ = detach_token(client, name, &export_name).await;

@@ -3,7 +3,6 @@
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tervol_harness::guest_relays::{boot_node, install_client_config, relay_gateway};
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::linux_guest::{Kernel, LinuxGuest};
 use tervol_harness::process::{ChildGuard, locate_binary};
 use tervol_harness::{ClusterOptions, LocalCluster, Role};
@@ -258,15 +257,23 @@ fn reconnect_after_gateway_crash_while_growth_waits_for_request() -> Result<()> 
 #[test]
 fn fail_requests_of_deleted_mapped_volume_after_gateway_restart() -> Result<()> {
     let Machine { mut guest, _relays, cluster } = start_cluster()?;
-    guest.run_command("tervol volume create db --size 1MiB; tervol volume map db")?;
+    let guest = &mut guest;
+    guest.run_command(
+        "for name in db moved; do tervol volume create $name --size 1MiB; tervol volume map $name; done",
+    )?;
+    guest.run_command("tervol snapshot create db first; tervol volume map db@first")?;
     cluster.kill_node("gateway-1")?;
-    guest.run_command("tervol volume detach db --force; tervol volume delete db")?;
+    guest.run_command("tervol volume detach db --force; tervol volume delete db --with-snapshots")?;
+    guest.run_command("tervol volume detach moved --force")?;
     cluster.start_node("gateway-1")?;
-    let verdict = guest.run_command("until grep 'has ended' /run/tervol-mapper.log; do sleep 0.1; done")?;
-    expect_known_failure("the device's requests wait", || {
-        ensure!(verdict.contains("the device's requests fail"), "{verdict}");
-        Ok(())
-    })?;
+    for command in ["of=/dev/nbd0 if=/dev/zero oflag", "of=/dev/nbd1 if=/dev/zero oflag", "if=/dev/nbd2 iflag"] {
+        check_refusal(guest, &format!("dd bs=1M count=1 {command}=direct"), "Input/output error")?;
+    }
+    // The devices keep their paths, and a snapshot's recovers.
+    assert_eq!(guest.run_command("tervol volume map moved")?, "/dev/nbd3\n");
+    guest.run_command("tervol volume restore db")?;
+    guest.run_command("until dd if=/dev/nbd2 of=/dev/null bs=4096 count=1 iflag=direct; do sleep 0.1; done")?;
+    guest.run_command("tervol volume unmap /dev/nbd0; tervol volume unmap /dev/nbd1 --force")?;
     cluster.close();
     Ok(())
 }

@@ -630,6 +630,21 @@ fn report_end_of_token_of_deleted_volume_only_in_its_cluster() {
     }
 }
 
+#[test]
+fn confirm_end_of_token_only_if_no_gateway_has_it() {
+    let fixture = &mut create_fixture();
+    finalize_upgrade(fixture);
+    update_volume(fixture, build_attach(1, false)).unwrap();
+    let token = fixture.get_config().writer.token.unwrap().token;
+    let foreign_token = AttachmentToken { cluster_id: ClusterId(token.cluster_id.0 ^ 1), ..token };
+    // A gateway with the wrong credentials.
+    for (index, token) in [(2, token), (1, foreign_token)] {
+        assert_eq!(find_attach_error(fixture, index, Some(token)), Some(AttachError::TokenEnded { name: "db".into() }));
+    }
+    update_volume(fixture, build_attach(2, true)).unwrap();
+    assert_eq!(find_attach_error(fixture, 1, Some(token)), Some(AttachError::TokenEndConfirmed { name: "db".into() }));
+}
+
 pub(crate) fn find_attach_error(
     fixture: &mut Fixture,
     index: u64,
