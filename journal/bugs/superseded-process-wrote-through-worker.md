@@ -14,9 +14,9 @@ It was also a regression: the first worker counted as its parent's successor, so
 **Second attempt.** It compared only the processes' parents. A third model tester let a launcher exit after its worker had connected, so that worker's own workers had another parent, and were writable.
 Two processes now share their history if they have any of their two IDs in common.
 
-**Remains.** A record names a worker and its first ancestor, but no process between them. If that ancestor exits after the connection, the process between them has neither ID, and stays writable.
-The same tester showed that. Recording every forked ancestor should fix it, and was not attempted.
+**Third attempt.** A record named a worker and its first ancestor, but no process between them. The same tester let that ancestor exit after the connection, and the daemon between them stayed writable.
+A record now names every forked ancestor, lasts until all have exited, and applies to each process that has one of them in its own chain. The controllers still record only two IDs: a daemon that they lack is read-only beside them.
 
-**Cost.** One superseded worker makes its parent and all workers read-only, even if they resend nothing.
+**Cost.** One superseded worker makes its parent and all workers read-only, even if they resend nothing. A process with over 256 forked ancestors cannot connect.
 
-**Test.** `share_lost_connection_between_parent_and_workers`.
+**Tests.** `share_lost_connection_between_parent_and_workers` and `restrict_daemon_of_superseded_worker_after_its_launcher_has_exited`.

@@ -38,6 +38,8 @@ pub(super) struct VolumeBackend {
     is_attach_forced: bool,
     is_user_isolated: bool,
     peer: ClientPeer,
+    /// The processes between a forked worker and its `parent_id`.
+    intermediate_ids: Vec<ProcessId>,
     client_start: ClientStart,
     filter: Option<ExportFilter>,
     /// Set only for a connection over TLS. It outlives the export, so that the connection's result can decide whether it is lost.
@@ -61,6 +63,7 @@ impl VolumeBackend {
             is_attach_forced,
             is_user_isolated,
             peer,
+            intermediate_ids: Vec::new(),
             client_start,
             filter: None,
             tls_client,
@@ -72,7 +75,8 @@ impl VolumeBackend {
             (self.shards.clone(), self.reader_file.clone(), self.upgrade_file.clone());
         let start_ticks = if let ClientPeer::Process(process) = peer { process.id.start_ticks } else { None };
         let client_start = ClientStart::Ticks(start_ticks.unwrap_or(0));
-        Self { shards, reader_file, upgrade_file, peer, client_start, filter, tls_client: OnceLock::new(), ..*self }
+        let (intermediate_ids, tls_client) = Default::default();
+        Self { shards, reader_file, upgrade_file, peer, intermediate_ids, client_start, filter, tls_client, ..*self }
     }
 
     /// Returns the backend for the TLS listener.
@@ -120,17 +124,18 @@ impl VolumeBackend {
         if let ClientPeer::Process(process) = self.peer { Some(process.id) } else { None }
     }
 
-    /// Returns the client's process, and then the parent of a forked worker.
+    /// Returns the client's process, and then the ancestors of a forked worker, nearest first.
     fn iter_processes(&self) -> impl Iterator<Item = ProcessId> {
         let parent_id = if let ClientPeer::Process(process) = self.peer { process.parent_id } else { None };
-        self.find_process().into_iter().chain(parent_id)
+        self.find_process().into_iter().chain(self.intermediate_ids.iter().copied()).chain(parent_id)
     }
 
     fn collect_history(&self, name: &ExportName) -> ClientHistory {
         if name.is_snapshot() {
             return ClientHistory::default();
         }
-        let mut lost_connections = self.reader_file.list_lost_connections(name, self.peer);
+        let processes = Vec::from_iter(self.iter_processes());
+        let mut lost_connections = self.reader_file.list_lost_connections(name, self.peer, &processes);
         // A release before 0.3.0 has left no record of its connections.
         if name.ids.is_none() && matches!(name.mode, ExportMode::Plain | ExportMode::ReadOnly) {
             let build_connection = |ids| LostConnection { ids, requires_same_volume: true, writer_stamp: None };
@@ -235,8 +240,14 @@ impl VolumeBackend {
     }
 
     fn describe_client(&self, export: &VolumeExport, name: &ExportName) -> Result<ReaderEntry, ExportError> {
-        ReaderEntry::describe_client(&export.shared.lock_state().core, export.client_id, name, self.peer)
-            .ok_or_else(|| ExportError::Refused { reason: format!("export \"{name}\" was just deleted or detached") })
+        ReaderEntry::describe_client(
+            &export.shared.lock_state().core,
+            export.client_id,
+            name,
+            self.peer,
+            &self.intermediate_ids,
+        )
+        .ok_or_else(|| ExportError::Refused { reason: format!("export \"{name}\" was just deleted or detached") })
     }
 
     pub async fn query_volumes(&self, name: Option<&str>) -> Result<Vec<VolumeSummary>, ControlError> {
@@ -260,11 +271,11 @@ impl Backend for VolumeBackend {
     async fn bind_peer(self: Arc<Self>, stream: &UnixStream) -> std::io::Result<Arc<Self>> {
         let credentials = stream.peer_cred()?;
         let build_backend = move || {
-            let peer = identify_peer(credentials.pid()).inspect_err(
+            let (peer, intermediate_ids) = identify_peer(credentials.pid()).inspect_err(
                 |error| tracing::warn!(pid = credentials.pid(), %error, "cannot identify a client's process"),
             )?;
             let filter = if self.is_user_isolated { ExportFilter::build_for_user(credentials.uid()) } else { None };
-            Ok(Arc::new(self.bind_connection(peer, filter)))
+            Ok(Arc::new(Self { intermediate_ids, ..self.bind_connection(peer, filter) }))
         };
         tokio::task::spawn_blocking(build_backend).await?
     }

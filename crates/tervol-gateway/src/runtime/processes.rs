@@ -18,6 +18,8 @@ use crate::{ClientPeer, ClientProcess};
 const PIDFS_MAGIC: FsWord = 0x5049_4446;
 /// `PROC_PID_INIT_INO` in the kernel.
 const INITIAL_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
+/// Bounds the record of one connection.
+const MAX_ANCESTOR_COUNT: usize = 256;
 
 /// Returns a constant where `/proc` hides the ID.
 pub fn get_kernel_boot_id() -> u64 {
@@ -54,20 +56,41 @@ fn read_namespace_inode() -> io::Result<u64> {
 
 /// `pid` is that of `SO_PEERCRED`, which is 0 for a process outside this PID namespace. Fails instead of returning another
 /// identity than at the process's other connections, such as for lack of descriptors. Blocks on `/proc`.
-pub(super) fn identify_peer(pid: Option<i32>) -> io::Result<ClientPeer> {
-    let Some(pid) = pid.filter(|pid| *pid > 0) else { return Ok(ClientPeer::Unidentified) };
-    // A later process with the same PID would pass for one that has exited and left its connection open, as `nbd-client` does.
-    let read_unique_id = |pid| match read_process_id(pid) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => Ok::<_, io::Error>(result?.filter(|id| id.start_ticks.is_some() || id.pidfd_inode.is_some())),
+/// Also returns the processes between a forked worker and its `parent_id`.
+pub(super) fn identify_peer(pid: Option<i32>) -> io::Result<(ClientPeer, Vec<ProcessId>)> {
+    let Some(id) = pid.filter(|pid| *pid > 0).map(read_unique_id).transpose()?.flatten() else {
+        return Ok((ClientPeer::Unidentified, Vec::new()));
     };
-    let Some(id) = read_unique_id(pid)? else { return Ok(ClientPeer::Unidentified) };
-    let mut root_pid = pid;
-    while let Some(parent_pid) = ignore_hidden_process(find_worker_parent(root_pid))?.flatten() {
-        root_pid = parent_pid;
+    let mut ancestor_ids = list_forked_ancestors(id.pid)?;
+    Ok((ClientPeer::Process(ClientProcess { id, parent_id: ancestor_ids.pop() }), ancestor_ids))
+}
+
+/// Returns the processes between `process` and its `parent_id`, for a connection that an earlier release has accepted. Blocks on `/proc`.
+pub(super) fn list_intermediate_processes(process: ClientProcess) -> Vec<ProcessId> {
+    let is_running = process.parent_id.is_some() && !has_process_exited(process.id);
+    let ancestor_ids = is_running.then(|| list_forked_ancestors(process.id.pid).ok()).flatten();
+    ancestor_ids.into_iter().flatten().filter(|id| Some(*id) != process.parent_id).collect()
+}
+
+/// Returns the chain of workers of one program that has forked `pid`, nearest first.
+fn list_forked_ancestors(mut pid: i32) -> io::Result<Vec<ProcessId>> {
+    let mut ancestor_ids = Vec::new();
+    while let Some(parent_pid) = ignore_hidden_process(find_worker_parent(pid))?.flatten() {
+        if ancestor_ids.len() == MAX_ANCESTOR_COUNT {
+            return Err(io::Error::other(format!("it has more forked ancestors than limit={MAX_ANCESTOR_COUNT}")));
+        }
+        ancestor_ids.extend(read_unique_id(parent_pid)?);
+        pid = parent_pid;
     }
-    let parent_id = if root_pid == pid { None } else { read_unique_id(root_pid)? };
-    Ok(ClientPeer::Process(ClientProcess { id, parent_id }))
+    Ok(ancestor_ids)
+}
+
+/// A later process with the same PID would pass for one that has exited and left its connection open, as `nbd-client` does.
+fn read_unique_id(pid: i32) -> io::Result<Option<ProcessId>> {
+    match read_process_id(pid) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => Ok(result?.filter(|id| id.start_ticks.is_some() || id.pidfd_inode.is_some())),
+    }
 }
 
 /// Returns `None` only if no running process has `pid` in this PID namespace.
@@ -205,6 +228,6 @@ mod tests {
         assert!(!process.is_same_process(earlier_process) && has_process_exited(earlier_process));
         let foreign_process = ProcessId { namespace_inode: 1, start_ticks: None, pidfd_inode: None, ..process };
         assert!(!process.is_same_process(foreign_process));
-        assert_eq!(identify_peer(Some(0)).unwrap(), ClientPeer::Unidentified);
+        assert_eq!(identify_peer(Some(0)).unwrap(), (ClientPeer::Unidentified, Vec::new()));
     }
 }

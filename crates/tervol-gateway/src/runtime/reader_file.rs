@@ -10,9 +10,9 @@ use minicbor::{Decode, Encode};
 use tervol_protocol::{AttachmentToken, ExportIds, ExportName, ProcessId, SnapshotId};
 use tokio::sync::Notify;
 
-use super::processes::{has_process_exited, is_in_own_namespace};
+use super::processes::{has_process_exited, is_in_own_namespace, list_intermediate_processes};
 use super::state_file::{SaveError, StateFile, run_blocking};
-use crate::{ClientId, ClientPeer, ClientProcess, ControlError, GatewayCore, LostConnection, WriterStamp};
+use crate::{ClientId, ClientPeer, ControlError, GatewayCore, LostConnection, WriterStamp};
 
 /// Beyond it, the oldest lost connection is forgotten, a read-only one if possible.
 const MAX_LOST_COUNT: usize = 8192;
@@ -75,6 +75,9 @@ pub(super) struct ReaderEntry {
     /// Set for a forked worker that writes. Its lost connection is that of its parent too.
     #[n(7)]
     parent_id: Option<ProcessId>,
+    /// The processes between the worker and `parent_id`. Each becomes the first ancestor of its workers if its own parent exits.
+    #[cbor(n(8), default, skip_if = "Vec::is_empty")]
+    intermediate_ids: Vec<ProcessId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -97,6 +100,7 @@ impl ReaderEntry {
         client_id: ClientId,
         name: &ExportName,
         peer: ClientPeer,
+        intermediate_ids: &[ProcessId],
     ) -> Option<Self> {
         let ids = core.find_export_ids(client_id)?;
         let snapshots = core.find_snapshot_listing(client_id).into_iter().flat_map(|listing| &listing.snapshots);
@@ -113,6 +117,7 @@ impl ReaderEntry {
             } else {
                 None
             },
+            intermediate_ids: if writer_stamp.is_some() { intermediate_ids.to_vec() } else { Vec::new() },
             token_use: name.find_token().map(|token| TokenUse { token, is_superseded: false }),
         })
     }
@@ -121,7 +126,10 @@ impl ReaderEntry {
     pub fn restore_client(core: &GatewayCore, client_id: ClientId, saved_entry: Option<Self>) -> Option<Self> {
         let has_stamp = saved_entry.as_ref().is_some_and(|entry| entry.writer_stamp.is_some());
         match core.find_plain_writer(client_id).filter(|_| !has_stamp) {
-            Some((name, process)) => Self::describe_client(core, client_id, &name, ClientPeer::Process(process)),
+            Some((name, process)) => {
+                let intermediate_ids = list_intermediate_processes(process);
+                Self::describe_client(core, client_id, &name, ClientPeer::Process(process), &intermediate_ids)
+            }
             None => saved_entry,
         }
     }
@@ -135,17 +143,16 @@ impl ReaderEntry {
         }
     }
 
-    fn find_process(&self) -> Option<ClientProcess> {
-        let ReaderId::Process(id) = self.reader_id else { return None };
-        Some(ClientProcess { id, parent_id: self.parent_id })
+    /// Returns the client's process, and the forked ancestors of one that writes.
+    fn iter_processes(&self) -> impl Iterator<Item = ProcessId> {
+        let id = if let ReaderId::Process(id) = self.reader_id { Some(id) } else { None };
+        id.into_iter().chain(self.intermediate_ids.iter().copied()).chain(self.parent_id)
     }
 
-    /// Whether the connection is writable, and its process and `process` are one, or have one parent, or one is that of the other.
-    fn shares_write_access(&self, process: ClientProcess) -> bool {
-        // A worker whose parent has exited is the parent of its own workers.
-        let iter_ids = |process: ClientProcess| process.parent_id.into_iter().chain([process.id]);
-        let mut own_ids = self.find_process().into_iter().flat_map(iter_ids);
-        self.writer_stamp.is_some() && own_ids.any(|own_id| iter_ids(process).any(|id| own_id.is_same_process(id)))
+    /// Whether the connection is writable, and its process or an ancestor is among `processes`: another process and its ancestors.
+    fn shares_write_access(&self, processes: &[ProcessId]) -> bool {
+        self.writer_stamp.is_some()
+            && self.iter_processes().any(|own_id| processes.iter().any(|id| own_id.is_same_process(*id)))
     }
 
     fn is_remote(&self) -> bool {
@@ -245,19 +252,22 @@ impl ReaderFile {
         !entry.has_stated_ids && self.lock_state().iter_predecessors(entry.reader_id).any(has_other_ids)
     }
 
-    /// `name` is that of a volume.
-    pub fn list_lost_connections(&self, name: &ExportName, peer: ClientPeer) -> Vec<LostConnection> {
+    /// `name` is that of a volume. `processes` are that of `peer` and its forked ancestors.
+    pub fn list_lost_connections(
+        &self,
+        name: &ExportName,
+        peer: ClientPeer,
+        processes: &[ProcessId],
+    ) -> Vec<LostConnection> {
         let (state, text) = (self.lock_state(), format_name_without_ids(name));
         let describe_entry = |entry: &ReaderEntry| LostConnection {
             ids: entry.ids,
             requires_same_volume: name.ids.is_none() && !entry.has_stated_ids,
             writer_stamp: entry.writer_stamp,
         };
-        let is_shared =
-            |entry: &&ReaderEntry| matches!(peer, ClientPeer::Process(process) if entry.shares_write_access(process));
         state
             .iter_predecessors(ReaderId::from_peer(peer))
-            .chain(state.lost_entries.iter().filter(is_shared))
+            .chain(state.lost_entries.iter().filter(|entry| entry.shares_write_access(processes)))
             .filter(|entry| entry.name == text)
             .map(describe_entry)
             .collect()
@@ -266,11 +276,12 @@ impl ReaderFile {
     /// A failure does not refuse the writer, because the controllers' record and the fence protect its volume too. Also after one, the
     /// caller must call [`Self::remove_client`].
     pub async fn record_writer(self: &Arc<Self>, client_id: ClientId, entry: ReaderEntry) {
+        let processes = Vec::from_iter(entry.iter_processes());
         // The process is the writer again, and the controllers' record now covers its lost connections.
         self.lock_state().lost_entries.retain_mut(|lost| {
             let is_earlier_writer = lost.writer_stamp.is_some() && lost.writer_stamp != entry.writer_stamp;
             // Its parent and the other workers have not reconnected, but it is not their successor.
-            if lost.ids == entry.ids && entry.find_process().is_some_and(|process| lost.shares_write_access(process)) {
+            if lost.ids == entry.ids && lost.shares_write_access(&processes) {
                 lost.writer_stamp = entry.writer_stamp;
             }
             !(is_earlier_writer && lost.ids == entry.ids && lost.may_have_client(entry.reader_id))
@@ -388,12 +399,14 @@ impl ReaderFile {
 
     /// Removes the lost connections of processes that have exited. Blocks on `/proc`.
     fn list_entries(&self) -> Vec<ReaderEntry> {
-        let iter_ids =
-            |entry: &ReaderEntry| entry.parent_id.map(ReaderId::Process).into_iter().chain([entry.reader_id]);
-        let mut exited_ids: BTreeSet<_> = self.lock_state().lost_entries.iter().flat_map(iter_ids).collect();
-        exited_ids.retain(|id| matches!(id, ReaderId::Process(process) if has_process_exited(*process)));
+        let mut exited_ids: BTreeSet<_> =
+            self.lock_state().lost_entries.iter().flat_map(ReaderEntry::iter_processes).collect();
+        exited_ids.retain(|id| has_process_exited(*id));
+        let has_exited = |entry: &ReaderEntry| {
+            matches!(entry.reader_id, ReaderId::Process(_)) && entry.iter_processes().all(|id| exited_ids.contains(&id))
+        };
         let mut state = self.lock_state();
-        state.lost_entries.retain(|entry| !iter_ids(entry).all(|id| exited_ids.contains(&id)));
+        state.lost_entries.retain(|entry| !has_exited(entry));
         state.lost_entries.iter().chain(state.open_entries.values()).cloned().collect()
     }
 }
@@ -405,6 +418,7 @@ mod tests {
 
     use super::super::processes::identify_peer;
     use super::*;
+    use crate::ClientProcess;
 
     fn build_entry(snapshot_id: u64) -> ReaderEntry {
         ReaderEntry {
@@ -416,6 +430,7 @@ mod tests {
             writer_stamp: None,
             token_use: None,
             parent_id: None,
+            intermediate_ids: Vec::new(),
         }
     }
 
@@ -462,7 +477,7 @@ mod tests {
     async fn share_lost_connection_between_parent_and_workers() {
         let directory = tempfile::tempdir().unwrap();
         let file = ReaderFile::load(&directory.path().join("nbd.sock"), None, Vec::new());
-        let Ok(ClientPeer::Process(ClientProcess { id: parent_id, .. })) =
+        let Ok((ClientPeer::Process(ClientProcess { id: parent_id, .. }), _)) =
             identify_peer(Some(std::process::id() as i32))
         else {
             panic!("this process is unidentified")
@@ -480,8 +495,10 @@ mod tests {
             };
             file.record_writer(ClientId(index as u64), entry).await
         };
-        let list_stamps = |process| {
-            let connections = file.list_lost_connections(&"db".parse().unwrap(), ClientPeer::Process(process));
+        let list_stamps = |process: ClientProcess| {
+            let processes = Vec::from_iter(process.parent_id.into_iter().chain([process.id]));
+            let connections =
+                file.list_lost_connections(&"db".parse().unwrap(), ClientPeer::Process(process), &processes);
             Vec::from_iter(connections.into_iter().filter_map(|lost| lost.writer_stamp?.0))
         };
         record_worker(0, 5).await;

@@ -84,6 +84,53 @@ fn restrict_superseded_writer_that_a_reload_has_inherited_without_record() -> Re
     Ok(())
 }
 
+#[test]
+fn restrict_daemon_of_superseded_worker_after_its_launcher_has_exited() -> Result<()> {
+    const SCRIPT: &str = "
+import nbd, os, sys
+def connect_volume():
+    handle = nbd.NBD()
+    handle.connect_uri(sys.argv[1])
+    return handle
+def print_access():
+    print('read_only' if connect_volume().is_read_only() else 'writable', flush=True)
+read_end, write_end = os.pipe()
+if os.fork():
+    os.read(read_end, 1)
+    os._exit(0)
+if os.fork() == 0:
+    handle = connect_volume()
+    handle.pwrite(bytes(4096), 0)
+    os.write(write_end, b'1')
+    os._exit(len(os.read(0, 1)))
+os.close(write_end)
+os.wait()
+os.read(0, 1)
+if os.fork():
+    os.wait()
+print_access()
+";
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let mut command = Command::new("/usr/bin/python3");
+    let mut launcher =
+        ChildGuard::spawn(command.args(["-c", SCRIPT, &uri]).stdin(Stdio::piped()).stdout(Stdio::piped()))?;
+    let mut input = launcher.stdin.take().context("no stdin")?;
+    launcher.wait()?;
+    cluster.kill_node("gateway-1")?;
+    // The worker exits, so only the daemon keeps the record of its connection.
+    input.write_all(b"1")?;
+    run_line(&cluster, "volume detach db --force")?;
+    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    cluster.start_node("gateway-1")?;
+    wait_until(TIMEOUT, || write_from_other_process(&uri))?;
+    wait_until_detached(&cluster, "db")?;
+    drop(input);
+    assert_eq!(std::io::read_to_string(launcher.stdout.take().context("no stdout")?)?, "read_only\nread_only\n");
+    cluster.close();
+    Ok(())
+}
+
 pub(super) fn replace_snapshot(cluster: &LocalCluster) -> Result<()> {
     run_line(cluster, "snapshot delete db nightly")?;
     run_line(cluster, "snapshot create db nightly").map(drop)
