@@ -10,6 +10,9 @@ but only while the stream is open, because the primary may still execute those o
 **First attempt.** Waiting alone was correct, but the command timed out, and the revoked client's writes continued for 20 s. The second kept every coalesced write, so another model tester got the same result with overlapping ones.
 
 **Cost.** While such writes wait for an unavailable volume, their gateway confirms no revocation. Unfinished writes of a closed TLS connection keep its slot, and prevent a reload.
-With `reload_closes_tls`, the next process inherits them without their certificate, and does not wait for them.
 
-**Tests.** `execute_no_write_of_client_after_its_revocation`, `drop_only_unsent_writes_of_revoked_client`, `drop_coalesced_writes_of_revoked_client_unless_they_cover_another_client` and `acknowledge_revocation_only_after_last_request_of_revoked_peer`.
+**Reloads.** With `reload_closes_tls`, the next process inherited such writes without their certificate, and did not wait for them. It now attributes all inherited writes of closed connections to any `nbd-client`, from before its
+first message to the leader. Passing on the certificates was rejected, because release 0.3.0 passes on none. So once any `nbd-client` has been revoked, a reload also drops the unsent writes of closed local connections, and
+confirms no revocation while the sent ones wait. None of these writes has been answered.
+
+**Tests.** `execute_no_write_of_client_after_its_revocation`, `execute_no_inherited_write_of_client_after_its_revocation`, `drop_only_unsent_writes_of_revoked_client`, `drop_coalesced_writes_of_revoked_client_unless_they_cover_another_client` and `acknowledge_revocation_only_after_last_request_of_revoked_peer`.

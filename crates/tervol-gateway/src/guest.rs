@@ -10,6 +10,11 @@ use tervol_protocol::{AttachError, ExportIds, ExportName, ProcessId, SnapshotId,
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+impl ClientId {
+    /// Owns the mutations that a reload has inherited from closed connections. No client has this ID.
+    pub(crate) const RELEASED: Self = Self(u64::MAX);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryId(pub u64);
 

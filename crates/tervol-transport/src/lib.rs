@@ -15,9 +15,9 @@ pub use network::{
     SegmentCounts, ShardAcceptor, StandbyNodes,
 };
 pub use pki::{
-    CertificateAuthority, CertificateInfo, Credentials, CredentialsError, Identity, IssueRequest, MAX_VALIDITY,
-    PemParts, RevocationStore, Role, SerialFields, TrustError, compute_generation_end, find_authority_name,
-    get_current_serial,
+    ActivePeer, CertificateAuthority, CertificateInfo, Credentials, CredentialsError, Identity, IssueRequest,
+    MAX_VALIDITY, PemParts, RevocationStore, Role, SerialFields, TrustError, compute_generation_end,
+    find_authority_name, get_current_serial,
 };
 pub use resolver::{is_address_valid, resolve_address};
 pub use rustls;

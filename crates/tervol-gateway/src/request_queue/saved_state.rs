@@ -127,11 +127,9 @@ impl RequestQueue {
         lineage_id: LineageId,
         outputs: &mut Outputs,
     ) {
-        /// No client has this ID.
-        const RELEASED_CLIENT_ID: ClientId = ClientId(u64::MAX);
         let restore_request = |SavedRequest { key, client_index, tag, error }| {
             let request = PendingRequest {
-                client_id: client_index.map_or(RELEASED_CLIENT_ID, |index| client_ids[index]),
+                client_id: client_index.map_or(ClientId::RELEASED, |index| client_ids[index]),
                 tag,
                 is_mutation: true,
                 is_orphaned: false,

@@ -28,7 +28,6 @@ use crate::{
 /// How long a client waits for the answer to another client's attach with another lock token.
 const LOCK_CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
-const MUTATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
@@ -104,12 +103,7 @@ impl VolumeBackend {
         let Some(client) = self.tls_client.into_inner() else { return };
         let (shared, client_id) = (client.shared.clone(), client.client_id);
         drop(client);
-        while shared.lock_state().core.may_client_write(client_id) {
-            if is_revoked() {
-                shared.update_state(|state| state.core.drop_unsent_mutations(shared.get_time(), client_id));
-            }
-            sleep(MUTATION_POLL_INTERVAL).await;
-        }
+        shared.finish_mutations(client_id, is_revoked).await;
     }
 
     /// Fails unless the client may use the export.

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tervol_nbd::MemoryPool;
@@ -14,9 +15,11 @@ use tervol_protocol::{
 use tervol_transport::{Network, NetworkEvent};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{ClientId, ControlError, Counters, GatewayCore, GuestEvent, IoError, IoOutput, OpenedExport, QueryId};
+
+const MUTATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What the task of a client that opens an export must do next.
 pub(super) enum OpenStep {
@@ -88,6 +91,16 @@ impl SharedCore {
             waker.wake();
         }
         update(&mut state)
+    }
+
+    /// Waits until `client_id` is released and its mutations have finished. Drops the unsent ones while `is_revoked` returns true.
+    pub async fn finish_mutations(&self, client_id: ClientId, is_revoked: impl Fn() -> bool) {
+        while self.lock_state().core.may_client_write(client_id) {
+            if is_revoked() {
+                self.update_state(|state| state.core.drop_unsent_mutations(self.get_time(), client_id));
+            }
+            sleep(MUTATION_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns once the shard's connections have seen what reached their sockets before the call. A client that has

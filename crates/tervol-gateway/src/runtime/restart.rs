@@ -19,7 +19,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use tervol_protocol::Revocation;
 use tervol_protocol::encoding::decode_tagged;
-use tervol_transport::Credentials;
+use tervol_transport::{ActivePeer, Credentials, Role};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 
@@ -29,8 +29,8 @@ use super::driver::State;
 use super::reader_file::ReaderEntry;
 use super::servers::{SavedServers, Servers};
 use super::tls_listener::ConnectionCounter;
-use crate::GatewayCore;
 use crate::gateway::saved_state::SavedState;
+use crate::{ClientId, GatewayCore};
 
 /// Names the descriptor of the file that holds the encoded [`InheritedState`].
 const STATE_VARIABLE: &str = "TERVOL_RESTART_STATE";
@@ -95,6 +95,8 @@ pub struct Restarter {
     requests: Signal,
     hangups: Signal,
     inherited_state: Option<InheritedState>,
+    /// Stands for the closed connections whose mutations are in `inherited_state`, which has none of their certificates.
+    inherited_peer: Option<ActivePeer>,
     pub(super) tls_connections: ConnectionCounter,
 }
 
@@ -124,6 +126,7 @@ impl Restarter {
         if let Some(InheritedState { revocations: (revocations, version), .. }) = &inherited_state {
             credentials.merge_revocations(revocations.iter().cloned(), *version);
         }
+        let inherited_peer = inherited_state.as_ref().map(|_| credentials.register_unknown_peer(Role::NbdClient));
         let requests = signal(SignalKind::user_defined2())?;
         let hangups = signal(SignalKind::hangup())?;
         set_signal_mask(libc::SIG_UNBLOCK);
@@ -137,6 +140,7 @@ impl Restarter {
             requests,
             hangups,
             inherited_state,
+            inherited_peer,
             tls_connections,
         }))
     }
@@ -162,6 +166,11 @@ impl Restarter {
         let mut cores: Vec<_> = shards.iter_mut().map(|shard| &mut shard.core).collect();
         let clients = GatewayCore::restore_state(&mut cores, Default::default(), state.core);
         drop(shards);
+        for shard in backend.shards.get_all() {
+            let (shard, peer) = (shard.clone(), self.credentials.register_unknown_peer(Role::NbdClient));
+            tokio::spawn(async move { shard.finish_mutations(ClientId::RELEASED, || peer.is_revoked()).await });
+        }
+        self.inherited_peer = None;
         let connection_count = clients.len();
         let servers = Servers::restore_state(state.servers, clients, config, backend)?;
         tracing::info!(connection_count, "graceful restart completed");

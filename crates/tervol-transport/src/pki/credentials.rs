@@ -14,7 +14,7 @@ use rustls::{ClientConfig, ServerConfig};
 use tervol_protocol::{NodeId, Revocation};
 
 use super::material::TlsMaterial;
-use super::trust::Trust;
+use super::trust::{ActivePeer, PeerScope, Trust};
 use super::verifier;
 use super::{CertificateInfo, CredentialsError, Identity, Role, SerialFields, TrustError};
 
@@ -201,8 +201,13 @@ impl Credentials {
     }
 
     /// Until the result is dropped, this process acknowledges no revocation of `peer`, because its requests may still take effect.
-    pub fn register_active_peer(&self, peer: &CertificateInfo) -> impl Sized + Send + use<> {
-        self.trust.register_active_peer(peer.clone())
+    pub fn register_active_peer(&self, peer: &CertificateInfo) -> ActivePeer {
+        self.trust.register_active_peer(PeerScope::Certificate(peer.clone()))
+    }
+
+    /// Like [`Self::register_active_peer`], for requests that may have come from any credentials of `role`.
+    pub fn register_unknown_peer(&self, role: Role) -> ActivePeer {
+        self.trust.register_active_peer(PeerScope::Role(role))
     }
 
     async fn wait_for_error(

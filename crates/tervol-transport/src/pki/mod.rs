@@ -19,5 +19,6 @@ pub use self::credentials::{Credentials, PemParts};
 pub use self::error::{CredentialsError, TrustError};
 pub use self::identity::{Identity, Role};
 pub use self::revocation_store::RevocationStore;
+pub use self::trust::ActivePeer;
 pub(crate) use self::verifier::get_server_name;
 pub use serial::{SerialFields, compute_generation_end, get_current_serial};

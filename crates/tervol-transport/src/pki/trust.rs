@@ -7,7 +7,7 @@ use tervol_protocol::{NodeId, Revocation};
 use tokio::sync::watch;
 
 use super::material::TlsMaterial;
-use super::{CertificateInfo, TrustError};
+use super::{CertificateInfo, Role, TrustError};
 
 /// By holder.
 type MinSerials = FxHashMap<String, u64>;
@@ -28,7 +28,7 @@ struct State {
     /// The `change_count` through which `revocations` is durable. `None` without a `RevocationStore`.
     saved_change_count: Option<u64>,
     /// The peers whose requests may still take effect. One for each of their connections.
-    active_peers: Vec<Arc<CertificateInfo>>,
+    active_peers: Vec<Arc<PeerScope>>,
     /// On a controller: the `revocation_version` that each node has last reported. The authority signed each name.
     acknowledged_versions: FxHashMap<NodeId, u64>,
     /// From this process's own storage. They are enforced, but not passed on, because they may be uncommitted.
@@ -41,7 +41,24 @@ struct State {
     unrecorded_serials: FxHashMap<String, u64>,
 }
 
+/// The credentials that a request may have come from.
+pub(crate) enum PeerScope {
+    Certificate(CertificateInfo),
+    Role(Role),
+}
+
 impl State {
+    /// Returns whether a received revocation covers credentials of `scope`.
+    fn has_revocation(&self, scope: &PeerScope) -> bool {
+        match scope {
+            PeerScope::Certificate(peer) => peer.serial < self.get_min_serial(&peer.identity.get_holder()),
+            PeerScope::Role(role) => {
+                let suffix = format!(".{role}");
+                self.revocations.keys().any(|holder| holder.ends_with(&suffix))
+            }
+        }
+    }
+
     fn get_min_serial(&self, holder: &str) -> u64 {
         self.revocations.get(holder).map_or(0, |revocation| revocation.min_serial)
     }
@@ -185,18 +202,18 @@ impl Trust {
         }
     }
 
-    /// Until the result is dropped, this process acknowledges no list that revokes `peer`.
-    pub fn register_active_peer(self: &Arc<Self>, peer: CertificateInfo) -> ActivePeer {
-        let certificate = Arc::new(peer);
-        self.update_state(|state| state.active_peers.push(certificate.clone()));
-        ActivePeer { trust: self.clone(), certificate }
+    /// Until the result is dropped, this process acknowledges no list that revokes credentials of `scope`.
+    pub fn register_active_peer(self: &Arc<Self>, scope: PeerScope) -> ActivePeer {
+        let scope = Arc::new(scope);
+        self.update_state(|state| state.active_peers.push(scope.clone()));
+        ActivePeer { trust: self.clone(), scope }
     }
 
     /// Returns whether a crash would lose a revocation that this process's store is to keep, or a revoked peer is still active.
     pub fn has_pending_revocation(&self) -> bool {
         let state = self.read_state();
         state.saved_change_count.is_some_and(|saved_count| saved_count < state.change_count)
-            || state.active_peers.iter().any(|peer| peer.serial < state.get_min_serial(&peer.identity.get_holder()))
+            || state.active_peers.iter().any(|scope| state.has_revocation(scope))
     }
 
     pub fn record_acknowledged_version(&self, node_id: NodeId, version: u64) {
@@ -226,16 +243,23 @@ impl Trust {
     }
 }
 
-/// See [`Trust::register_active_peer`].
-pub(crate) struct ActivePeer {
+/// A peer whose requests may still take effect. Until it is dropped, this process acknowledges no list that revokes it.
+pub struct ActivePeer {
     trust: Arc<Trust>,
-    certificate: Arc<CertificateInfo>,
+    scope: Arc<PeerScope>,
+}
+
+impl ActivePeer {
+    /// Returns whether it delays an acknowledgment.
+    pub fn is_revoked(&self) -> bool {
+        self.trust.read_state().has_revocation(&self.scope)
+    }
 }
 
 impl Drop for ActivePeer {
     fn drop(&mut self) {
-        self.trust.update_state(|state| state.active_peers.retain(|peer| !Arc::ptr_eq(peer, &self.certificate)));
-        if self.trust.check_revocation(&self.certificate).is_err() {
+        self.trust.update_state(|state| state.active_peers.retain(|scope| !Arc::ptr_eq(scope, &self.scope)));
+        if self.is_revoked() {
             self.trust.changes.send_replace(());
         }
     }

@@ -300,8 +300,7 @@ fn refuse_superseded_client_with_same_credentials_after_gateway_restart() -> Res
     })
 }
 
-#[test]
-fn execute_no_write_of_client_after_its_revocation() -> Result<()> {
+fn check_revocation_with_queued_writes(has_reload: bool) -> Result<()> {
     const WRITE_COUNT: u64 = 16;
     let cluster = start_cluster()?;
     cluster.create_volume("db", MIB)?;
@@ -310,11 +309,18 @@ fn execute_no_write_of_client_after_its_revocation() -> Result<()> {
     let commands = (0..WRITE_COUNT).map(|index| format!("--cmd=aio_write -P 7 {} 4k", index * 4096));
     let mut command = cluster.get_network().create_command("qemu-io");
     command.args(arguments.split(' ')).args(commands).arg("--cmd=aio_flush");
-    let _qemu = ChildGuard::spawn(command.stdout(Stdio::null()))?;
+    let qemu = ChildGuard::spawn(command.stdout(Stdio::null()))?;
     wait_until(TIMEOUT, || {
         let request_count = cluster.get_counter("gateway-1", "write_requests")?;
         (request_count == WRITE_COUNT).then_some(()).with_context(|| format!("request_count={request_count}"))
     })?;
+    if has_reload {
+        // A reconnection would resend the writes, and the revocation would wait for those.
+        rustix::process::kill_process(rustix::process::Pid::from_child(&qemu), Signal::STOP)?;
+        cluster.set_config_value("gateway-1", "reload_closes_tls", true)?;
+        cluster.signal_node("gateway-1", Signal::USR2)?;
+        wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    }
     wait_until(TIMEOUT, || run_line(&cluster, "credentials revoke nbd-client --role nbd-client --force"))?;
     run_line(&cluster, "snapshot create db first")?;
     // A read waits for the overlapping writes of other clients.
@@ -322,6 +328,16 @@ fn execute_no_write_of_client_after_its_revocation() -> Result<()> {
     assert!(read_export("db@first")? == read_export("db+read-only")?, "a write follows the revocation");
     cluster.close();
     Ok(())
+}
+
+#[test]
+fn execute_no_write_of_client_after_its_revocation() -> Result<()> {
+    check_revocation_with_queued_writes(false)
+}
+
+#[test]
+fn execute_no_inherited_write_of_client_after_its_revocation() -> Result<()> {
+    check_revocation_with_queued_writes(true)
 }
 
 #[test]
