@@ -23,6 +23,8 @@ pub struct ClientHistory {
     pub lost_connections: Vec<LostConnection>,
     /// Set if the process or its parent may have written through a release before 0.3.0: the volumes of which it has been the writer since.
     pub written_volume_ids: Option<Vec<VolumeId>>,
+    /// The same for release 0.3.0, whose controllers have recorded each writer until its exit or a fence.
+    pub written_volume_ids_since_rolling_upgrade: Option<Vec<VolumeId>>,
     /// Whether another client has opened the same token after an unclosed connection of this one over TLS.
     pub is_token_superseded: bool,
 }
@@ -40,10 +42,15 @@ impl ClientHistory {
         let has_other_stamp = |lost: &LostConnection| {
             lost.ids.has_same_volume(config.into()) && lost.writer_stamp.is_some_and(|stamp| stamp != current_stamp)
         };
-        let has_unrecorded_writes = config.lineage_id == LineageId::MIGRATED
-            && self.written_volume_ids.as_ref().is_some_and(|volume_ids| !volume_ids.contains(&config.volume_id));
+        let may_have_unrecorded_writes = |volume_ids: &Option<Vec<VolumeId>>| {
+            volume_ids.as_ref().is_some_and(|ids| !ids.contains(&config.volume_id))
+        };
         // The migration leaves both at their defaults.
         let has_had_writer = config.writer.version > 0 || config.writer.first_revision.is_some();
-        self.lost_connections.iter().any(has_other_stamp) || has_unrecorded_writes && has_had_writer
+        self.lost_connections.iter().any(has_other_stamp)
+            || config.lineage_id == LineageId::MIGRATED
+                && has_had_writer
+                && may_have_unrecorded_writes(&self.written_volume_ids)
+            || config.has_had_fence && may_have_unrecorded_writes(&self.written_volume_ids_since_rolling_upgrade)
     }
 }

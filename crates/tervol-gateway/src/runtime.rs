@@ -94,6 +94,9 @@ pub async fn run(
     let reader_file = ReaderFile::load(&config.socket_path, locate_remote_file("readers"), inherited_entries);
     let start_ticks = processes::find_own_start_ticks().filter(|_| !reader_file.has_predecessor);
     let upgrade_file = UpgradeFile::load(&config.socket_path, start_ticks, network.watch_cluster_info());
+    let present_ticks = processes::find_present_ticks().filter(|_| reader_file.has_predecessor);
+    let rolling_upgrade_file =
+        UpgradeFile::load_rolling(&config.socket_path, present_ticks, network.watch_cluster_info());
     let has_predecessor = reader_file.has_predecessor || reader_file.has_remote_predecessor;
     let remote_upgrade_file = locate_remote_file("upgrade")
         .map(|path| UpgradeFile::load_durable(path, has_predecessor, network.watch_cluster_info()));
@@ -101,6 +104,7 @@ pub async fn run(
         shards.clone(),
         reader_file.clone(),
         upgrade_file.clone(),
+        rolling_upgrade_file,
         config.is_attach_forced,
         config.is_user_isolated,
     ));

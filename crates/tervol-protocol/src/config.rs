@@ -94,6 +94,10 @@ pub struct VolumeConfig {
     /// Like `writer`, for the standby.
     #[n(27)]
     pub standby_writer: crate::WriterRecord,
+    /// Whether a gateway has had a fence, or may have lost one. Only then can a running process have lost its right to write.
+    /// It is never cleared, and is unset before cluster version 7.
+    #[cbor(n(41), default, skip_if = "crate::encoding::is_default")]
+    pub has_had_fence: bool,
     /// The timeline that has allocated `revision`.
     #[n(28)]
     pub timeline_id: crate::TimelineId,
@@ -260,6 +264,7 @@ impl VolumeConfig {
             has_rebuild_priority: false,
             writer: Default::default(),
             standby_writer: Default::default(),
+            has_had_fence: false,
             timeline_id: crate::TimelineId::default(),
             has_unfinished_import: false,
             held_regions: crate::HeldRegions::default(),

@@ -77,6 +77,10 @@ impl Fences {
         self.fenced_gateways.contains(&gateway_id)
     }
 
+    pub(super) fn may_have_any_fence(&self) -> bool {
+        !self.fenced_gateways.is_empty() || self.cleared_gateways.is_some()
+    }
+
     pub(super) fn check_instance(
         &self,
         config: &VolumeConfig,

@@ -201,7 +201,9 @@ impl Transaction<'_> {
         self.finish_resolution(&mut record);
         self.renew_resolved_snapshots(&mut record);
         let volume_id = record.config.volume_id;
-        let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
+        let previous = self.remove_volume(volume_id);
+        let had_fence = previous.as_ref().is_some_and(|previous| previous.fences.may_have_any_fence());
+        let previous_config = previous.map(|previous| previous.config);
         record.config.revision = Revision(self.allocate_id());
         record.config.timeline_id = self.state.find_timeline_id(record.config.revision).unwrap_or_default();
         if let Some(previous) = previous_config.as_ref().filter(|_| self.state.has_corrected_transitions()) {
@@ -218,6 +220,8 @@ impl Transaction<'_> {
         }
         record.config.has_unfinished_import = record.import_token.is_some();
         self.inherit_recovered_name(&mut record);
+        record.config.has_had_fence |=
+            (had_fence || record.fences.may_have_any_fence()) && self.state.has_corrected_transitions();
         record.update_retained_replicas(previous_config.as_ref());
         let config = &record.config;
         record.replicas.retain(|id, _| config.iter_locations().any(|location| location.replica_id == *id));

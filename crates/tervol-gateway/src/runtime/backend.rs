@@ -34,6 +34,7 @@ pub(super) struct VolumeBackend {
     pub reader_file: Arc<ReaderFile>,
     /// The durable one for a connection over TLS.
     upgrade_file: Arc<UpgradeFile>,
+    pub rolling_upgrade_file: Arc<UpgradeFile>,
     is_attach_forced: bool,
     is_user_isolated: bool,
     peer: ClientPeer,
@@ -50,6 +51,7 @@ impl VolumeBackend {
         shards: Arc<Shards>,
         reader_file: Arc<ReaderFile>,
         upgrade_file: Arc<UpgradeFile>,
+        rolling_upgrade_file: Arc<UpgradeFile>,
         is_attach_forced: bool,
         is_user_isolated: bool,
     ) -> Self {
@@ -59,6 +61,7 @@ impl VolumeBackend {
             shards,
             reader_file,
             upgrade_file,
+            rolling_upgrade_file,
             is_attach_forced,
             is_user_isolated,
             peer,
@@ -75,7 +78,19 @@ impl VolumeBackend {
         let start_ticks = if let ClientPeer::Process(process) = peer { process.id.start_ticks } else { None };
         let client_start = ClientStart::Ticks(start_ticks.unwrap_or(0));
         let (intermediate_ids, tls_client) = Default::default();
-        Self { shards, reader_file, upgrade_file, peer, intermediate_ids, client_start, filter, tls_client, ..*self }
+        let rolling_upgrade_file = self.rolling_upgrade_file.clone();
+        Self {
+            shards,
+            reader_file,
+            upgrade_file,
+            rolling_upgrade_file,
+            peer,
+            intermediate_ids,
+            client_start,
+            filter,
+            tls_client,
+            ..*self
+        }
     }
 
     /// Returns the backend for the TLS listener.
@@ -136,12 +151,12 @@ impl VolumeBackend {
             lost_connections
                 .extend(self.upgrade_file.find_earlier_volume(self.client_start, &name.volume).map(build_connection));
         }
+        let list_written_volumes =
+            |file: &UpgradeFile| processes.iter().rev().find_map(|process| file.list_written_volumes(*process));
         ClientHistory {
             lost_connections,
-            written_volume_ids: self
-                .iter_processes()
-                .filter_map(|process| self.upgrade_file.list_written_volumes(process))
-                .last(),
+            written_volume_ids: list_written_volumes(&self.upgrade_file),
+            written_volume_ids_since_rolling_upgrade: list_written_volumes(&self.rolling_upgrade_file),
             is_token_superseded: name
                 .find_token()
                 .is_some_and(|token| self.reader_file.is_token_superseded(token, self.peer)),
@@ -341,7 +356,9 @@ impl Backend for VolumeBackend {
             record.await.map_err(convert_control_error)?;
         } else if self.find_process().is_some() && name.mode == ExportMode::Plain {
             for process in self.iter_processes() {
-                self.upgrade_file.record_writer(process, entry.ids.volume_id).await;
+                for file in [&self.upgrade_file, &self.rolling_upgrade_file] {
+                    file.record_writer(process, entry.ids.volume_id).await;
+                }
             }
             self.reader_file.record_writer(export.client_id, entry).await;
         }

@@ -149,10 +149,14 @@ impl ReaderEntry {
         id.into_iter().chain(self.intermediate_ids.iter().copied()).chain(self.parent_id)
     }
 
+    /// Returns no process unless the connection writes without a token.
+    pub fn iter_writing_processes(&self) -> impl Iterator<Item = ProcessId> {
+        self.iter_processes().filter(|_| self.writer_stamp.is_some())
+    }
+
     /// Whether the connection is writable, and its process or an ancestor is among `processes`: another process and its ancestors.
     fn shares_write_access(&self, processes: &[ProcessId]) -> bool {
-        self.writer_stamp.is_some()
-            && self.iter_processes().any(|own_id| processes.iter().any(|id| own_id.is_same_process(*id)))
+        self.iter_writing_processes().any(|own_id| processes.iter().any(|id| own_id.is_same_process(*id)))
     }
 
     fn is_remote(&self) -> bool {

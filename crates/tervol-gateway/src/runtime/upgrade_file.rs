@@ -1,4 +1,4 @@
-//! Identifies the clients that may have lost a connection to a release before 0.3.0, whose records this one lacks.
+//! Identifies the clients that may have lost a connection to an earlier release, whose records this one lacks.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -43,6 +43,13 @@ struct FirstStart {
     volumes: Option<BTreeMap<String, ExportIds>>,
 }
 
+impl FirstStart {
+    fn new(start_ticks: u64) -> Self {
+        let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Self { start_ticks, unix_milliseconds, is_upgrade: false, writers: Vec::new(), volumes: None }
+    }
+}
+
 pub(super) struct UpgradeFile {
     file: StateFile,
     cluster_info: watch::Receiver<ClusterInfo>,
@@ -61,16 +68,33 @@ impl UpgradeFile {
         Self::load_file(StateFile::create_durable(path), (!has_predecessor).then_some(0), cluster_info)
     }
 
+    /// Returns the file for an upgrade from 0.3.0, which has recorded no writer's connection. It is used only for
+    /// [`Self::list_written_volumes`]. `present_ticks` is `None` unless a predecessor has left a record of its clients. Must precede the
+    /// first save of that record.
+    pub fn load_rolling(
+        socket_path: &Path,
+        present_ticks: Option<u64>,
+        cluster_info: watch::Receiver<ClusterInfo>,
+    ) -> Arc<Self> {
+        let file = StateFile::new(socket_path, "rolling-upgrade");
+        // Until the finalization, the gateway may have returned to 0.3.0 since the file was saved.
+        let is_finalized =
+            cluster_info.borrow().version.is_none_or(|version| version >= ClusterVersion::CORRECTED_TRANSITIONS);
+        let build_start = |start_ticks| FirstStart { is_upgrade: true, ..FirstStart::new(start_ticks) };
+        let first_start = file.load_state().filter(|_| is_finalized).unwrap_or_else(|| present_ticks.map(build_start));
+        Self::create_file(file, first_start, cluster_info)
+    }
+
     fn load_file(file: StateFile, start_ticks: Option<u64>, cluster_info: watch::Receiver<ClusterInfo>) -> Arc<Self> {
-        let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let build_start = |start_ticks| FirstStart {
-            start_ticks,
-            unix_milliseconds,
-            is_upgrade: false,
-            writers: Vec::new(),
-            volumes: None,
-        };
-        let first_start = file.load_state().unwrap_or_else(|| start_ticks.map(build_start));
+        let first_start = file.load_state().unwrap_or_else(|| start_ticks.map(FirstStart::new));
+        Self::create_file(file, first_start, cluster_info)
+    }
+
+    fn create_file(
+        file: StateFile,
+        first_start: Option<FirstStart>,
+        cluster_info: watch::Receiver<ClusterInfo>,
+    ) -> Arc<Self> {
         let upgrade_file = Self { file, cluster_info, first_start: Mutex::new(first_start) };
         upgrade_file.save_state();
         Arc::new(upgrade_file)
@@ -88,7 +112,8 @@ impl UpgradeFile {
         state
     }
 
-    fn save_state(&self) {
+    /// Blocks.
+    pub fn save_state(&self) {
         let result = self.file.save_state(|| self.lock_state().clone());
         result.unwrap_or_else(|error| tracing::error!(%error, "cannot record the gateway's first start"));
     }
@@ -152,14 +177,19 @@ impl UpgradeFile {
     }
 
     pub async fn record_writer(self: &Arc<Self>, process: ProcessId, volume_id: VolumeId) {
+        if self.insert_writer(process, volume_id) {
+            self.save_in_background().await;
+        }
+    }
+
+    /// Returns whether `process` precedes an upgrade. The caller must then save the state.
+    pub fn insert_writer(&self, process: ProcessId, volume_id: VolumeId) -> bool {
         let insert_writer = |start: &mut FirstStart| {
             start.writers.retain(|writer| *writer != (process, volume_id));
             start.writers.push((process, volume_id));
             start.writers.drain(..start.writers.len().saturating_sub(MAX_WRITER_COUNT));
         };
-        if self.inspect_start(process, insert_writer).is_some() {
-            self.save_in_background().await;
-        }
+        self.inspect_start(process, insert_writer).is_some()
     }
 }
 
@@ -196,6 +226,25 @@ mod tests {
             });
             assert_eq!(results, [false, is_upgrade, false]);
         }
+    }
+
+    #[tokio::test]
+    async fn restrict_processes_that_precede_the_last_start_before_finalization() {
+        let directory = tempfile::tempdir().unwrap();
+        let load_file = |socket_name, present_ticks, version| {
+            let cluster_info =
+                watch::channel(ClusterInfo { version: Some(ClusterVersion(version)), ..ClusterInfo::default() }).1;
+            UpgradeFile::load_rolling(&directory.path().join(socket_name), present_ticks, cluster_info)
+        };
+        let list_volumes = |file: Arc<UpgradeFile>| {
+            [8, 15, 25].map(|start_ticks| file.list_written_volumes(build_process(start_ticks)))
+        };
+        load_file("new.sock", None, 7);
+        assert_eq!(list_volumes(load_file("new.sock", Some(30), 7)), [None, None, None]);
+        assert_eq!(list_volumes(load_file("late.sock", Some(10), 7)), [Some(Vec::new()), None, None]);
+        load_file("nbd.sock", Some(10), 6).record_writer(build_process(8), VolumeId(1)).await;
+        load_file("nbd.sock", Some(20), 6).record_writer(build_process(15), VolumeId(1)).await;
+        assert_eq!(list_volumes(load_file("nbd.sock", Some(30), 7)), [Some(Vec::new()), Some(vec![VolumeId(1)]), None]);
     }
 
     #[tokio::test]

@@ -68,6 +68,7 @@ convert_structs! {
         standby_writer, timeline_id, has_unfinished_import,
     } removed { disputes } added {
         lineage_id: tervol_protocol::LineageId::MIGRATED,
+        has_had_fence: false,
         retained_replicas: Vec::new(),
         held_regions: super::disputes::convert_regions(&disputes),
         resolution: super::disputes::convert_decisions(&disputes),

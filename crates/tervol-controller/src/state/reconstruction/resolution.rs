@@ -266,6 +266,7 @@ impl<'a> Evidence<'a> {
                 learners: _,
                 timeline_id: _,
                 has_unfinished_import: _,
+                has_had_fence: _,
                 // Restored below, if they are proved current.
                 attachment: _,
                 takeover: _,

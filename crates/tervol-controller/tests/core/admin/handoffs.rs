@@ -577,6 +577,23 @@ fn change_first_revision_only_for_another_writer_or_a_rollback() {
 }
 
 #[test]
+fn record_fence_in_config_only_after_finalization() {
+    for is_forced in [false, true] {
+        let fixture = &mut create_fixture();
+        attach_process(fixture, 1);
+        if is_forced {
+            update_volume(fixture, VolumeUpdate::Detach { is_forced }).unwrap();
+        }
+        assert!(!fixture.get_config().has_had_fence);
+        finalize_upgrade(fixture);
+        // It lifts the fence.
+        reserve_volume(fixture, 1, false);
+        attach_process(fixture, 1);
+        assert_eq!(fixture.get_config().has_had_fence, is_forced);
+    }
+}
+
+#[test]
 fn give_next_handoff_no_stamp_of_a_fenced_destination() {
     let fixture = &mut create_pending_handoff();
     finalize_upgrade(fixture);
