@@ -6,7 +6,13 @@
 
 **Fix.** Read-only connections leave 32 MiB of the last tier to the writers again.
 
-**Open.** The writers of unavailable volumes can still fill the memory. Their payloads arrive before anything shows that they will wait.
-A share for stalled volumes would come too late for that reason, and enough first requests fill any reserve. A payload cannot be evicted, because the client does not send it again. Neither was built.
+**Second fix.** The writers of five unavailable volumes still filled the memory. Their payloads arrive before anything shows that they will wait, so a share for stalled volumes would come too late.
+All writers now share two thirds of the last tier, and each volume may have one request beyond that. With the default limit, a healthy volume proceeds beside 26 such volumes with requests of 4 MiB, or 90 with 1 MiB.
 
-**Cost.** Readers have 32 MiB less. **Tests.** `admit_write_beside_reads_of_unavailable_snapshots`, and `admit_write_beside_writers_of_unavailable_volumes` as an expected failure.
+**Open.** Enough first requests fill any reserve: six volumes with requests of 32 MiB. A payload cannot be evicted, because the client does not send it again. Executing a large write in pieces, as they arrive,
+would execute truncated requests, and would only move the bound to the middle tier's 24 volumes. Neither was built.
+
+**Cost.** Readers have 32 MiB less. Once writers hold 192 MiB instead of 288 MiB, a further volume has only one large request and 2 MiB in flight. The effect on throughput was not measured.
+
+**Tests.** `admit_write_beside_reads_of_unavailable_snapshots`, `admit_write_beside_writers_of_unavailable_volumes` and `admit_waiting_write_after_previous_one_of_its_export_while_share_is_full`.
+`admit_write_beside_largest_writes_of_six_unavailable_volumes` is an expected failure.

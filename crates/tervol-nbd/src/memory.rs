@@ -27,6 +27,8 @@ pub struct MemoryPool {
     rate_limited_share: Arc<Budget>,
     /// The same for read-only exports, whose reads keep their memory while their servers are down.
     read_only_share: Arc<Budget>,
+    /// The same for all other exports, whose requests also keep their memory during an outage. Each may have one request beyond it.
+    writer_share: Arc<Budget>,
     exports: Mutex<HashMap<u64, Weak<ExportMemory>>>,
     wait_count: Arc<AtomicU64>,
 }
@@ -44,6 +46,7 @@ impl MemoryPool {
             tiers: tier_bytes.map(Budget::new),
             rate_limited_share: Budget::new(share_bytes),
             read_only_share: Budget::new(share_bytes),
+            writer_share: Budget::new((tier_bytes[2] / 3 * 2).max(EXPORT_TIER_BYTES[2])),
             exports: Mutex::default(),
             wait_count: Arc::default(),
         }
@@ -59,6 +62,8 @@ impl MemoryPool {
             export: Budget::new(EXPORT_TIER_BYTES[index]),
             rate_limited_share: (index == 2).then(|| self.rate_limited_share.clone()),
             read_only_share: (index == 2).then(|| self.read_only_share.clone()),
+            writer_share: (index == 2)
+                .then(|| WriterShare { share: self.writer_share.clone(), exemption: Budget::new(1) }),
             pool: self.tiers[index].clone(),
         };
         let memory = Arc::new(ExportMemory {
@@ -206,15 +211,51 @@ struct Tier {
     export: Arc<Budget>,
     rate_limited_share: Option<Arc<Budget>>,
     read_only_share: Option<Arc<Budget>>,
+    writer_share: Option<WriterShare>,
     pool: Arc<Budget>,
+}
+
+struct WriterShare {
+    share: Arc<Budget>,
+    /// Has one permit, for the export's request that does not count toward `share`.
+    exemption: Arc<Budget>,
+}
+
+enum Limit<'a> {
+    Budget(&'a Arc<Budget>),
+    WriterShare(&'a WriterShare),
+}
+
+impl Limit<'_> {
+    fn try_acquire_bytes(&self, byte_count: u32) -> Option<Permit> {
+        match self {
+            Self::Budget(budget) => budget.try_acquire_bytes(byte_count),
+            Self::WriterShare(WriterShare { share, exemption }) => {
+                share.try_acquire_bytes(byte_count).or_else(|| exemption.try_acquire_bytes(1))
+            }
+        }
+    }
+
+    async fn acquire_bytes(&self, byte_count: u32) -> Permit {
+        match self {
+            Self::Budget(budget) => budget.acquire_bytes(byte_count).await,
+            Self::WriterShare(WriterShare { share, exemption }) => tokio::select! {
+                biased;
+                permit = share.acquire_bytes(byte_count) => permit,
+                permit = exemption.acquire_bytes(1) => permit,
+            },
+        }
+    }
 }
 
 impl Tier {
     /// In the order of acquisition.
-    fn iter_budgets(&self, shares: Shares) -> impl Iterator<Item = &Arc<Budget>> {
+    fn iter_budgets(&self, shares: Shares) -> impl Iterator<Item = Limit<'_>> {
         let rate_limited_share = self.rate_limited_share.as_ref().filter(|_| shares.is_rate_limited);
         let read_only_share = self.read_only_share.as_ref().filter(|_| shares.is_read_only);
-        std::iter::once(&self.export).chain(rate_limited_share).chain(read_only_share).chain([&self.pool])
+        let writer_share = self.writer_share.as_ref().filter(|_| !shares.is_rate_limited && !shares.is_read_only);
+        let budgets = std::iter::once(&self.export).chain(rate_limited_share).chain(read_only_share);
+        budgets.map(Limit::Budget).chain(writer_share.map(Limit::WriterShare)).chain([Limit::Budget(&self.pool)])
     }
 
     fn try_reserve_bytes(&self, byte_count: u32, shares: Shares) -> Option<Reservation> {
@@ -301,26 +342,51 @@ mod tests {
         assert!(pool.get_export_memory(3).try_reserve_bytes(MAX_PAYLOAD_BYTES).is_some());
     }
 
-    /// Five exports, whose servers are down, each request 64 MiB.
-    fn check_write_beside_unavailable_exports(is_read_only: bool) {
+    /// Each of `export_count` exports, whose servers are down, gets as many requests of `byte_count` as it can.
+    fn fill_pool(export_count: u64, byte_count: u32, is_read_only: bool) -> (MemoryPool, Vec<Reservation>) {
         let pool = MemoryPool::new(384 << 20);
-        let _reservations = [0, 1, 2, 3, 4].map(|key| {
+        let reservations = Vec::from_iter((0..export_count).flat_map(|key| {
             let memory = pool.get_export_memory(key);
             memory.set_read_only(is_read_only);
-            [(); 2].map(|()| memory.try_reserve_bytes(MAX_PAYLOAD_BYTES))
-        });
-        assert!(pool.get_export_memory(5).try_reserve_bytes(4 << 20).is_some(), "the healthy export's write waits");
+            std::iter::from_fn(move || memory.try_reserve_bytes(byte_count))
+        }));
+        (pool, reservations)
+    }
+
+    fn check_write_beside_unavailable_exports(export_count: u64, byte_count: u32, is_read_only: bool) {
+        let (pool, _reservations) = fill_pool(export_count, byte_count, is_read_only);
+        let reservation = pool.get_export_memory(export_count).try_reserve_bytes(4 << 20);
+        assert!(reservation.is_some(), "the healthy export's write waits");
     }
 
     #[test]
     fn admit_write_beside_reads_of_unavailable_snapshots() {
-        check_write_beside_unavailable_exports(true);
+        check_write_beside_unavailable_exports(5, MAX_PAYLOAD_BYTES, true);
+    }
+
+    #[test]
+    fn admit_write_beside_writers_of_unavailable_volumes() {
+        for (export_count, byte_count) in [(5, MAX_PAYLOAD_BYTES), (26, 4 << 20), (90, 1 << 20)] {
+            check_write_beside_unavailable_exports(export_count, byte_count, false);
+        }
     }
 
     #[test]
     #[should_panic(expected = "the healthy export's write waits")]
-    fn admit_write_beside_writers_of_unavailable_volumes() {
-        check_write_beside_unavailable_exports(false);
+    fn admit_write_beside_largest_writes_of_six_unavailable_volumes() {
+        check_write_beside_unavailable_exports(6, MAX_PAYLOAD_BYTES, false);
+    }
+
+    #[test]
+    fn admit_waiting_write_after_previous_one_of_its_export_while_share_is_full() {
+        let (pool, _reservations) = fill_pool(4, 4 << 20, false);
+        let memory = pool.get_export_memory(4);
+        let first_reservation = memory.try_reserve_bytes(4 << 20).unwrap();
+        let mut second_reservation = std::pin::pin!(memory.reserve_bytes(4 << 20, true));
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(second_reservation.as_mut().poll(&mut context).is_pending() && first_reservation.has_waiters());
+        drop(first_reservation);
+        assert!(second_reservation.poll(&mut context).is_ready());
     }
 
     #[test]
