@@ -34,7 +34,6 @@ These are the cases that fixes have left open, beyond the [known issues](../../d
 
 ### Stalls
 
-- Snapshot reads [wait for the controllers](reader-missed-new-members.md) if the gateway has missed the announcement of a new member, and that becomes the primary.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).
 

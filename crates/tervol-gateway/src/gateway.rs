@@ -201,6 +201,9 @@ impl GatewayCore {
     }
 
     fn handle_reply(&mut self, now: Timestamp, source: NodeId, reply: GuestReply) {
+        if let GuestReplyBody::Redirect(config) = &reply.body {
+            self.readers.handle_redirect(source, config);
+        }
         let volume = self.volumes.get_mut(&reply.volume_id);
         let Some(volume) = volume.filter(|volume| volume.get_generation() == reply.stream_id.generation) else {
             self.outputs.counters.stale_replies += 1;

@@ -5,8 +5,8 @@ mod confirmation;
 use std::collections::BTreeMap;
 
 use tervol_protocol::{
-    Lane, Member, Message, NetworkOutput, NodeId, Operation, OperationError, ReaderReply, ReaderRequest, ReaderTag,
-    Revision, SnapshotAction, SnapshotId, SnapshotListing, SnapshotSummary, Timestamp, VolumeConfig,
+    ExportIds, Lane, Member, Message, NetworkOutput, NodeId, Operation, OperationError, ReaderReply, ReaderRequest,
+    ReaderTag, Revision, SnapshotAction, SnapshotId, SnapshotListing, SnapshotSummary, Timestamp, VolumeConfig,
 };
 
 use self::confirmation::Confirmations;
@@ -40,7 +40,7 @@ pub(crate) struct SnapshotReader {
     pub is_listing_stale: bool,
     /// The snapshot may be gone, so nothing is sent until a listing of at least this revision has arrived.
     awaited_revision: Option<Revision>,
-    /// The members in the newest config that the controller has pushed, with its revision.
+    /// The members in the newest config that the controller has pushed or a member has sent, with its revision.
     pushed_members: (Revision, Vec<Member>),
     confirmations: Confirmations,
 }
@@ -95,14 +95,37 @@ impl SnapshotReader {
 
     /// `config` is `None` if the volume is deleted or not granted at `revision`.
     pub fn handle_volume_change(&mut self, revision: Revision, config: Option<&VolumeConfig>) {
-        self.is_listing_stale |= config.is_some_and(|config| config.members != self.listing.config.members);
-        if let Some(config) = config.filter(|_| revision > self.pushed_members.0) {
-            self.pushed_members = (revision, config.members.clone());
+        if let Some(config) = config {
+            self.update_members(config);
         }
         let is_affected =
             config.is_none_or(|config| config.name != self.listing.config.name || self.is_deleted_by(config));
         if is_affected && revision > self.listing.config.revision {
             self.awaited_revision = self.awaited_revision.max(Some(revision));
+        }
+    }
+
+    pub fn handle_redirect(&mut self, source: NodeId, config: &VolumeConfig) {
+        let is_member = self.get_members().1.iter().any(|member| NodeId::Server(member.location.server_id) == source);
+        if is_member && ExportIds::from(config).has_same_volume((&self.listing.config).into()) {
+            self.update_members(config);
+        }
+    }
+
+    fn update_members(&mut self, config: &VolumeConfig) {
+        self.is_listing_stale |= config.members != self.listing.config.members;
+        if config.revision > self.pushed_members.0 {
+            self.pushed_members = (config.revision, config.members.clone());
+        }
+    }
+
+    /// Returns the newest known members, and their config's revision. The controllers may fail before they send the next listing.
+    fn get_members(&self) -> (Revision, &[Member]) {
+        let (config, (pushed_revision, pushed_members)) = (&self.listing.config, &self.pushed_members);
+        if *pushed_revision > config.revision {
+            (*pushed_revision, pushed_members)
+        } else {
+            (config.revision, &config.members)
         }
     }
 
@@ -136,9 +159,8 @@ impl SnapshotReader {
     }
 
     fn find_server(&self) -> Option<(NodeId, &String)> {
-        let config = &self.listing.config;
-        let primary = config.find_primary_location();
-        let voters = config.members.iter().filter(|member| member.has_vote).map(|member| &member.location);
+        let primary = self.listing.config.find_primary_location();
+        let voters = self.get_members().1.iter().filter(|member| member.has_vote).map(|member| &member.location);
         let servers: Vec<_> = primary.into_iter().chain(voters.filter(|voter| Some(*voter) != primary)).collect();
         let location = servers[self.server_index.checked_rem(servers.len())?];
         Some((NodeId::Server(location.server_id), &location.address))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tervol_protocol::{
     ClusterId, ControlCommand, ControlRequest, ExportMode, ExportName, MAX_TRANSFER_BYTES, NodeId, ReaderReply,
-    Revision, SnapshotListing, SnapshotSummary, Timestamp,
+    Revision, SnapshotListing, SnapshotSummary, Timestamp, VolumeConfig,
 };
 
 use crate::common_state::CommonState;
@@ -186,6 +186,14 @@ impl ReaderSet {
                 && (reader.listing.config.cluster_id, reader.listing.config.volume_id) == (cluster_id, volume_id)
             {
                 reader.handle_volume_change(revision, config);
+            }
+        }
+    }
+
+    pub fn handle_redirect(&mut self, source: NodeId, config: &VolumeConfig) {
+        for client in self.clients.values_mut() {
+            if let ReaderState::Open(reader) = &mut client.state {
+                reader.handle_redirect(source, config);
             }
         }
     }

@@ -79,6 +79,19 @@ pub struct ReaderRequest {
     pub operation: Operation,
 }
 
+impl ReaderRequest {
+    /// Returns the operation of a confirmation. With `known_revision`, a backup whose config is newer answers with a
+    /// [`crate::GuestReplyBody::Redirect`], because the reader may not know the primary.
+    pub fn build_confirmation_operation(known_revision: Option<Revision>) -> Operation {
+        Operation::Read { offset: known_revision.map_or(0, |revision| revision.0), length: 0 }
+    }
+
+    /// Returns the argument of [`Self::build_confirmation_operation`].
+    pub fn find_known_revision(&self) -> Option<Revision> {
+        Some(Revision(self.operation.get_range().0)).filter(|revision| revision.0 > 0)
+    }
+}
+
 /// Unique among the requests of all boots of one gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReaderTag {
@@ -91,7 +104,7 @@ pub struct ReaderTag {
 impl ReaderTag {
     pub const CONFIRMATION_SEQUENCE: u64 = 0;
 
-    /// Whether the request only asks if the snapshot still exists. Its operation is ignored, and any reply means that it does.
+    /// Whether the request only asks if the snapshot still exists. Its operation is not executed, and any [`ReaderReply`] means that it does.
     pub fn is_confirmation(self) -> bool {
         self.sequence == Self::CONFIRMATION_SEQUENCE
     }

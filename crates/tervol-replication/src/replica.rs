@@ -263,6 +263,8 @@ impl Replica {
         if request.tag.is_confirmation() {
             if let Role::Primary(primary) = &mut self.role {
                 primary.confirm_snapshot(gateway, request);
+            } else {
+                stream::redirect_reader(context, &self.local.config, gateway, &request);
             }
             return;
         }

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use tervol_protocol::{
-    ControlRequest, Lane, Message, NetworkOutput, NodeId, Operation, OperationError, OperationOutput, ReaderRequest,
-    ReaderTag, Timestamp,
+    ControlRequest, Lane, Message, NetworkOutput, NodeId, OperationError, OperationOutput, ReaderRequest, ReaderTag,
+    Timestamp,
 };
 
 use super::SnapshotReader;
@@ -79,15 +79,18 @@ impl SnapshotReader {
         if now < pending.next_send_time {
             return Some(pending.next_send_time);
         }
-        let (config, request_id) = (&self.listing.config, pending.request_id);
+        let (config, request_id, is_repeated) = (&self.listing.config, pending.request_id, now > pending.start_time);
+        // The delay doubles, so that a slow link causes few repetitions.
+        let max_delay = self.timeouts.ping_interval;
+        let next_send_time = now + (now - pending.start_time).clamp(max_delay / 10, max_delay);
+        pending.next_send_time = next_send_time;
         let tag =
             ReaderTag { reader_id: self.client_id.0, sequence: ReaderTag::CONFIRMATION_SEQUENCE, attempt: request_id };
-        // The listing may name a former primary, and the controllers may fail before they send the next one.
-        let (pushed_revision, pushed_members) = &self.pushed_members;
-        let members = if *pushed_revision > config.revision { pushed_members } else { &config.members };
+        // The listing may name a former primary.
+        let (revision, members) = self.get_members();
         for location in members.iter().map(|member| &member.location) {
             let destination = NodeId::Server(location.server_id);
-            let operation = Operation::Read { offset: 0, length: 0 };
+            let operation = ReaderRequest::build_confirmation_operation(is_repeated.then_some(revision));
             let message = Message::ReaderRequest(ReaderRequest {
                 volume_id: config.volume_id,
                 snapshot_id: self.snapshot.id,
@@ -99,13 +102,10 @@ impl SnapshotReader {
                 .push_back(NetworkOutput::SetAddress { node_id: destination, address: location.address.clone() });
             outputs.network.push_back(NetworkOutput::Send { destination, lane: Lane::Base, message });
         }
-        self.confirmations.is_primary_late |= now > pending.start_time;
+        self.confirmations.is_primary_late |= is_repeated;
         if self.confirmations.is_primary_late {
             outputs.send_control(ControlRequest::ListSnapshots { request_id, name: config.name.to_string() });
         }
-        // The delay doubles, so that a slow link causes few repetitions.
-        let max_delay = self.timeouts.ping_interval;
-        pending.next_send_time = now + (now - pending.start_time).clamp(max_delay / 10, max_delay);
-        Some(pending.next_send_time)
+        Some(next_send_time)
     }
 }

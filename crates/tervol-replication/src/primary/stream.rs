@@ -19,6 +19,25 @@ pub(crate) fn send_reply(
     context.io.send_message(NodeId::GatewayShard(gateway), Lane::Foreground, reply);
 }
 
+/// Answers a confirmation that has reached a backup. A gateway that cannot reach the controllers has no other way to find a new member.
+pub(crate) fn redirect_reader(
+    context: &mut Context,
+    config: &VolumeConfig,
+    gateway: GatewayShard,
+    request: &tervol_protocol::ReaderRequest,
+) {
+    if request.find_known_revision().is_some_and(|revision| revision < config.revision)
+        && config.readers.contains(&gateway.gateway_id)
+    {
+        // No attachment has this generation.
+        let stream_id = StreamId { epoch: config.epoch, generation: Default::default(), sequence: 0 };
+        let body = GuestReplyBody::Redirect(Box::new(config.clone()));
+        let reply = Message::GuestReply(GuestReply { volume_id: config.volume_id, stream_id, body });
+        // A reader has no foreground connection.
+        context.io.send_message(NodeId::GatewayShard(gateway), Lane::Base, reply);
+    }
+}
+
 /// A gateway that cannot reach the controllers has no other way to find the new primary.
 pub(crate) fn redirect_gateways(context: &mut Context, config: &VolumeConfig) {
     for attachment in config.iter_attachments() {

@@ -108,6 +108,25 @@ fn read_snapshot_without_controllers_after_change_of_primary() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn read_snapshot_without_controllers_after_missed_change_of_members() -> Result<()> {
+    let cluster = start_with_nodes(4, 1)?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let mut reader = cluster.connect_export("db@first")?;
+    reader.get_socket().set_timeout(Some(TIMEOUT))?;
+    reader.read_at(0, 1)?;
+    let replicas = show_volume(&cluster, "db")?["replicas"].to_string();
+    let (members, spares): (Vec<_>, Vec<_>) =
+        cluster.list_node_names("server")?.into_iter().partition(|name| replicas.contains(name));
+    cluster.partition_nodes(&["gateway-1"], &cluster.list_node_names("controller")?)?;
+    wait_until(TIMEOUT, || run_line(&cluster, &format!("server drain {}", members[0])))?;
+    wait_until(TIMEOUT, || run_line(&cluster, &format!("volume set-primary db {}", spares[0])))?;
+    assert_eq!(reader.read_at(0, 1)?, [0]);
+    cluster.close();
+    Ok(())
+}
+
 /// To the gateway and the servers, the partition is an outage of the controllers, in which they must serve the snapshot.
 #[test]
 fn acknowledge_volume_deletion_only_once_partitioned_gateway_cannot_read_snapshot() -> Result<()> {
