@@ -9,6 +9,10 @@ A marked name is refused before it can end its successor. The check is repeated 
 
 **Open: one credentials name.** The gateway receives the same bytes from both clients, and from one that reconnects twice. The source address does not identify a client behind NAT or a proxy.
 Refusing both when a superseded connection still answers keepalives would take the disk from a sole guest whose proxy keeps a dead connection open. Neither was built.
+A later review tried two more rules on paper. Refusing a name that returns to an earlier source address stops a sole guest behind two proxies or a NAT pool, and misses two guests on one host. Refusing the name after any
+lost connection ends every TLS guest at each restart of its gateway. Each takes the disk from a guest that follows the manual, to protect one whose token was given out twice.
+
+**Log.** A model tester could not tell from the gateway's log why a token was refused. The gateway now logs each refusal of a token over TLS with its reason.
 
 **First attempt.** Every such handshake waited for the flush. On a busy disk that took over 0.5 s, and a test's reload cut it off. Now only a client that supersedes another waits.
 So a power loss just after a client has connected can lose its entry; a crash of the process cannot.

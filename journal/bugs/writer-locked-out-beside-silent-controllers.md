@@ -8,5 +8,7 @@
 
 **Open.** A new forked worker of a connected writer still needs the controllers, because its parent may exit.
 The gateway's own file of writers could stand in for the record, but a failed save refuses no writer, and the worker would lose its disk to the next process after a restart. So that was not built.
+Requiring that save for an unrecorded worker is not enough. If the file is lost with the socket's directory, and the parent exits, the gateway releases the volume, and the worker's resent writes overwrite its successor.
+Today the controllers' record prevents that, so the change would trade a refusal for lost data.
 
 **Cost.** One round trip before such a detach. **Tests.** `readmit_token_while_controllers_are_silent`, and `admit_worker_of_connected_writer_while_controllers_are_down` as an expected failure.

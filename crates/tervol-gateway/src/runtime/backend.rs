@@ -248,6 +248,43 @@ impl VolumeBackend {
         Ok(export)
     }
 
+    async fn admit_client(&self, name: &ExportName) -> Result<VolumeExport, ExportError> {
+        let may_force = self.is_attach_forced && matches!(self.peer, ClientPeer::Process(_));
+        // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
+        let result = match self.open_client(name, may_force && name.mode == ExportMode::Force).await {
+            Err(ControlError::Refused(AttachError::AttachedElsewhere { .. })) if may_force => {
+                self.open_client(name, true).await
+            }
+            result => result,
+        };
+        let export = result.map_err(convert_control_error)?;
+        let entry = self.describe_client(&export, name)?;
+        if self.reader_file.is_export_replaced(&entry)
+            || !entry.has_stated_ids && self.is_snapshot_newer_than_client(&export)
+        {
+            return Err(convert_control_error(ControlError::from_replacement(name, entry.ids, self.peer)));
+        }
+        if export.is_read_only {
+            self.reader_file.record_client(export.client_id, entry).await.map_err(convert_control_error)?;
+        } else if let Some(token) = name.find_token() {
+            let is_multi_writer = export.shared.lock_state().core.is_multi_writer(export.client_id);
+            let record =
+                self.reader_file.record_token_client(export.client_id, entry, token, &name.volume, is_multi_writer);
+            record.await.map_err(convert_control_error)?;
+        } else if self.find_process().is_some() && name.mode == ExportMode::Plain {
+            for process in self.iter_processes() {
+                for file in [&self.upgrade_file, &self.rolling_upgrade_file] {
+                    file.record_writer(process, entry.ids.volume_id).await;
+                }
+            }
+            self.reader_file.record_writer(export.client_id, entry).await;
+        }
+        if matches!(self.peer, ClientPeer::Tls(_)) {
+            self.tls_client.get_or_init(|| export.guard.clone());
+        }
+        Ok(export)
+    }
+
     fn describe_client(&self, export: &VolumeExport, name: &ExportName) -> Result<ReaderEntry, ExportError> {
         ReaderEntry::describe_client(
             &export.shared.lock_state().core,
@@ -332,40 +369,12 @@ impl Backend for VolumeBackend {
 
     async fn open_export(&self, text: &str) -> Result<VolumeExport, ExportError> {
         let name = self.parse_name(text)?;
-        let may_force = self.is_attach_forced && matches!(self.peer, ClientPeer::Process(_));
-        // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
-        let result = match self.open_client(&name, may_force && name.mode == ExportMode::Force).await {
-            Err(ControlError::Refused(AttachError::AttachedElsewhere { .. })) if may_force => {
-                self.open_client(&name, true).await
-            }
-            result => result,
-        };
-        let export = result.map_err(convert_control_error)?;
-        let entry = self.describe_client(&export, &name)?;
-        if self.reader_file.is_export_replaced(&entry)
-            || !entry.has_stated_ids && self.is_snapshot_newer_than_client(&export)
-        {
-            return Err(convert_control_error(ControlError::from_replacement(&name, entry.ids, self.peer)));
+        let result = self.admit_client(&name).await;
+        // A client that reconnects by itself may not show the reason.
+        if let (Err(error), ClientPeer::Tls(_), ExportMode::Token) = (&result, self.peer, &name.mode) {
+            tracing::warn!(volume = name.volume, %error, "refused a token over TLS");
         }
-        if export.is_read_only {
-            self.reader_file.record_client(export.client_id, entry).await.map_err(convert_control_error)?;
-        } else if let Some(token) = name.find_token() {
-            let is_multi_writer = export.shared.lock_state().core.is_multi_writer(export.client_id);
-            let record =
-                self.reader_file.record_token_client(export.client_id, entry, token, &name.volume, is_multi_writer);
-            record.await.map_err(convert_control_error)?;
-        } else if self.find_process().is_some() && name.mode == ExportMode::Plain {
-            for process in self.iter_processes() {
-                for file in [&self.upgrade_file, &self.rolling_upgrade_file] {
-                    file.record_writer(process, entry.ids.volume_id).await;
-                }
-            }
-            self.reader_file.record_writer(export.client_id, entry).await;
-        }
-        if matches!(self.peer, ClientPeer::Tls(_)) {
-            self.tls_client.get_or_init(|| export.guard.clone());
-        }
-        Ok(export)
+        result
     }
 }
 

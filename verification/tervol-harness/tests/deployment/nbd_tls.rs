@@ -278,6 +278,9 @@ fn write_as_superseded_client_after_restart(successor: &str) -> Result<Result<St
     cluster.start_node("gateway-1")?;
     wait_until(TIMEOUT, || write_as(successor))?;
     let result = write_as("nbd-client");
+    if result.is_err() {
+        wait_for_log(&cluster, "gateway-1", "another client has used this token")?;
+    }
     write_as(successor)?;
     drop(first_client);
     cluster.close();
