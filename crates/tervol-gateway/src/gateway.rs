@@ -111,6 +111,14 @@ impl GatewayCore {
         self.clients.clear();
     }
 
+    /// For a gateway whose revocation has ended its access to all volumes, and which no config can reach any more.
+    pub(crate) fn fence_all_clients(&mut self, now: Timestamp) {
+        for volume_id in Vec::from_iter(self.volumes.keys().copied()) {
+            self.end_attachment(now, volume_id, IoError::Fenced);
+        }
+        self.readers.fail_open_readers(IoError::VolumeDeleted, &mut self.outputs);
+    }
+
     /// Answered by [`GuestEvent::Completed`] with the same `tag`. A request has no timeout: it waits through any
     /// failover. Overlapping writes and trims of a volume take effect in submission order.
     pub fn submit_request(&mut self, client_id: ClientId, tag: u64, request: IoRequest) {

@@ -32,6 +32,15 @@ struct ReaderClient {
     next_query_time: Timestamp,
 }
 
+impl ReaderClient {
+    fn fail_reader(&mut self, error: IoError, outputs: &mut Outputs) {
+        if let ReaderState::Open(reader) = &mut self.state {
+            std::mem::take(&mut reader.queue).fail_requests(error, outputs);
+            self.state = ReaderState::Failed(error);
+        }
+    }
+}
+
 pub(crate) struct ReaderSet {
     timeouts: Timeouts,
     clients: BTreeMap<ClientId, ReaderClient>,
@@ -163,8 +172,7 @@ impl ReaderSet {
                 }
                 let is_current = revision >= reader.listing.config.revision;
                 if let Err(error) = reader.update_listing(revision, listing) {
-                    std::mem::take(&mut reader.queue).fail_requests(error, outputs);
-                    client.state = ReaderState::Failed(error);
+                    client.fail_reader(error, outputs);
                 } else if is_current {
                     reader.finish_confirmation(now, request_id, outputs);
                 }
@@ -188,6 +196,10 @@ impl ReaderSet {
                 reader.handle_volume_change(revision, config);
             }
         }
+    }
+
+    pub fn fail_open_readers(&mut self, error: IoError, outputs: &mut Outputs) {
+        self.clients.values_mut().for_each(|client| client.fail_reader(error, outputs));
     }
 
     pub fn handle_redirect(&mut self, source: NodeId, config: &VolumeConfig) {

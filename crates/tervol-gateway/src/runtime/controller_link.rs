@@ -19,8 +19,14 @@ pub(super) async fn relay_messages(
     shards: Arc<Shards>,
 ) {
     let mut events = Vec::new();
+    let mut fence_reports = network.watch_fence_reports();
     loop {
         tokio::select! {
+            Ok(()) = fence_reports.changed() => {
+                for shard in shards.get_all() {
+                    shard.update_state(|state| state.core.fence_all_clients(shard.get_time()));
+                }
+            }
             Some(message) = requests.recv() => network.send(NodeId::Controller, Lane::Control, message),
             () = network.receive_events(&mut events) => {
                 for shard in shards.get_all() {

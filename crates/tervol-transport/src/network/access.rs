@@ -38,6 +38,11 @@ impl super::Network {
     pub fn list_enforced_revocations(&self) -> Vec<tervol_protocol::Revocation> {
         self.access.credentials.trust.list_enforced_revocations()
     }
+
+    /// Changes whenever a controller states that this gateway's credentials are revoked, and that it has lost all its volumes.
+    pub fn watch_fence_reports(&self) -> tokio::sync::watch::Receiver<()> {
+        self.connector.fence_reports.subscribe()
+    }
 }
 
 impl AccessMonitor {

@@ -256,6 +256,11 @@ impl Credentials {
         self.trust.get_acknowledged_version(node_id)
     }
 
+    /// For a controller. The gateways of `revocations` hold and read no volume, and its handshakes tell them so.
+    pub fn record_fenced_gateways<'a>(&self, revocations: impl Iterator<Item = &'a Revocation>) {
+        self.trust.record_fenced_gateways(revocations);
+    }
+
     /// Returns the arguments of [`Self::merge_revocations`] that pass the whole list to another process.
     pub fn list_revocations(&self) -> (Vec<Revocation>, u64) {
         self.trust.list_revocations(0)

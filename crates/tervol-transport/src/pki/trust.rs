@@ -33,6 +33,8 @@ struct State {
     acknowledged_versions: FxHashMap<NodeId, u64>,
     /// From this process's own storage. They are enforced, but not passed on, because they may be uncommitted.
     restored_min_serials: MinSerials,
+    /// On a controller: the revocations of the gateways that no longer hold or read any volume with the revoked credentials.
+    fenced_min_serials: MinSerials,
     /// Replacements that were seen and whose predecessors are not revoked yet. The authority signed each entry.
     replacements: MinSerials,
     /// The newest certificate that was seen of each holder. The authority signed each entry.
@@ -76,6 +78,7 @@ impl Trust {
             active_peers: Vec::new(),
             acknowledged_versions: FxHashMap::default(),
             restored_min_serials: MinSerials::default(),
+            fenced_min_serials: MinSerials::default(),
             replacements: MinSerials::default(),
             certificates: FxHashMap::default(),
             unrecorded_serials: FxHashMap::default(),
@@ -117,6 +120,15 @@ impl Trust {
             return Err(TrustError::Revoked { identity: identity.clone(), serial: *serial });
         }
         Ok(())
+    }
+
+    pub fn record_fenced_gateways<'a>(&self, revocations: impl Iterator<Item = &'a Revocation>) {
+        let min_serials = revocations.map(|revocation| (revocation.holder.clone(), revocation.min_serial));
+        self.update_state(|state| state.fenced_min_serials.extend(min_serials));
+    }
+
+    pub fn is_gateway_fenced(&self, CertificateInfo { identity, serial, .. }: &CertificateInfo) -> bool {
+        self.read_state().fenced_min_serials.get(&identity.get_holder()).is_some_and(|min_serial| serial < min_serial)
     }
 
     /// Checks everything but the signature.

@@ -70,6 +70,10 @@ pub(crate) fn get_server_name(role: Role) -> ServerName<'static> {
 /// The last step of verifying a certificate whose signature is valid.
 fn admit_certificate(trust: &Trust, certificate: &CertificateDer<'_>) -> Result<(), rustls::Error> {
     let certificate = CertificateInfo::parse(certificate).ok_or(CertificateError::ApplicationVerificationFailure)?;
+    if trust.is_gateway_fenced(&certificate) {
+        // Its alert is `AccessDenied`. That of `Revoked` also reaches a gateway that keeps its volumes for its replacement.
+        return Err(CertificateError::ApplicationVerificationFailure.into());
+    }
     trust.check_revocation(&certificate).map_err(|_| CertificateError::Revoked)?;
     trust.record_certificate(&certificate);
     Ok(())

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tervol_harness::known_issue::{expect_intermittent_failure, expect_known_failure};
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::run_command;
 use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
 use tervol_protocol::Revocation;
@@ -294,11 +294,22 @@ fn fail_guest_of_gateway_that_was_revoked_while_cut_off() -> Result<()> {
     cluster.heal_partitions()?;
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || sender.send(client.write_at(0, &[2; 4096])));
-    expect_intermittent_failure("the write has no reply", || {
-        let result = receiver.recv_timeout(std::time::Duration::from_secs(10)).context("the write has no reply")?;
-        ensure!(result.is_err(), "the revoked gateway has written");
-        Ok(())
-    })?;
+    let result = receiver.recv_timeout(std::time::Duration::from_secs(10)).context("the write has no reply")?;
+    ensure!(result.is_err(), "the revoked gateway has written");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_guest_of_refused_gateway_whose_replacement_is_not_installed() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut client = cluster.create_volume("db", MIB)?.connect()?;
+    client.get_socket().set_timeout(Some(TIMEOUT))?;
+    run_line(&cluster, "credentials issue gateway-1 --role gateway --authority authority.pem --output next.pem")?;
+    run_line(&cluster, "credentials revoke gateway-1 --role gateway --older-than next.pem --force")?;
+    wait_for_log(&cluster, "gateway-1", "CertificateRevoked")?;
+    std::fs::rename(locate_credentials(&cluster, "next"), locate_credentials(&cluster, "gateway-1"))?;
+    client.write_at(0, &[1; 4096])?;
     cluster.close();
     Ok(())
 }

@@ -35,6 +35,14 @@ pub(crate) enum HandshakeError {
     Io(#[from] io::Error),
 }
 
+impl HandshakeError {
+    pub(super) fn is_access_denied(&self) -> bool {
+        let Self::Io(error) = self else { return false };
+        let tls_error = error.get_ref().and_then(|error| error.downcast_ref());
+        matches!(tls_error, Some(rustls::Error::AlertReceived(rustls::AlertDescription::AccessDenied)))
+    }
+}
+
 /// The state that a node's handshakes share.
 #[derive(Clone)]
 pub(crate) struct Connector {
@@ -58,6 +66,8 @@ pub(crate) struct Connector {
     pub cluster_info: watch::Sender<ClusterInfo>,
     /// The last refusal of this node by a controller.
     pub(super) version_refusal: watch::Sender<Option<UnsupportedVersion>>,
+    /// Signals each refusal in which a controller has stated that this gateway's present credentials are revoked and fenced.
+    pub fence_reports: watch::Sender<()>,
 }
 
 impl Connector {
@@ -77,6 +87,7 @@ impl Connector {
             node_versions: NodeVersions::default(),
             cluster_info: watch::Sender::default(),
             version_refusal: watch::Sender::default(),
+            fence_reports: watch::Sender::default(),
         }
     }
 

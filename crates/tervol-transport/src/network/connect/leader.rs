@@ -139,6 +139,7 @@ async fn wait_for_leader(
     // No timeout applies from here on, because repeating the handshakes of an overloaded controller adds to its load.
     // TCP keepalive detects a dead one.
     let endpoint = Endpoint { peer: NodeId::Controller, shard_key: Default::default() };
+    let own_serial = connector.credentials.get_certificate().serial;
     let (stream, certificate) = connector.authenticate_peer(socket, endpoint.peer).await?;
     let lock = locks.lock().await.entry((certificate.identity.name.clone(), certificate.serial)).or_default().clone();
     let Ok(guard) = lock.clone().try_lock_owned() else {
@@ -146,5 +147,12 @@ async fn wait_for_leader(
         drop(lock.lock().await);
         return Err(io::Error::other("another address has reached this controller").into());
     };
-    Ok((connector.exchange_hellos(stream, certificate, endpoint, Lane::Foreground).await?, guard))
+    let result = connector.exchange_hellos(stream, certificate, endpoint, Lane::Foreground).await;
+    // Only an alert after the handshake is authenticated.
+    if result.as_ref().is_err_and(HandshakeError::is_access_denied)
+        && connector.credentials.get_certificate().serial == own_serial
+    {
+        connector.fence_reports.send_replace(());
+    }
+    Ok((result?, guard))
 }
