@@ -354,7 +354,10 @@ impl Leader {
                 send_snapshot_list(&mut self.outbox, state, gateway_id, request_id, &name)
             }
             ControlRequest::ListVolumes { request_id, name } => {
-                let summarize = |record: &VolumeRecord| VolumeSummary::from(&record.config);
+                let summarize = |record: &VolumeRecord| VolumeSummary {
+                    is_replacement_since_migration: state.is_replacement_since_migration(record),
+                    ..VolumeSummary::from(&record.config)
+                };
                 let is_granted = |record: &&VolumeRecord| state.is_granted(gateway_id, &record.config.name);
                 let volumes = match name {
                     Some(name) => state.find_volume(&name).into_iter().filter(is_granted).map(summarize).collect(),

@@ -183,6 +183,14 @@ impl ClusterState {
         self.retention.purged_volumes.iter()
     }
 
+    /// Whether a client from before release 0.3.0 may know another volume under the name of `record`. A clone has the lineage of its
+    /// source, so one of a migrated volume looks migrated too.
+    pub(crate) fn is_replacement_since_migration(&self, record: &VolumeRecord) -> bool {
+        self.cluster_version == tervol_protocol::ClusterVersion::FIRST
+            && record.config.lineage_id != tervol_protocol::LineageId::MIGRATED
+            && self.retention.deleted_creations.iter().any(|(name, _)| record.config.name == *name)
+    }
+
     pub(crate) fn is_creation_deleted(&self, name: &str, token: u64) -> bool {
         self.retention.deleted_creations.contains(&(name.to_owned(), token))
     }

@@ -139,18 +139,20 @@ impl VolumeBackend {
         self.find_process().into_iter().chain(self.intermediate_ids.iter().copied()).chain(parent_id)
     }
 
+    /// Returns the connection that the client may have had to a release before 0.3.0, which has left no record of it.
+    fn find_earlier_connection(&self, name: &ExportName) -> Option<LostConnection> {
+        let has_only_name = name.ids.is_none() && matches!(name.mode, ExportMode::Plain | ExportMode::ReadOnly);
+        let ids = self.upgrade_file.find_earlier_volume(self.client_start, &name.volume).filter(|_| has_only_name)?;
+        Some(LostConnection { ids, requires_same_volume: true, writer_stamp: None })
+    }
+
     fn collect_history(&self, name: &ExportName) -> ClientHistory {
         if name.is_snapshot() {
             return ClientHistory::default();
         }
         let processes = Vec::from_iter(self.iter_processes());
         let mut lost_connections = self.reader_file.list_lost_connections(name, self.peer, &processes);
-        // A release before 0.3.0 has left no record of its connections.
-        if name.ids.is_none() && matches!(name.mode, ExportMode::Plain | ExportMode::ReadOnly) {
-            let build_connection = |ids| LostConnection { ids, requires_same_volume: true, writer_stamp: None };
-            lost_connections
-                .extend(self.upgrade_file.find_earlier_volume(self.client_start, &name.volume).map(build_connection));
-        }
+        lost_connections.extend(self.find_earlier_connection(name));
         let list_written_volumes =
             |file: &UpgradeFile| processes.iter().rev().find_map(|process| file.list_written_volumes(*process));
         ClientHistory {
@@ -259,7 +261,12 @@ impl VolumeBackend {
         };
         let export = result.map_err(convert_control_error)?;
         let entry = self.describe_client(&export, name)?;
+        // The gateway may have first reached the controllers for this client.
+        if name.ids.is_none() && self.upgrade_file.needs_listing(self.client_start) {
+            self.upgrade_file.record_volumes(self.query_volumes(None).await.map_err(convert_control_error)?).await;
+        }
         if self.reader_file.is_export_replaced(&entry)
+            || self.find_earlier_connection(name).is_some_and(|lost| !lost.ids.has_same_volume(entry.ids))
             || !entry.has_stated_ids && self.is_snapshot_newer_than_client(&export)
         {
             return Err(convert_control_error(ControlError::from_replacement(name, entry.ids, self.peer)));

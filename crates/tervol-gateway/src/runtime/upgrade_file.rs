@@ -139,9 +139,21 @@ impl UpgradeFile {
         std::future::pending().await
     }
 
-    async fn record_volumes(self: &Arc<Self>, volumes: Vec<VolumeSummary>) {
+    /// Whether the client precedes an upgrade, and the first listing is missing.
+    pub fn needs_listing(&self, client_start: ClientStart) -> bool {
+        self.inspect_client(client_start, |start| start.is_upgrade && start.volumes.is_none()) == Some(true)
+    }
+
+    /// Only the first listing counts.
+    pub async fn record_volumes(self: &Arc<Self>, volumes: Vec<VolumeSummary>) {
+        let find_earlier_ids = |volume: VolumeSummary| {
+            let ids = volume.ids?;
+            // No volume has the ID 0.
+            let volume_id = if volume.is_replacement_since_migration { VolumeId(0) } else { ids.volume_id };
+            Some((volume.name, ExportIds { volume_id, ..ids }))
+        };
         if let Some(start) = self.lock_state().as_mut() {
-            start.volumes = Some(volumes.into_iter().filter_map(|volume| Some((volume.name, volume.ids?))).collect());
+            start.volumes.get_or_insert_with(|| volumes.into_iter().filter_map(find_earlier_ids).collect());
         }
         self.save_in_background().await;
     }
@@ -255,7 +267,13 @@ mod tests {
             UpgradeFile::load_durable(directory.path().join("upgrade"), has_predecessor, cluster_info)
         };
         let ids = ExportIds { cluster_id: Default::default(), volume_id: VolumeId(1), instance_id: None };
-        let volume = VolumeSummary { name: "db".into(), size_bytes: 0, ids: Some(ids), revision: None };
+        let volume = VolumeSummary {
+            name: "db".into(),
+            size_bytes: 0,
+            ids: Some(ids),
+            revision: None,
+            is_replacement_since_migration: false,
+        };
         load_file(false, ClusterVersion::FIRST).record_volumes(vec![volume]).await;
         let file = load_file(true, ClusterVersion::CORRECTED_TRANSITIONS);
         for (milliseconds, is_earlier) in [(1, true), (u64::MAX, false)] {

@@ -496,14 +496,33 @@ fn refuse_replaced_exports_to_clients_from_before_upgrade() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn refuse_volume_that_was_replaced_before_first_start_of_upgraded_gateway() -> Result<()> {
+/// Returns the result of this process's connection to `empty`, which `replace_volume` replaces before the gateway's first start.
+fn open_volume_after_early_replacement(replace_volume: impl Fn(&LocalCluster) -> Result<()>) -> Result<Result<()>> {
     let cluster = start_upgrade_without_gateway()?;
-    replace_empty_volume(&cluster)?;
+    replace_volume(&cluster)?;
+    run_line(&cluster, "volume create new --size 4KiB")?;
     cluster.start_node("gateway-1")?;
-    wait_until(TIMEOUT, || cluster.connect_export("late+read-only"))?;
+    for export_name in ["late+read-only", "new+read-only"] {
+        wait_until(TIMEOUT, || cluster.connect_export(export_name))?;
+    }
     let result = cluster.connect_export("empty+read-only").map(drop);
     cluster.close();
+    Ok(result)
+}
+
+#[test]
+fn refuse_volume_that_was_replaced_before_first_start_of_upgraded_gateway() -> Result<()> {
+    assert_error(open_volume_after_early_replacement(replace_empty_volume)?, "was replaced");
+    Ok(())
+}
+
+#[test]
+fn refuse_clone_that_has_replaced_a_volume_before_first_start_of_upgraded_gateway() -> Result<()> {
+    let result = open_volume_after_early_replacement(|cluster| {
+        ["volume delete empty", "snapshot create late origin", "volume clone late origin empty"]
+            .into_iter()
+            .try_for_each(|line| wait_until(TIMEOUT, || run_line(cluster, line)).map(drop))
+    })?;
     tervol_harness::known_issue::expect_known_failure("the reader has reached the later volume", || {
         ensure!(result.is_err(), "the reader has reached the later volume");
         Ok(())
