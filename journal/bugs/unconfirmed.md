@@ -41,7 +41,6 @@ The simulator still [accepts three kinds of failure](simulator-excuses.md).
 
 Model testers and fixers noted these, from reading unless stated.
 
-- Held snapshot reads seemed to fail one per 30 s. Seen once.
 - A server that was started without its disk, on a nearly full file system, received rebuilds of deleted volumes and so caused their purge, in 1 of 3 attempts.
 - A late server's inventory can commit revocations at any time after a controller recovery.
 - `recovery resume` once said "stays unavailable" for a serving volume whose backups had lost only their links to the controllers.

@@ -173,14 +173,17 @@ impl SnapshotReader {
         }
         // A snapshot never changes, so an earlier attempt's data is valid. On a busy disk, no other may ever arrive.
         let is_usable = reply.tag.attempt == self.attempt || matches!(reply.result, Some(Ok(_)));
-        if !is_usable || !self.unanswered_operations.contains_key(&reply.tag.sequence) {
+        let is_unanswered = self.unanswered_operations.contains_key(&reply.tag.sequence);
+        // The first such reply ends its attempt, so those of the other operations must start their timeouts too.
+        let may_become_readable = is_unanswered
+            && matches!(reply.result, Some(Err(OperationError::Unreadable)))
+            && self.record_damage(now, reply.tag.sequence);
+        if !is_usable || !is_unanswered {
             outputs.counters.stale_replies += 1;
             return;
         }
         match reply.result {
-            Some(Err(OperationError::Unreadable)) if self.record_damage(now, reply.tag.sequence) => {
-                self.switch_server(now, outputs)
-            }
+            _ if may_become_readable => self.switch_server(now, outputs),
             Some(result) => {
                 self.last_progress = now;
                 self.outage_start = None;

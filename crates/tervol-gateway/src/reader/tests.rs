@@ -67,6 +67,24 @@ fn time_out_each_damaged_read_separately() {
 }
 
 #[test]
+fn time_out_concurrent_damaged_reads_together() {
+    let (mut reader, mut outputs) = (create_reader(), Outputs::default());
+    reader.queue.byte_limit = 3 * BLOCK_BYTES;
+    (0..3).for_each(|tag| reader.submit_request(tag, READ, 0, BLOCK_BYTES, &mut outputs));
+    for now in (0..=30).step_by(2).map(|seconds| Timestamp(Duration::from_secs(seconds))) {
+        assert_eq!(list_errors(&outputs), []);
+        reader.send_due_reads(now, &mut outputs);
+        reader.send_due_confirmation(now, &CommonState::new(Default::default()), &mut outputs);
+        reader.finish_confirmation(now, reader.find_confirmation_id().unwrap_or_default(), &mut outputs);
+        for tag in [1, 2, 3].map(|sequence| ReaderTag { reader_id: 1, sequence, attempt: reader.attempt }) {
+            let result = Some(Err(OperationError::Unreadable));
+            reader.handle_reply(now, ReaderReply { volume_id: VolumeId(1), tag, result }, &mut outputs);
+        }
+    }
+    assert_eq!(list_errors(&outputs), [Some(IoError::Unreadable); 3]);
+}
+
+#[test]
 fn fail_only_comparisons_with_deleted_base() {
     let (mut reader, mut outputs) = (create_reader(), Outputs::default());
     let comparison = IoRequest::GetChanges { offset: 0, length: BLOCK_BYTES, base_id: BASE_ID };
