@@ -361,6 +361,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Snapshot reads of a healthy volume hung without the controllers](bugs/reader-missed-new-members.md)
 - [A reader reconnected to a later volume or bitmap base of the same name](bugs/reader-reconnects-to-later-object.md)
 - [A reader whose identity had changed reconnected to a later snapshot](bugs/reader-with-changed-identity.md)
+- [A gateway that ran as `nobody` in a user namespace isolated no user](bugs/overflow-uid-reached-all-volumes.md)
 - [The reads of closed connections blocked a throttled volume](bugs/reads-of-closed-connections-blocked-volume.md)
 - [A probe with another lock token released an absent writer](bugs/reattachment-forgets-absent-writer.md)
 - [An interrupted rebuild sent its unproved copy again](bugs/rebuild-resent-more-under-overload.md)

@@ -211,7 +211,7 @@ fn refuse_second_gateway_with_same_credentials() -> Result<()> {
 
 #[test]
 fn confine_user_to_its_volumes() -> Result<()> {
-    const NOBODY_UID: u32 = 65534;
+    const DAEMON_UID: u32 = 1;
     let (cluster, directory) = (start_cluster()?, tempfile::tempdir_in("/tmp")?);
     fs::set_permissions(&directory, fs::Permissions::from_mode(0o750))?;
     let socket_path = directory.path().join("nbd.sock");
@@ -219,7 +219,7 @@ fn confine_user_to_its_volumes() -> Result<()> {
     for key in ["socket_group_access", "socket_isolates_users"] {
         cluster.set_config_value("gateway-1", key, true)?;
     }
-    for name in ["nobody", "nobody.data", "nobody2"] {
+    for name in ["daemon", "daemon.data", "daemon2"] {
         cluster.create_volume(name, MIB)?;
         run_line(&cluster, &format!("snapshot create {name} first"))?;
     }
@@ -227,17 +227,17 @@ fn confine_user_to_its_volumes() -> Result<()> {
     let mut command = cluster.create_tervol_command();
     command.arg("gateway").env("TERVOL_CONFIG", cluster.get_cluster_directory().join("config/gateway-1.toml"));
     let _gateway = ChildGuard::spawn(command.stderr(Stdio::null()))?;
-    wait_until(TIMEOUT, || write_block(&format_export_uri(&socket_path, "nobody2")))?;
+    wait_until(TIMEOUT, || write_block(&format_export_uri(&socket_path, "daemon2")))?;
     let run_nbdinfo = |option: &str, export: &str| {
-        run_command(Command::new("nbdinfo").args([option, &format_export_uri(&socket_path, export)]).uid(NOBODY_UID))
+        run_command(Command::new("nbdinfo").args([option, &format_export_uri(&socket_path, export)]).uid(DAEMON_UID))
     };
-    for export in ["nobody", "nobody.data", "nobody@first"] {
+    for export in ["daemon", "daemon.data", "daemon@first"] {
         run_nbdinfo("--size", export)?;
     }
-    for export in ["nobody2", "nobody2@first", "nobody2+1", "nobody2+read-only"] {
+    for export in ["daemon2", "daemon2@first", "daemon2+1", "daemon2+read-only"] {
         assert_error(run_nbdinfo("--size", export), "policy");
     }
-    assert!(!run_nbdinfo("--list", "")?.contains("nobody2"));
+    assert!(!run_nbdinfo("--list", "")?.contains("daemon2"));
     cluster.close();
     Ok(())
 }

@@ -50,6 +50,28 @@ pub(super) fn find_socket_path(uri: &str) -> Result<&str> {
     Ok(uri.split_once("?socket=").context("the URI has no socket")?.1)
 }
 
+/// The namespace maps this process's user to the gateway's own. With 65534, every other user has that UID too.
+#[test]
+fn refuse_overflow_uid_in_user_namespace() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    cluster.set_config_value("gateway-1", "socket_isolates_users", true)?;
+    cluster.kill_node("gateway-1")?;
+    let socket_path = find_socket_path(&uri)?;
+    let start_gateway = |uid| {
+        let wrapper = ["unshare", "--map-user", uid, "--map-group", uid];
+        let gateway = ChildGuard::spawn(&mut create_gateway_command(&cluster, socket_path, &wrapper)?)?;
+        wait_until(TIMEOUT, || Ok(UnixStream::connect(socket_path)?)).map(|_| gateway)
+    };
+    let gateway = start_gateway("65534")?;
+    assert_error(NbdClient::connect(&uri).map(drop).map_err(Into::into), "outside the gateway's user namespace");
+    drop(gateway);
+    let _gateway = start_gateway("1000")?;
+    connect_reader(&uri)?;
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn identify_processes_without_pidfds() -> Result<()> {
     let cluster = start_cluster()?;
