@@ -263,6 +263,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The guests of a revoked gateway hung instead of getting EIO](bugs/guests-of-revoked-gateway-hung.md)
 - [A handoff from a plain name ended the token that it had printed](bugs/handoff-ended-its-own-token.md)
 - [A handover evicted a member that had just been rebuilt](bugs/handover-evicted-new-member.md)
+- [A full link caused an election](bugs/election-at-start-of-overload.md)
 - [A full primary kept handing over to its slow backup](bugs/handover-repeated-slow-target.md)
 - [Overlapping handshakes prevented a reload](bugs/handshakes-prevented-reload.md)
 - [A closed connection with a full queue counted as open](bugs/hangup-unnoticed-under-backpressure.md)

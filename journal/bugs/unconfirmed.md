@@ -4,8 +4,6 @@ Model testers and model fixers noted these. None has a test.
 
 ## Seen, but not reproduced or traced
 
-- In 2 of 126 runs of `rebuild_a_killed_server_on_overloaded_links`, at a load of 80 to 170 on 32 cores, a primary was replaced 0.2 and 0.4 s after the overload began, because its server did not answer the
-  controller's pings. A scheduling delay, and pings that the suddenly full link has delayed or dropped, are guesses. That test accepts this symptom as an expected failure.
 - With a saturated gateway link on a loaded machine, one of four runs had a false election, and in another a light volume got 2.6 requests per second.
 - `refuse_old_session_after_primary_failover` failed once under heavy load, and its message was not kept. It then passed 24 of 24 runs under load.
 - `lose_volatile_device_caches_under_load` and `change_shard_count_under_load_and_fail_over_on_every_shard` each failed once on two cores, and

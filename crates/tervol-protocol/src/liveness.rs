@@ -12,9 +12,11 @@ use crate::{NetworkOutput, NodeId, Timestamp};
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 /// While a guest waits for the peer.
 pub const PING_INTERVAL: Duration = Duration::from_millis(10);
-/// With the default failure timeout. A gateway's and the controller's together exceed a round trip through two queues
-/// of 50 ms, which a burst can fill before any history shows them.
+/// With the default failure timeout. It exceeds one queue of 50 ms, which a burst can fill before any history shows it.
 const MIN_LATE_TIMEOUT: Duration = Duration::from_millis(55);
+/// A round trip through two such queues. A full link can also drop the gateway's ping, so the gateway's silence does
+/// not add to that of the controller.
+pub const FULL_LINK_ROUND_TRIP: Duration = MIN_LATE_TIMEOUT.saturating_mul(2);
 /// Both timeouts are at least this multiple of the level below them: the peak delay, and the late timeout.
 const TIMEOUT_FACTOR: u32 = 2;
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(30);
@@ -46,6 +48,8 @@ pub struct PeerMonitor {
     failure_timeout: Duration,
     first_ping_delay: Duration,
     ping_interval: Duration,
+    /// No peer is late after a shorter silence.
+    min_late_silence: Duration,
     waits: FxHashMap<NodeId, Wait>,
     peak_delays: FxHashMap<NodeId, PeakDelay>,
     /// No ping is due earlier.
@@ -54,8 +58,12 @@ pub struct PeerMonitor {
 
 impl PeerMonitor {
     pub fn new(failure_timeout: Duration, first_ping_delay: Duration, ping_interval: Duration) -> Self {
-        let (waits, peak_delays) = Default::default();
-        Self { failure_timeout, first_ping_delay, ping_interval, waits, peak_delays, deadline: None }
+        let (min_late_silence, waits, peak_delays) = Default::default();
+        Self { failure_timeout, first_ping_delay, ping_interval, min_late_silence, waits, peak_delays, deadline: None }
+    }
+
+    pub fn with_min_late_silence(self, min_late_silence: Duration) -> Self {
+        Self { min_late_silence, ..self }
     }
 
     /// Waits for the next byte from `peer`. The wait ends unless it is renewed within the failure timeout.
@@ -126,7 +134,7 @@ impl PeerMonitor {
             return;
         }
         wait.next_ping_time = wait.next_ping_time.min(wait.start_time + silence_timeout);
-        if silence >= self.first_ping_delay + late_timeout {
+        if silence >= (self.first_ping_delay + late_timeout).max(self.min_late_silence) {
             wait.state = PeerState::Late;
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tervol_protocol::{
-    BootId, Heartbeat, NetworkOutput, NodeId, PING_INTERVAL, PeerMonitor, RebuildSettings, Registration, Revision,
-    ServerId, Timestamp, VolumeId, VolumeReport,
+    BootId, FULL_LINK_ROUND_TRIP, Heartbeat, NetworkOutput, NodeId, PING_INTERVAL, PeerMonitor, RebuildSettings,
+    Registration, Revision, ServerId, Timestamp, VolumeId, VolumeReport,
 };
 
 use super::image_index::ImageIndex;
@@ -157,7 +157,8 @@ impl ServerTable {
             settled_racks: Default::default(),
             free_bytes_per_replica: 0,
             mass_outage_at: None,
-            monitor: PeerMonitor::new(timeouts.failure, Duration::ZERO, PING_INTERVAL),
+            monitor: PeerMonitor::new(timeouts.failure, Duration::ZERO, PING_INTERVAL)
+                .with_min_late_silence(FULL_LINK_ROUND_TRIP),
             pong_times: FxHashMap::default(),
             challenges: BTreeMap::new(),
         }

@@ -16,6 +16,7 @@ define_tests!(
     replace_a_primary_whose_log_write_hangs,
     keep_the_primary_while_all_disks_stall,
     keep_a_primary_while_the_gateway_hears_nobody,
+    keep_a_primary_whose_full_link_drops_a_ping,
     keep_all_members_while_only_the_control_lane_passes,
     keep_a_paused_primary_without_two_other_members,
     stop_electing_when_every_server_pauses,
@@ -158,6 +159,27 @@ fn keep_a_primary_while_the_gateway_hears_nobody(seed: u64) -> Outcome {
     }
     write_for(&mut simulation, client, Duration::from_secs(2))?;
     assert_eq!(simulation.get_count("gateway.primary_suspicions"), 2);
+    assert_eq!(*simulation.get_volume_config(0), expected);
+    simulation.finish().map(drop)
+}
+
+/// The gateway waits for a retransmission, while the controller's first ping passes two full queues.
+fn keep_a_primary_whose_full_link_drops_a_ping(seed: u64) -> Outcome {
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+    let (mut simulation, client, [a, ..]) = start_cluster(SimulationConfig::new(seed))?;
+    write_for(&mut simulation, client, Duration::from_secs(2))?;
+    let expected = simulation.get_volume_config(0).clone();
+    let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.source == Address::Server(a) && !matches!(envelope.destination, Address::Server(_))
+    });
+    let write = simulation.submit_write(client, get_block_bytes(1));
+    simulation.wait_until(TIMEOUT, "the gateway suspects the primary", |simulation| {
+        simulation.get_count("gateway.primary_suspicions") > 0
+    })?;
+    simulation.run_for(ROUND_TRIP)?;
+    simulation.release_messages(rule);
+    simulation.wait_for_success(TIMEOUT, write)?;
+    simulation.run_for(SETTLE_DURATION)?;
     assert_eq!(*simulation.get_volume_config(0), expected);
     simulation.finish().map(drop)
 }

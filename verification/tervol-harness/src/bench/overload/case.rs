@@ -1,6 +1,6 @@
 //! One overloaded cluster: heavy volumes offer a multiple of what the bottleneck carries, beside one light volume.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use std::{fmt, slice, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -60,8 +60,6 @@ pub struct OverloadResult {
     pub throttle_causes: Vec<ThrottleCause>,
     /// The evictions of running servers, and the elections that replaced their primaries.
     pub false_failures: Vec<Event>,
-    /// When the heavy volumes had all been opened.
-    pub overload_start_time: SystemTime,
     pub recovery: Option<Recovery>,
 }
 
@@ -121,7 +119,6 @@ impl OverloadCase {
         let light_load = Load::start(slice::from_ref(&light_volume), light_options)?;
         let capacity = self.compute_capacity();
         let heavy_load = Load::start(&volumes[..self.volume_count], self.build_heavy_options(capacity))?;
-        let overload_start_time = SystemTime::now();
         thread::sleep(WARMUP_DURATION);
         let start = self.measure_progress(&cluster, &limited_nodes)?;
         thread::sleep(self.duration);
@@ -151,7 +148,6 @@ impl OverloadCase {
             gateway_peak_mib: read_memory_mib(&cluster, GATEWAY, "VmHWM")?,
             throttle_causes,
             false_failures: list_false_failures(&cluster, event_mark, &killed_server)?,
-            overload_start_time,
             recovery,
         };
 
