@@ -264,6 +264,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A handoff from a plain name ended the token that it had printed](bugs/handoff-ended-its-own-token.md)
 - [A handover evicted a member that had just been rebuilt](bugs/handover-evicted-new-member.md)
 - [A full link caused an election](bugs/election-at-start-of-overload.md)
+- [One shortage purged every retained volume](bugs/purge-exceeded-shortage.md)
+- [The rebuild of a deleted volume caused its purge](bugs/rebuild-purged-its-own-volume.md)
+- [A crash cancelled a confirmed `volume resolve`](bugs/resolution-was-cancelled-silently.md)
+- [A serving volume was called unavailable](bugs/serving-volume-called-unavailable.md)
+- [Locked or emptied controllers raised no alert](bugs/locked-controllers-raised-no-alert.md)
 - [A full primary kept handing over to its slow backup](bugs/handover-repeated-slow-target.md)
 - [Overlapping handshakes prevented a reload](bugs/handshakes-prevented-reload.md)
 - [A closed connection with a full queue counted as open](bugs/hangup-unnoticed-under-backpressure.md)

@@ -68,6 +68,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: 'The controllers have no leader', runbook: 'docs/runbook.md#tervolnocontrollerleader'}
+  - name: TervolControllersWaiting fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_is_waiting_for_servers{instance="a"}', values: '1x70'}
+    alert_rule_test:
+      - {alertname: TervolControllersWaiting, eval_time: 0m}
+      - alertname: TervolControllersWaiting
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: 'The controllers are locked, lack volumes or wait for offline witnesses', runbook: 'docs/runbook.md#tervolcontrollerswaiting'}
   - name: TervolControllerUnreachable fires
     interval: 1m
     input_series:

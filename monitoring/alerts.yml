@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: 'The controllers have no leader'
           runbook: docs/runbook.md#tervolnocontrollerleader
+      - alert: TervolControllersWaiting
+        expr: max(tervol_controller_is_waiting_for_servers) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The controllers are locked, lack volumes or wait for offline witnesses'
+          runbook: docs/runbook.md#tervolcontrollerswaiting
       - alert: TervolControllerUnreachable
         expr: max(tervol_controller_unreachable_controllers) > 0
         for: 5m

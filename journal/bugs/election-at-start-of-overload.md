@@ -8,7 +8,7 @@
 In all three, the controller's ping merely spent 70 to 81 ms in the server's queues. Two captures include the gateway: the full link had dropped one of its pings or a reply,
 and TCP delivered nothing later until it had resent that, after about 100 ms.
 
-**Fix.** The controller alone waits for at least 110 ms (`FULL_LINK_ROUND_TRIP`). A repetition of only the overload's first 1.5 s had an election in 3 of 468 runs before, and in none of RUNS after, at a load of 70 to 110 on 32 cores.
+**Fix.** The controller alone waits for at least 110 ms (`FULL_LINK_ROUND_TRIP`). A repetition of only the overload's first 1.5 s had an election in 3 of 468 runs before, and in none of 1,000 after, at a load of 70 to 110 on 32 cores.
 
 **Wrong guess.** A scheduling delay of the loaded machine. The kernel's acknowledgments came as late as the replies.
 

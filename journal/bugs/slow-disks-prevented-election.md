@@ -15,4 +15,8 @@ proved to be the cause, but it could outlast such a stall.
 
 **Cost.** After repeated elections without a commit, a member waits up to 5.6 s before its next campaign.
 
+**Remains.** A model tester killed the leader and slowed one other controller. The first change took 3 s with flushes of 0.5 s, 13 s with 1.5 s, and 50 s with 2.5 s. With 3 s, there was no leader within 60 s:
+the backoff is bounded, and a request for a vote times out after 3 s. Higher bounds were not tried, because of the failed attempt above.
+`start_no_campaign_during_an_election_with_flushes_of_three_seconds` is the expected failure.
+
 **Tests.** `start_no_campaign_during_an_election_on_slow_disks`, `delay_member_with_fast_disk_only_after_repeated_votes_and_within_a_bound`.

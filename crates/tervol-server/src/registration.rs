@@ -96,6 +96,7 @@ fn build_space_report(set: &ReplicaSet) -> SpaceReport {
         is_blocked_by_damage: false,
         is_out_of_resources: !status.can_create_replica,
         usage: store.get_space_usage(),
+        garbage_bytes: store.estimate_garbage_bytes(),
         replicas,
     }
 }

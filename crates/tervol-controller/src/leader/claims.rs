@@ -47,6 +47,7 @@ pub(super) fn compute_demand(view: &VolumeView, server_id: ServerId) -> Demand {
         copy_bytes,
         is_urgent: is_catch_up || view.count_survivors() < 2,
         can_use_reserve: is_catch_up && view.is_out_of_space(),
+        is_purgeable: view.record.is_deleted(),
     }
 }
 

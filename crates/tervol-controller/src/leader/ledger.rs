@@ -23,6 +23,8 @@ pub(super) struct Demand {
     pub is_urgent: bool,
     /// For the catch-up of a volume whose writes fail for lack of space. It may take half of a full server's reserve.
     pub can_use_reserve: bool,
+    /// For a deleted volume, which the server would purge if the replica made it `Filling`.
+    pub is_purgeable: bool,
 }
 
 /// A volume's effect on a server's space, beyond what the server has reported.
@@ -125,7 +127,9 @@ impl SpaceAccount {
 
     /// Returns whether a new replica fits. Its copy stops only one level later, so a small error does not undo it.
     pub fn has_free_space(&self, demand: Demand) -> bool {
-        !self.report.is_full && self.is_below_level(demand, SpaceLevel::Low)
+        !self.report.is_full
+            && self.is_below_level(demand, SpaceLevel::Low)
+            && (!demand.is_purgeable || self.project_level(demand.copy_bytes, 0) == SpaceLevel::Normal)
     }
 
     pub fn record_registration(&mut self, registration: &Registration) {

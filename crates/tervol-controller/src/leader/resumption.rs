@@ -40,7 +40,9 @@ impl<'a> StatusReader<'a> {
             let has_quorum =
                 has_primary || view.iter_voters().filter(is_present).count() >= compute_seal_quorum(view.config);
             let lacks_target = match Vec::from_iter(view.iter_voters().filter(is_present))[..] {
-                [survivor] => !self.can_copy_replica(&view, survivor, &connected_ids),
+                [survivor] => {
+                    !view.has_backup_behind_primary() && !self.can_copy_replica(&view, survivor, &connected_ids)
+                }
                 _ => false,
             };
             let is_blocked = !absent_ids.is_empty() || !has_quorum || lacks_target;

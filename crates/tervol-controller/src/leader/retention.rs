@@ -21,17 +21,27 @@ const TICKS_PER_PERIOD: u64 = 100;
 const MAX_TICK_SECONDS: u64 = 60;
 /// Each blocked volume costs a pass over all servers.
 const MAX_BLOCKED_VOLUME_COUNT: usize = 8;
+/// An exhausted server whose backlog is unchanged for this many rounds may need a purge to reclaim anything.
+const MAX_STALLED_ROUND_COUNT: u32 = 5;
+
+/// The space that an exhausted server is about to free.
+#[derive(Clone, Copy, Default)]
+struct Backlog {
+    size_bytes: u64,
+    stalled_round_count: u32,
+}
 
 pub(super) struct Purger {
     next_round_at: Timestamp,
     last_tick_at: Timestamp,
     /// The servers that had an expiring item in the last round.
     pub retaining_servers: BTreeSet<ServerId>,
+    backlogs: BTreeMap<ServerId, Backlog>,
 }
 
 impl Purger {
     pub fn new(now: Timestamp) -> Self {
-        Self { next_round_at: now, last_tick_at: now, retaining_servers: BTreeSet::new() }
+        Self { next_round_at: now, last_tick_at: now, retaining_servers: BTreeSet::new(), backlogs: BTreeMap::new() }
     }
 
     /// Returns the commands of a round, if one is due. No server can take a replica of `blocked_volumes`.
@@ -56,8 +66,12 @@ impl Purger {
             return Vec::new();
         }
 
-        let filling_items = state.get_servers().keys().flat_map(|id| list_filling_items(state, servers, *id));
+        let server_ids = state.get_servers().keys().copied();
+        self.backlogs =
+            server_ids.clone().filter_map(|id| Some((id, self.measure_backlog(state, servers, id)?))).collect();
+        let filling_items = server_ids.flat_map(|id| list_filling_items(state, servers, id, self.backlogs.get(&id)));
         let blocking_items = blocked_volumes
+            .filter(|record| !record.is_deleted())
             .take(MAX_BLOCKED_VOLUME_COUNT)
             .find_map(|record| find_blocking_items(&VolumeView::new(now, timeouts, state, record, servers)));
         let mut causes: BTreeMap<_, _> = (filling_items.chain(blocking_items.into_iter().flatten()))
@@ -84,6 +98,23 @@ impl Purger {
             commands.push(Command::AdvanceRetentionClock { clock_seconds: clock_seconds + counted_seconds });
         }
         commands
+    }
+
+    /// Returns `None` unless the server is exhausted.
+    fn measure_backlog(&self, state: &ClusterState, servers: &ServerTable, server_id: ServerId) -> Option<Backlog> {
+        let space = &servers.get_observation(server_id).space;
+        let report = space.get_report();
+        let size_bytes = if report.has_shortage() && report.free_bytes < report.min_free_bytes {
+            count_pending_bytes(state, space) + report.usage.reclaimable_bytes
+        } else if report.has_shortage() || report.is_out_of_resources {
+            // Only the removal of a replica returns descriptors, inodes and memory.
+            iter_purged_replicas(state, space).map(|replica| replica.usage.get_total_bytes()).sum()
+        } else {
+            return None;
+        };
+        let previous = self.backlogs.get(&server_id).filter(|previous| previous.size_bytes == size_bytes);
+        let stalled_round_count = previous.map_or(0, |previous| previous.stalled_round_count.saturating_add(1));
+        Some(Backlog { size_bytes, stalled_round_count })
     }
 }
 
@@ -125,6 +156,19 @@ fn iter_purged_replicas<'a>(state: &ClusterState, space: &'a SpaceAccount) -> im
     })
 }
 
+/// Returns an upper bound of the reported data that becomes reclaimable without another purge.
+fn count_pending_bytes(state: &ClusterState, space: &SpaceAccount) -> u64 {
+    let count_deleted_snapshot_bytes = |replica: &ReplicaSpace| {
+        let snapshots = &state.get_volumes().get(&replica.volume_id)?.registry.snapshots;
+        let entries = replica.snapshot_bytes.iter().filter(|(id, _)| snapshots.iter().all(|known| known.id != *id));
+        Some(entries.map(|(_, size_bytes)| size_bytes).sum::<u64>())
+    };
+    let report = space.get_report();
+    let snapshot_bytes: u64 = report.replicas.iter().filter_map(count_deleted_snapshot_bytes).sum();
+    let replica_bytes: u64 = iter_purged_replicas(state, space).map(ReplicaSpace::get_copy_bytes).sum();
+    replica_bytes + snapshot_bytes + report.garbage_bytes
+}
+
 /// Returns what the purge of `item` frees on one server. A hidden snapshot counts for itself, not for its volume.
 fn count_item_bytes(item: &RetainedItem, space: &SpaceAccount) -> u64 {
     let Some(replica) = space.find_replica(item.record.config.volume_id) else { return 0 };
@@ -158,8 +202,7 @@ fn count_required_items(
     items: &[RetainedItem],
     is_sufficient: impl Fn(u64) -> bool,
 ) -> Option<usize> {
-    // An upper bound, so that nothing more is purged for space that is about to become free.
-    let mut freed_bytes = iter_purged_replicas(state, space).map(|replica| replica.get_copy_bytes()).sum();
+    let mut freed_bytes = count_pending_bytes(state, space);
     for (index, item) in items.iter().enumerate() {
         if is_sufficient(freed_bytes) {
             return Some(index);
@@ -174,12 +217,14 @@ fn list_filling_items<'a>(
     state: &'a ClusterState,
     servers: &ServerTable,
     server_id: ServerId,
+    backlog: Option<&Backlog>,
 ) -> Vec<RetainedItem<'a>> {
     let server = servers.get_observation(server_id);
     let space = &server.space;
     let is_sufficient = |freed_bytes| space.project_level(0, freed_bytes) == SpaceLevel::Normal;
-    let is_exhausted = space.get_report().has_shortage() || space.get_report().is_out_of_resources;
-    if !server.is_online() || !space.is_measured() || is_sufficient(0) && !is_exhausted {
+    let is_stuck = backlog
+        .is_some_and(|backlog| backlog.size_bytes == 0 || backlog.stalled_round_count >= MAX_STALLED_ROUND_COUNT);
+    if !server.is_online() || !space.is_measured() || is_sufficient(0) && !is_stuck {
         return Vec::new();
     }
     let mut items = list_server_items(state, server_id);
@@ -189,7 +234,7 @@ fn list_filling_items<'a>(
         .iter()
         .position(|item| may_free_shared_blocks(state, item, space))
         .map_or(item_count, |index| index + 1);
-    items.truncate(item_count.max(is_exhausted.into()));
+    items.truncate(item_count.max(is_stuck.into()));
     items
 }
 

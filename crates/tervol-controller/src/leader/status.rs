@@ -50,7 +50,7 @@ impl<'a> StatusReader<'a> {
         let count_volumes = |expected| conditions.count_volumes(|condition| condition.health.0 == expected);
         let health = conditions.groups.keys().next().map_or(Health::Healthy, |condition| condition.health.0);
         ClusterStatus {
-            health: if self.leader.gate.are_volumes_missing(self.state) { Health::Unavailable } else { health },
+            health: if self.are_volumes_missing() { Health::Unavailable } else { health },
             state_problem: self.leader.gate.describe_problem(self.state),
             witness_problem: self.describe_witness_problem().filter(|_| self.leader.has_authority()),
             leader: String::new(),
@@ -94,6 +94,10 @@ impl<'a> StatusReader<'a> {
 
     pub fn get_controller_recovery(&self) -> tervol_api::ControllerRecoveryStatus {
         self.leader.gate.describe_recovery(self.state)
+    }
+
+    pub(crate) fn are_volumes_missing(&self) -> bool {
+        self.leader.gate.are_volumes_missing(self.state)
     }
 
     /// Returns why no change can be acknowledged, if too many witnesses are offline.

@@ -170,10 +170,23 @@ impl<'a> VolumeView<'a> {
         self.iter_voters().any(|voter| self.get_server(voter).unconfirmed_volumes.contains(&self.config.volume_id))
     }
 
+    /// Returns whether the primary still reaches a backup that has lost its link to the controllers. Even an idle primary
+    /// reports a silent backup within `unconfirmed_silence`, and its report has as long again to arrive.
+    pub fn has_backup_behind_primary(&self) -> bool {
+        let is_reached = |voter: &ReplicaLocation| {
+            let lost_since = self.get_server(voter).lost_since.filter(|_| !self.is_reported_unreachable(voter));
+            lost_since.is_some_and(|since| self.has_passed(since + self.timeouts.unconfirmed_silence * 2))
+        };
+        let primary = self.config.find_primary_location().map(|location| self.get_server(location));
+        primary.is_some_and(|server| server.is_online() && !server.is_disk_stalled)
+            && self.find_report().is_none_or(|report| report.is_serving)
+            && self.iter_voters().any(is_reached)
+    }
+
     pub fn compute_health(&self) -> Health {
         let in_sync_count = self.count_in_sync();
-        if !self.is_primary_online() || in_sync_count < 2 || self.find_report().is_some_and(|report| !report.is_serving)
-        {
+        let lacks_backup = in_sync_count < 2 && !self.has_backup_behind_primary();
+        if !self.is_primary_online() || lacks_backup || self.find_report().is_some_and(|report| !report.is_serving) {
             Health::Unavailable
         } else if in_sync_count < REPLICA_COUNT
             || self.has_unconfirmed_voter()

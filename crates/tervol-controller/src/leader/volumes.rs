@@ -228,6 +228,8 @@ impl VolumeReconciler {
             // This sets the timer that refreshes the volume's condition.
             tracker.is_first_election_overdue(&view);
         }
+        // This too sets a timer that refreshes the condition.
+        view.has_backup_behind_primary();
         let mut waiting_candidate = None;
         let proposal = if record.config.primary.is_none() {
             tracker.election.choose_command(&view, &tracker.detector)

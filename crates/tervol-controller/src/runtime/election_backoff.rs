@@ -70,6 +70,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the campaign supersedes the running election")]
+    fn start_no_campaign_during_an_election_with_flushes_of_three_seconds() {
+        let (mut backoff, now, flush_duration) = (ElectionBackoff::default(), Instant::now(), Duration::from_secs(3));
+        (0..2).for_each(|_| backoff.record_vote(now, flush_duration));
+        let may_campaign = backoff.may_campaign(now + flush_duration * 2, TIMEOUT);
+        assert!(!may_campaign, "the campaign supersedes the running election");
+    }
+
+    #[test]
     fn delay_member_with_fast_disk_only_after_repeated_votes_and_within_a_bound() {
         let (mut backoff, now) = (ElectionBackoff::default(), Instant::now());
         for vote_count in 1..100 {

@@ -31,6 +31,7 @@ struct Gauges {
 
 /// Labels name only the bounded lists of a status, so the number of series does not grow with the cluster.
 struct LeaderGauges {
+    is_waiting_for_servers: bool,
     unreachable_controllers: usize,
     servers: usize,
     online_servers: usize,
@@ -81,6 +82,7 @@ fn add_controller_metrics(metrics: &mut MetricSet, counters: Counters, gauges: G
 fn add_leader_metrics(metrics: &mut MetricSet, gauges: LeaderGauges) {
     add_fields! {
         metrics, LeaderGauges { usage } = gauges;
+        is_waiting_for_servers: add_gauge("1 while the leader is locked, lacks volumes or waits for offline witnesses"),
         unreachable_controllers: add_gauge("Controllers that the leader cannot reach"),
         servers: add_gauge("Registered servers"),
         online_servers: add_gauge("Servers that are online"),
@@ -166,6 +168,7 @@ pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
             filling_disks_by_server: build_named_counts(iter_server_names(false), space.filling_server_count),
             full_disks_by_server: build_named_counts(iter_server_names(true), space.full_server_count),
             out_of_space_by_volume: build_named_counts(volume_names, space.out_of_space_volume_count),
+            is_waiting_for_servers: reader.are_volumes_missing() || status.witness_problem.is_some(),
             unreachable_controllers: status.controllers.iter().filter(|controller| !controller.is_reachable).count(),
             servers: status.server_count,
             online_servers: status.online_server_count,

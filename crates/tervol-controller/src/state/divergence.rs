@@ -53,6 +53,25 @@ impl VolumeRecord {
         Ok(DivergenceResolution { kept_ids })
     }
 
+    /// Returns whether the committed choice of `server` is in effect: its content is read, and the rejected members
+    /// cannot serve on their own. Until then, they would evict a chosen member that fails, which cancels the choice.
+    pub(crate) fn check_resolution(&self, server: &str) -> Result<bool, ApiError> {
+        let config = &self.config;
+        let is_rejected = |replica_id| config.is_replica_rejected(replica_id);
+        if config.has_unresolved_divergence() || self.find_replica(ServerId::from_name(server)).is_some_and(is_rejected)
+        {
+            let reason = format!(
+                "the choice of server={server:?} for volume {:?} was cancelled by an eviction, another difference or \
+                 another choice: see TervolProofFailed in docs/runbook.md",
+                config.name
+            );
+            return Err(ApiError::MalformedRequest { reason });
+        }
+        let rejected_count = config.members.iter().filter(|member| is_rejected(member.location.replica_id)).count();
+        let is_primary_chosen = config.primary.is_some_and(|primary| config.is_replica_chosen(primary.replica_id));
+        Ok(config.resolution.is_none() || is_primary_chosen && rejected_count < 2)
+    }
+
     /// The proof of `promoted_id` has shown that it has the primary's content.
     pub(super) fn extend_resolution(&mut self, promoted_id: ReplicaId) {
         let is_chosen = self.config.primary.is_some_and(|primary| self.config.is_replica_chosen(primary.replica_id));

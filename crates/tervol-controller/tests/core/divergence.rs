@@ -73,6 +73,24 @@ fn refuse_resolution_without_divergence_or_in_sync_replica() {
 }
 
 #[test]
+fn confirm_resolution_only_once_rejected_members_cannot_evict_the_chosen_one() {
+    for is_chosen_evicted in [false, true] {
+        let (mut fixture, [primary, backup, other]) = Fixture::with_volume(3);
+        let (chosen, members) = match is_chosen_evicted {
+            true => (other, [primary, backup, other]),
+            false => (primary, [other, backup, primary]),
+        };
+        report_divergence(&mut fixture, members, 0);
+        let update = VolumeUpdate::ResolveDivergence { server: fixture.servers[&chosen].registration.name.clone() };
+        fixture.submit(AdminRequest::UpdateVolume { name: "db".into(), update }).unwrap();
+        assert_eq!(fixture.core.poll_admin_reply(), None);
+        fixture.propose_members(&[primary, backup]);
+        let error = fixture.core.poll_admin_reply().unwrap().1.err();
+        assert_eq!(error.map(|error| error.to_string().contains("was cancelled")), is_chosen_evicted.then_some(true));
+    }
+}
+
+#[test]
 fn cancel_resolution_if_chosen_replicas_diverge() {
     let (mut fixture, members @ [primary, backup, rejected]) = Fixture::with_volume(3);
     report_divergence(&mut fixture, members, 0);

@@ -212,3 +212,24 @@ fn limit_concurrent_handovers_and_skip_unanswered_ones() {
     complete_work(&mut fixture);
     assert_eq!(get_details(&fixture, primary).status.primary_count, 0);
 }
+
+#[test]
+fn trust_the_primary_about_backups_that_have_lost_only_the_controllers() {
+    let (mut fixture, [_, backups @ ..]) = Fixture::with_volume(3);
+    let describe_outage = |fixture: &Fixture| {
+        let reader = fixture.core.read_status(fixture.now).unwrap();
+        (
+            reader.get_cluster_status().unavailable_volume_count,
+            reader.get_resumption_plan().volumes_without_target.len(),
+        )
+    };
+    backups.into_iter().for_each(|backup| fixture.kill_server(backup));
+    fixture.run_for(TIMEOUT * 6);
+    assert_eq!(describe_outage(&fixture), (1, 1));
+    fixture.run_for(TIMEOUT * 6);
+    assert_eq!(describe_outage(&fixture), (0, 0));
+
+    fixture.set_report(&backups, Vec::new());
+    fixture.run_for(TIMEOUT);
+    assert_eq!(describe_outage(&fixture), (1, 1));
+}

@@ -105,6 +105,47 @@ fn purge_only_the_oldest_items_of_a_filling_server() {
     assert_eq!(list_retained_names(&fixture), ["volume-1"]);
 }
 
+/// Sends 10 heartbeats, which `edit_report` changes, and returns the number of retained items.
+fn count_items_after_reports(
+    fixture: &mut Fixture,
+    server_id: ServerId,
+    edit_report: impl Fn(u64, &mut SpaceReport),
+) -> usize {
+    fixture.get_server(server_id).is_running = false;
+    for index in 0..10 {
+        let mut heartbeat = fixture.build_heartbeat(server_id);
+        edit_report(index, &mut heartbeat.space);
+        fixture.send(server_id, ControlRequest::Heartbeat(heartbeat));
+        fixture.run_for(TIMEOUT / 2);
+    }
+    list_items(fixture).len()
+}
+
+#[test]
+fn purge_nothing_for_space_that_a_deleted_snapshot_is_about_to_free() {
+    let (mut fixture, [filling, ..]) = fill_three_servers(&[1, 1, 78]);
+    ["volume-0", "volume-1"].into_iter().for_each(|name| delete_volume(&mut fixture, name));
+    fixture.get_server(filling).registration.free_bytes = 81 << 30;
+    let list_snapshot = |_, report: &mut SpaceReport| report.replicas[2].snapshot_bytes.push((SnapshotId(1), 30 << 30));
+    assert_eq!(count_items_after_reports(&mut fixture, filling, list_snapshot), 2);
+    assert_eq!(count_items_after_reports(&mut fixture, filling, |_, report| report.garbage_bytes = 30 << 30), 2);
+    assert_eq!(count_items_after_reports(&mut fixture, filling, |_, _| ()), 0);
+}
+
+#[test]
+fn purge_for_a_full_server_only_once_its_reclamation_stalls() {
+    let (mut fixture, [full, ..]) = fill_three_servers(&[1, 10]);
+    delete_volume(&mut fixture, "volume-0");
+    let mut count_items = |compute_freed_bytes: fn(u64) -> u64| {
+        count_items_after_reports(&mut fixture, full, |index, report| {
+            (report.is_full, report.min_free_bytes, report.free_bytes) = (true, 1 << 30, compute_freed_bytes(index));
+            report.usage.reclaimable_bytes = (50 << 30) - report.free_bytes;
+        })
+    };
+    assert_eq!([count_items(|index| index), count_items(|index| 10 + index), count_items(|_| 20)], [1; 3]);
+    assert_eq!(count_items(|_| 20), 0);
+}
+
 #[test]
 fn purge_nothing_for_a_server_that_only_damage_blocks() {
     for (is_blocked_by_damage, expected_count) in [(true, 1), (false, 0)] {
@@ -176,6 +217,30 @@ fn purge_what_blocks_a_rebuild() {
     fixture.run_for(REPLACEMENT_DELAY + TIMEOUT * 5);
     assert!(list_items(&fixture).is_empty());
     assert_eq!(fixture.core.get_state().get_servers()[&spare].load.target_count, 1);
+}
+
+#[test]
+fn purge_nothing_for_the_rebuild_of_a_deleted_volume() {
+    for (usable_percent, expected_target_count) in [(34, 0), (40, 1)] {
+        let (mut fixture, [.., spare]) = fill_three_servers(&[30]);
+        set_usable_percent(&mut fixture, spare, usable_percent);
+        delete_volume(&mut fixture, "volume-0");
+        let primary = fixture
+            .core
+            .get_state()
+            .get_volumes()
+            .values()
+            .next()
+            .unwrap()
+            .config
+            .find_primary_location()
+            .map(|location| location.server_id);
+        let dead = fixture.servers.keys().copied().find(|id| Some(*id) != primary && *id != spare).unwrap();
+        evict_dead_server(&mut fixture, dead);
+        fixture.run_for(REPLACEMENT_DELAY + TIMEOUT * 5);
+        assert_eq!(list_retained_names(&fixture), ["volume-0"], "usable_percent={usable_percent}");
+        assert_eq!(fixture.core.get_state().get_servers()[&spare].load.target_count, expected_target_count);
+    }
 }
 
 #[test]

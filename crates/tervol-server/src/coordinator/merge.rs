@@ -77,6 +77,7 @@ fn merge_space_reports(mut merged: SpaceReport, part: SpaceReport) -> SpaceRepor
         is_blocked_by_damage: false,
         is_out_of_resources: merged.is_out_of_resources || part.is_out_of_resources,
         usage: merged.usage,
+        garbage_bytes: merged.garbage_bytes + part.garbage_bytes,
         replicas,
     }
 }

@@ -150,6 +150,16 @@ impl SpaceMeter {
         usage
     }
 
+    /// New garbage counts before its first measurement, and merged garbage until a measurement shows it as dead.
+    pub fn estimate_garbage_bytes(&self) -> u64 {
+        let estimate_replica_garbage = |replica: &Rc<DiskReplica>| {
+            let footprint = self.space.get_budget().get_footprint(replica.id);
+            let counts = replica.read_state(|state| state.count_blocks());
+            counts.get_garbage_bytes(footprint.unmerged_bytes).max(footprint.garbage_bytes)
+        };
+        self.replicas.list_all().iter().map(estimate_replica_garbage).sum()
+    }
+
     /// Starts a census of the changed replica that has waited longest, if one is due.
     pub fn start_census(self: &Rc<Self>) {
         if self.next_census_time.get().is_none_or(|time| time > self.runtime.get_time()) {

@@ -51,6 +51,13 @@ pub(crate) struct MapCounts {
     pub garbage_count: u64,
 }
 
+impl MapCounts {
+    /// An overwritten region must not count twice: with its old versions here, and its new ones in `unmerged_bytes`.
+    pub fn get_garbage_bytes(&self, unmerged_bytes: u64) -> u64 {
+        (self.garbage_count.min(self.referenced_count).min(END_ADDRESS) * BLOCK_BYTES).saturating_sub(unmerged_bytes)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Footprint {
     pub allocated_bytes: u64,
@@ -80,8 +87,7 @@ impl Footprint {
             dead_bytes: surplus_bytes.min(get_bytes(counts.overwrite_count + counts.free_count + counts.gap_count)),
             unmerged_bytes,
             freed_bytes: surplus_bytes.min(get_bytes(counts.freed_count)),
-            // An overwritten region would otherwise count twice: with its old versions here, and its new ones as unmerged.
-            garbage_bytes: get_bytes(counts.garbage_count).min(referenced_bytes).saturating_sub(unmerged_bytes),
+            garbage_bytes: counts.get_garbage_bytes(unmerged_bytes),
         }
     }
 

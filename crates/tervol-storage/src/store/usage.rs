@@ -85,6 +85,11 @@ impl Store {
             .is_some_and(|replica| replica.read_state(|state| state.kept_pages.has_write_blocking_page()))
     }
 
+    /// Returns an upper bound of the space that pending table merges will make reclaimable.
+    pub fn estimate_garbage_bytes(&self) -> u64 {
+        self.engine.space_meter.estimate_garbage_bytes()
+    }
+
     pub fn get_status(&self) -> StoreStatus {
         let StoreContext { runtime, io, wal, space, map_budget, .. } = &self.engine.context;
         let disk_space = space.get_budget().get_disk_space();

@@ -356,6 +356,26 @@ fn attribute_every_byte_to_the_head_a_snapshot_or_the_clones() {
 }
 
 #[test]
+fn report_the_space_of_a_deleted_snapshot_until_it_is_free() {
+    let mut fixture = Fixture::with_filled_regions(8);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    (0..8).for_each(|region| fixture.write_blocks(region * 256..(region + 1) * 256));
+    fixture.driver.run_for(12 * SECOND);
+    assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 0);
+    let count_projected_bytes = |fixture: &Fixture| {
+        let store = &fixture.driver.store;
+        store.get_status().free_bytes + store.get_space_usage().reclaimable_bytes + store.estimate_garbage_bytes()
+    };
+    let expected_bytes = count_projected_bytes(&fixture) + 2000 * BLOCK_BYTES;
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
+    for _ in 0..1200 {
+        assert!(count_projected_bytes(&fixture) >= expected_bytes);
+        fixture.driver.run_for(SECOND / 100);
+    }
+    assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 0);
+}
+
+#[test]
 fn charge_a_clone_only_for_the_blocks_of_its_snapshot() {
     let mut fixture = Fixture::with_filled_regions(1);
     fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });

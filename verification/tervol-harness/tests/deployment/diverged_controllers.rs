@@ -68,6 +68,11 @@ fn lock_restored_controllers_that_lack_a_grant_removal_and_a_purge() -> Result<(
     })?;
     let status = String::from_utf8(cluster.create_tervol_command().arg("status").output()?.stdout)?;
     ensure!(status.contains("tervol recovery start"), "status={status:?} names no next command");
+    wait_until(TIMEOUT, || {
+        let metrics = controllers.iter().map(|name| cluster.fetch_metrics(name)).collect::<Result<String>>()?;
+        ensure!(metrics.contains("tervol_controller_is_waiting_for_servers 1"), "no metric shows the lock");
+        Ok(())
+    })?;
     cluster.close();
     Ok(())
 }

@@ -89,6 +89,9 @@ impl Goal {
             Goal::Update { update: VolumeUpdate::SetProtection(true), is_applied: true, .. } => {
                 format!("an earlier rollback of volume {name:?}, which its protection does not cancel")
             }
+            Goal::Update { update: VolumeUpdate::ResolveDivergence { server }, is_applied: true, .. } => {
+                format!("volume {name:?} to serve the content of server {server:?}; the choice stays pending")
+            }
             Goal::Update { .. } => format!("the update of volume {name:?}"),
             Goal::SetMode { mode, .. } => format!("the commit of mode={mode} for server {name:?}"),
             Goal::SetSpaceLimits(_) => "the commit of the space limits".into(),
@@ -211,6 +214,7 @@ impl Goal {
                     }
                     VolumeUpdate::Resize { size_bytes } if record.config.size_bytes < size_bytes => Step::Wait,
                     VolumeUpdate::SetProtection(true) if record.has_pending_rollback() => Step::Wait,
+                    VolumeUpdate::ResolveDivergence { ref server } if !record.check_resolution(server)? => Step::Wait,
                     _ => finish_with_volume(record),
                 }
             }

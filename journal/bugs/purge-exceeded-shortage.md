@@ -1,0 +1,18 @@
+# One shortage purged every retained volume
+
+**Found by** a model tester, in 3 of 3 runs, also on release 0.3.0.
+
+**Symptom.** A server lacked about 230 MiB, and the oldest retained item was a rollback of 300 MiB. The controllers purged it, and 1 s later ten deleted volumes too.
+On a disk without a free byte, they also purged one item per second while the server was still returning the space of the first.
+
+**Cause.** A purged snapshot leaves the list of items at once, but its server counts its blocks as live until a table merge has reached them. The next round saw the same shortage,
+found that the remaining items did not suffice, and took all of them. Besides, a full server forced one purge per round whatever was pending.
+
+**Fix.** A server reports an upper bound of what its pending merges will free. The purger counts that, and the deleted snapshots that the server still lists, as freed.
+It forces a purge only if nothing is pending, or if the pending amount has not changed for five rounds, because reclamation may itself need space.
+
+**Rejected, without being built.** Remembering the purges in the leader: a new leader would forget them, and a snapshot that the operator deletes has the same effect.
+
+**Cost.** If the bound is too high, the next purge waits for the merge. A guest of a full server gets ENOSPC if that takes over 10 s. A server of 0.3.0 reports no bound.
+
+**Tests.** `purge_nothing_for_space_that_a_deleted_snapshot_is_about_to_free`, `purge_for_a_full_server_only_once_its_reclamation_stalls`, `report_the_space_of_a_deleted_snapshot_until_it_is_free`.

@@ -1,0 +1,15 @@
+# A crash cancelled a confirmed `volume resolve`
+
+**Found by** a model tester, in 2 of 2 runs.
+
+**Symptom.** The chosen replica was a backup that no other equaled. It crashed just after the command had succeeded, and the two others evicted it. The choice was dropped, and reads kept failing.
+
+**Cause.** The command returned at the commit of the choice. Until the chosen replica leads and has evicted a rejected one, the rejected members can serve on their own.
+
+**Fix.** The command waits for that point, and fails if the choice is cancelled before it.
+
+**Rejected, without being built.** Refusing the eviction: a dead chosen replica would then stop the guest's writes.
+
+**Remains.** An evicted replica lacks later writes, so its content can only be restored as the runbook describes for a former member.
+
+**Test.** `confirm_resolution_only_once_rejected_members_cannot_evict_the_chosen_one`.
