@@ -3,7 +3,7 @@
 use tervol_protocol::{ClusterInfo, ControlCommand, Message, UnsupportedVersion};
 use tokio::sync::watch;
 
-use super::connect::Connector;
+use super::connect::{Connector, Hello};
 use super::{Network, NodeVersions};
 
 impl Network {
@@ -18,8 +18,21 @@ impl Network {
     /// A controller passes what its state has, and any other node what it has stored.
     pub fn set_cluster_info(&mut self, info: ClusterInfo) {
         if self.connector.cluster_info.send_replace(info.clone()) != info {
-            self.links.iter_indexes().for_each(|index| self.send_cluster_info(index));
+            for index in self.links.iter_indexes() {
+                let hello = self.links[index].get_connection().map(|connection| connection.peer_hello);
+                match hello.map(|hello| self.validate_peer_version(&hello)) {
+                    // Its next handshake tells it the reason. Release 0.3.0 ignores the version in a message.
+                    Some(Err(error)) => self.links[index].close(&error),
+                    _ => self.send_cluster_info(index),
+                }
+            }
         }
+    }
+
+    /// Fails on a controller if the peer does not support the cluster version, which may have risen since the handshake.
+    pub(super) fn validate_peer_version(&self, hello: &Hello) -> Result<(), UnsupportedVersion> {
+        let version = self.connector.cluster_info.borrow().version.filter(|_| self.connector.is_controller());
+        version.map_or(Ok(()), |version| hello.versions.validate_version(version))
     }
 
     /// Fails if this node does not support its cluster's version. Waits briefly for a leader, whose version counts.

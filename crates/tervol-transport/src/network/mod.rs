@@ -508,6 +508,9 @@ impl Network {
         if let Err(error) = established.hello.validate_cluster_id(self.connector.get_cluster_id()) {
             return tracing::warn!(%error, "refused a connection");
         }
+        if let Err(error) = self.validate_peer_version(&established.hello) {
+            return tracing::warn!(%error, "refused a connection");
+        }
         let peer = established.peer;
         let endpoint = Endpoint { peer, shard_key: established.hello.shard_key };
         for index in self.links.list_lane_indexes(endpoint) {

@@ -155,6 +155,29 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
     Ok(())
 }
 
+/// The finalization does not require a removed server.
+#[test]
+fn refuse_old_node_that_is_connected_at_the_finalization() -> Result<()> {
+    let version_override = VersionOverride::create(Some(5))?;
+    let environment = version_override.build_environment();
+    let cluster = LocalCluster::start(ClusterOptions { environment, server_count: 4, ..Default::default() })?;
+    run_line(&cluster, "server remove server-4")?;
+    let mut names = Vec::from_iter(cluster.list_nodes()?.into_iter().map(|node| node.name));
+    names.retain(|name| name != "server-4");
+    names.iter().try_for_each(|name| cluster.kill_node(name))?;
+    version_override.set_version(None)?;
+    names.iter().try_for_each(|name| cluster.start_node(name))?;
+    wait_until(TIMEOUT, || {
+        let output = run_line(&cluster, "server show server-4 --json")?;
+        anyhow::ensure!(output.contains("\"is_online\": true"), "output={output}");
+        Ok(())
+    })?;
+    wait_until(TIMEOUT, || run_line(&cluster, "upgrade finalize"))?;
+    wait_for_log(&cluster, "server-4", "cluster_version=7 is outside supported_versions=5..=5")?;
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn keep_directory_of_old_controller_that_no_peer_answers() -> Result<()> {
     let version_override = VersionOverride::create(Some(5))?;
