@@ -153,7 +153,10 @@ impl VolumeRecord {
         if *update == VolumeUpdate::CancelHandoff && !self.can_source_resume(is_corrected) {
             return Err(ApiError::NoHandoff { name });
         }
-        let identify_gateway = |gateway: &String| match validate_name(gateway) {
+        let validate_gateway = |gateway: &str| {
+            if is_corrected { tervol_api::validate_grant(gateway, "*") } else { validate_name(gateway) }
+        };
+        let identify_gateway = |gateway: &String| match validate_gateway(gateway) {
             Ok(()) => Ok(GatewayId::from_name(gateway)),
             Err(_) => Err(ApiError::MalformedRequest { reason: format!("gateway={gateway:?} is not a node name") }),
         };

@@ -5,7 +5,7 @@
 
 use bpfman_csi::v1::*;
 use tervol_api::client::ClientError;
-use tervol_api::{ApiError, AttachRequest, TokenOrigin, TokenStatus, VolumeStatus, validate_name};
+use tervol_api::{ApiError, AttachRequest, TokenOrigin, TokenStatus, VolumeStatus, validate_grant};
 use tonic::{Result, Status};
 
 use super::volumes::{get_target_bytes, reserve_journal_space};
@@ -51,7 +51,8 @@ pub async fn publish_volume(
     request: ControllerPublishVolumeRequest,
 ) -> Result<ControllerPublishVolumeResponse> {
     let ControllerPublishVolumeRequest { volume_id, node_id, volume_capability, .. } = request;
-    validate_name(&node_id).map_err(|_| Status::not_found(format!("node_id={node_id:?} is not a gateway's name")))?;
+    validate_grant(&node_id, "*")
+        .map_err(|_| Status::not_found(format!("node_id={node_id:?} is not a gateway's name")))?;
     if let Some(holder) = find_holder(&volume).filter(|holder| *holder != node_id) {
         return Err(Status::failed_precondition(format!("volume_id={volume_id:?} is published to node_id={holder:?}")));
     }
@@ -85,7 +86,7 @@ pub async fn unpublish_volume(
         return Ok(response);
     };
     let gateway = if node_id.is_empty() { find_holder(&volume) } else { Some(&*node_id) };
-    let Some(gateway) = gateway.filter(|gateway| validate_name(gateway).is_ok()) else { return Ok(response) };
+    let Some(gateway) = gateway.filter(|gateway| validate_grant(gateway, "*").is_ok()) else { return Ok(response) };
     let detached_volume = match service.api.detach_gateway(&volume, gateway, volume.token.is_some()).await {
         Err(ClientError::Api(ApiError::VolumeInUse { .. })) => Some(VolumeStatus { token: None, ..volume.clone() }),
         result => ignore_not_found(result.map_err(convert_error))?,
