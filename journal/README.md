@@ -121,6 +121,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`recovery accept` kept a snapshot that a later primary had taken again](bugs/acceptance-kept-retaken-snapshot.md)
 - [`recovery accept` reported success for a volume that was accepted before](bugs/acceptance-reported-false-success.md)
 - [A guest continued on older data after `recovery accept`](bugs/accepted-volume-kept-its-holder.md)
+- [A gateway kept an unconfirmed volume after it had lost its access](bugs/access-ended-while-volume-was-unconfirmed.md)
 - [`volume attach` kept the token of a pending handoff](bugs/attach-kept-token-of-handoff.md)
 - [A reload leaked an attachment](bugs/attachment-leaked-by-reload.md)
 - [Attachments fill the WAL of an exhausted disk](bugs/attachments-fill-the-wal.md)
@@ -169,6 +170,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A controller recovery restored an ended token and a fenced attachment](bugs/controller-recovery-restored-ended-writer.md)
 - [A controller recovery restored a multi-writer setting, and lost the stamp of the writer](bugs/controller-recovery-restored-multi-writer.md)
 - [A controller recovery took an incomplete survivor for a complete replica](bugs/controller-recovery-trusted-unelected-survivor.md)
+- [A recovery from a current directory undid a deletion](bugs/controller-recovery-undid-deletion.md)
 - [A learner's crash lost more than 5% of its copy](bugs/copy-ahead-of-checkpoint.md)
 - [Copies from during a change of the controllers unlocked by themselves](bugs/copy-during-controller-change-unlocked.md)
 - [A new copy of a dispute's minority served the wrong block](bugs/copy-of-minority-was-served.md)
@@ -195,6 +197,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A purge made servers ignore other volumes' configs](bugs/deletion-made-servers-ignore-configs.md)
 - [`volume delete` and `volume detach` were refused just after the guest had exited](bugs/deletion-overtook-release.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
+- [A node of the old release kept working after the finalization](bugs/finalization-kept-old-node-connected.md)
 - [A gateway's crash during a growth deadlocked all devices](bugs/growth-deadlocked-devices.md)
 - [A serial log without its final newline lost two records](bugs/serial-log-joined-two-records.md)
 - [A mapped device hung after a deletion and a gateway's restart](bugs/mapped-device-hung-after-deletion.md)
@@ -304,6 +307,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`volume attach` readmitted an old guest, which overwrote its successor](bugs/lifted-fence-readmitted-old-guest.md)
 - [The test of link cuts took an earlier cut's event](bugs/link-cut-test-took-earlier-event.md)
 - [A test of the controllers' lock depended on the placement](bugs/lock-test-depended-on-placement.md)
+- [A gateway with a name of over 64 characters got no token](bugs/long-gateway-name-got-no-token.md)
 - [Long read errors made a sole member discard its metadata](bugs/long-read-errors-discarded-metadata.md)
 - [A sole member could not repair a damaged index frame from an evicted replica](bugs/lost-index-frame-needed-current-peer.md)
 - [Lost table pages on a backup throttled its whole shard](bugs/lost-table-pages-throttled-the-wal.md)
@@ -377,6 +381,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A snapshot's client reconnected to a later snapshot of that name](bugs/reconnection-to-replaced-snapshot.md)
 - [A correctly recopied region of a clone failed its proof](bugs/recopied-clone-region-fails-proof.md)
 - [A recovered clone failed the proofs of its next rebuilds](bugs/recovered-clone-failed-proofs.md)
+- [A recovered volume listed no snapshot, and was deleted with them](bugs/recovered-volume-listed-no-snapshot.md)
+- [Emptied or recovering controllers said that a volume does not exist](bugs/recovering-controllers-denied-volumes.md)
 - [A controller recovery counted a server without its disk as a present member](bugs/recovery-counted-server-without-its-disk.md)
 - [A forced recovery discarded data that a former member still had](bugs/recovery-discarded-former-member.md)
 - [A controller recovery failed the reader of a surviving snapshot](bugs/recovery-failed-open-snapshot-reader.md)
@@ -480,6 +486,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The scrub started at a random position after each restart](bugs/scrub-position-was-random.md)
 - [The scrub started at the first block after each restart](bugs/scrub-restarted-at-first-block.md)
 - [A second client of 0.1.0 overwrote the first one's write](bugs/second-client-of-first-release.md)
+- [A second recovery restored a token from the first one's old directory](bugs/second-recovery-trusted-unresolved-record.md)
 - [A second TLS client is refused beside a throttled writer (open)](bugs/second-tls-client-refused-beside-throttled-writer.md)
 - [A second process wrote on the source of a finished migration](bugs/second-writer-on-migration-source.md)
 - [`server restart` reported a false success, and changed a mode](bugs/server-restart-reported-false-success.md)

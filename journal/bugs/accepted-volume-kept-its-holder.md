@@ -14,5 +14,6 @@ But the position does not survive a restart, and lacks the writes of other gatew
 
 **Not fixed.** That cost remains. A volume needs an acceptance exactly if its inventories are also those of a history with a lost write, so no rule of the
 controllers can keep the guest safely. There was no second attempt.
+The gateway's confirmation, which [restores a token](isolated-primary-restored-ended-token.md), does not help here: a gateway that was cut off and fenced in the lost history has kept its attachment too.
 
 **Tests.** `end_attachment_of_accepted_volume`. `keep_holder_of_accepted_volume_without_lost_write` is an expected failure.

@@ -10,4 +10,6 @@ command.
 
 **Cost.** Empty controllers still accept revoked credentials until the first server reports. They have no volume until then.
 
+A late server's inventory can commit such a revocation at any time. That is intended: a server stores only revocations that a leader has committed, and those are permanent.
+
 **Test.** `restore_revocation_that_only_servers_have`.

@@ -19,6 +19,9 @@ in a header. A sole founder without servers answers it `not_leader`, so it goes 
 **Limit.** A client that has had no response since the cluster grew still gets the founder's answers. The founder's directory, its configuration, the client's state and all messages then equal
 those of a new cluster, which release 0.3.0 documents as answering. Only a separate command for founding could tell them apart. `give_new_client_no_answer_of_second_cluster` is an expected failure.
 
+Treating every client with several configured addresses like one that knows added controllers was considered, and not built. A new cluster that starts with one controller has such clients too, and could then
+get no grant before its first server. A client with only the founder's address would still be answered.
+
 **Cost.** The first start of a cluster with one controller takes 2 s longer. A client that has known a grown cluster at the same addresses waits for its first server.
 
 **Tests.** `let_emptied_founder_join_the_controllers_that_were_added`, `stop_second_cluster_for_good_once_the_first_one_returns`,

@@ -16,4 +16,5 @@ A model tester rotated credentials on a machine whose clock was ahead, and issue
 In another, Y is issued on Tuesday, and X on Friday with a right clock. From Friday on, all files and certificates are equal, yet Y must revoke X only in the first run.
 
 Asking the leader for the name's highest serial would miss credentials that it has not seen, which include those of every `nbd-client`, and issuance must work without a cluster.
+A counter of replacements in the serial would let Y win in both runs, unless X is a replacement too: both copies then choose the same value, and the clocks decide again.
 `credentials revoke` has no such gap. `order_replacement_after_credentials_that_its_serial_log_lacks` is an expected failure.

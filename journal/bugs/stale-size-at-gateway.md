@@ -31,6 +31,8 @@ If they fail between the report and its result, nobody else knows the size, and 
 No further fix was attempted. The primary sees the same messages whether or not the controllers have committed the size and reported success, so either answer
 can be wrong. A further round trip only moves that window. Acknowledging the resize only after the primary has the committed size was considered too, so that the primary could always
 report its last one. But `volume show` already has the new size then, so a caller that checks it after a timeout would start a guest with the old one.
+That could be closed by also showing the old size until the primary has confirmed the commit. It needs that confirmation in the replicated state, and servers that know whether their controllers
+wait for it, and was not built.
 
 **Cost.** A resize takes 0.3 s instead of 0.04 s. Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
 

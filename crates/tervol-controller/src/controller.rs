@@ -112,10 +112,6 @@ impl ControllerCore {
         }
     }
 
-    pub(crate) fn is_leader_locked(&self) -> bool {
-        self.leader.as_ref().is_some_and(Leader::is_locked)
-    }
-
     /// Fails unless this controller may commit a change that bypasses the reconciler.
     pub fn validate_authority(&self, now: Timestamp) -> Result<(), ApiError> {
         self.leader.as_ref().ok_or(ApiError::NotLeader)?.validate_authority(now, &self.state)

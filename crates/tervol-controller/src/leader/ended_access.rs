@@ -105,7 +105,14 @@ impl StatusReader<'_> {
         };
         let inherited = records.into_iter().flat_map(|record| self.list_inherited_access(record));
         let purged = if volume_id.is_none() { self.list_purged_access() } else { Vec::new() };
-        recorded.cloned().chain(inherited).chain(purged).filter(|access| !self.is_end_enforced(access)).collect()
+        let unresolved = if volume_id.is_none() { self.list_unresolved_access() } else { Vec::new() };
+        recorded
+            .cloned()
+            .chain(inherited)
+            .chain(purged)
+            .chain(unresolved)
+            .filter(|access| !self.is_end_enforced(access))
+            .collect()
     }
 
     /// Like [`Self::list_inherited_access`] for the purged volumes, whose gateways the state lacks.
@@ -117,6 +124,19 @@ impl StatusReader<'_> {
             kind: AccessKind::Attachment,
             server_ids: volume.server_ids.clone(),
             end_time: Timestamp::default(),
+        });
+        entries.collect()
+    }
+
+    /// The absent servers of a volume that a recovery has not reconstructed may serve any gateway.
+    fn list_unresolved_access(&self) -> Vec<EndedAccess> {
+        let entries = self.state.list_unresolved_names().into_iter().map(|(volume_id, volume_name)| EndedAccess {
+            volume_id,
+            volume_name,
+            gateway_id: None,
+            kind: AccessKind::Attachment,
+            server_ids: Vec::new(),
+            end_time: self.now,
         });
         entries.collect()
     }
@@ -136,6 +156,9 @@ impl StatusReader<'_> {
     }
 
     pub(crate) fn is_end_enforced(&self, access: &EndedAccess) -> bool {
+        if self.state.is_volume_unresolved(access.volume_id) {
+            return false;
+        }
         let record = self.state.get_volumes().get(&access.volume_id);
         let mut server_ids = match record {
             Some(record) => record.config.iter_locations().map(|location| location.server_id).collect(),

@@ -70,8 +70,15 @@ impl ServerGate {
         self.accepted_servers.iter().chain(self.refused_servers.keys()).copied()
     }
 
+    /// Returns whether these controllers have no volume, but several servers have replicas. A server without any joins emptied
+    /// controllers, and a single other one may have strayed into a new cluster.
+    fn is_state_lost(&self, state: &ClusterState) -> bool {
+        state.validate_recovery_start().is_ok()
+            && self.refused_servers.values().filter(|holdings| holdings.has_replicas).nth(1).is_some()
+    }
+
     pub(super) fn validate_state(&self, state: &ClusterState) -> Result<(), ApiError> {
-        if state.is_collecting_inventories() || !self.has_authority() {
+        if state.is_collecting_inventories() || !self.has_authority() || self.is_state_lost(state) {
             return Err(ApiError::ControllerRecoveryRequired {
                 reason: self.describe_problem(state).unwrap_or_default(),
             });

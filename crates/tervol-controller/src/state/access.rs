@@ -113,7 +113,8 @@ impl ClusterState {
     pub(crate) fn list_held_volumes(&self, gateway_id: GatewayId) -> Vec<String> {
         let held =
             self.iter_volumes_after("").filter(|record| record.iter_client_gateways().any(|id| id == gateway_id));
-        held.map(|record| record.config.name.to_string()).collect()
+        let names = held.map(|record| record.config.name.to_string());
+        BTreeSet::from_iter(names.chain(self.list_held_unresolved_volumes(gateway_id))).into_iter().collect()
     }
 
     /// Returns the names of the volumes that the gateway holds through no grant but `pattern`.
@@ -212,6 +213,7 @@ impl Transaction<'_> {
         let gateway = grants.gateway.clone();
         let volume = (!pattern.ends_with('*')).then_some(pattern);
         self.log_event(EventKind::GrantRemoved, volume, None, format!("gateway={gateway} pattern={pattern}"));
+        self.record_lost_access(gateway_id, false);
         let attachments: Vec<_> = (self.state.volumes.values())
             .flat_map(|record| record.config.iter_attachments().map(|attachment| (&record.config, attachment)))
             .filter(|(config, attachment)| {
@@ -238,6 +240,9 @@ impl Transaction<'_> {
         let (gateway_id, holder) = (GatewayId::from_name(gateway), format!("{gateway}.gateway"));
         let revocation = self.revoke_credentials(&holder, min_serial);
         let is_revoked = self.state.is_holder_revoked(&holder);
+        if is_revoked {
+            self.record_lost_access(gateway_id, true);
+        }
         // Replacement credentials must then reach a leader before they read a snapshot.
         let removal = self.remove_reader(gateway_id, |state, _| is_revoked && state.has_corrected_transitions());
         revocation.or(removal).or(self.release_volumes(gateway, |_, record| {

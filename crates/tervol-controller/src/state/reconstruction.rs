@@ -4,6 +4,7 @@
 //! only supplies settings. A reported replica that no config names is *unclaimed*: its server keeps it until
 //! the operator discards it.
 
+mod access;
 mod history;
 mod membership;
 mod migration;
@@ -142,6 +143,12 @@ pub(super) struct Reconstruction {
     /// See [`RecoveryCommand::Start`].
     #[n(14)]
     proved_revision: Option<Revision>,
+    /// The gateways that have lost a grant since the start. They keep a later reconstructed volume only through another grant.
+    #[cbor(n(15), default, skip_if = "tervol_protocol::encoding::is_default")]
+    ungranted_gateways: BTreeSet<GatewayId>,
+    /// The gateways whose credentials were revoked since the start, without a replacement. They keep no later reconstructed volume.
+    #[cbor(n(16), default, skip_if = "tervol_protocol::encoding::is_default")]
+    revoked_gateways: BTreeSet<GatewayId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

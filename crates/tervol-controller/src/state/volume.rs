@@ -52,6 +52,13 @@ impl VolumeRecord {
         }
     }
 
+    /// Whether the volume lists no snapshot only because its primary has reported none since a recovery.
+    pub fn are_snapshots_unknown(&self) -> bool {
+        let action = self.config.snapshot_operation.map(|operation| operation.action);
+        action == Some(tervol_protocol::SnapshotAction::Synchronize)
+            && self.registry.iter_visible_snapshots().next().is_none()
+    }
+
     pub(crate) fn validate_deletion(&self, with_snapshots: bool) -> Result<(), ApiError> {
         let name = self.config.name.to_string();
         let snapshot_count = self.registry.iter_visible_snapshots().count();

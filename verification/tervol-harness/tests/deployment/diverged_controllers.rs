@@ -228,6 +228,24 @@ fn keep_token_of_connected_guest_through_recovery_without_directory() -> Result<
     Ok(())
 }
 
+#[test]
+fn deny_no_volume_that_a_recovery_may_still_find() -> Result<()> {
+    let (cluster, servers, spare_servers) = create_saved_cluster()?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.wipe_node(name))?;
+    start_nodes(&cluster, &servers[..1])?;
+    wait_until(TIMEOUT, || cluster.check_refusal(&["volume", "list"], "another cluster"))?;
+    spare_servers.iter().try_for_each(|name| cluster.start_node(name))?;
+    run_line(&cluster, "recovery start --server-count 4")?;
+    for (line, expected) in [("volume show db", "not reconstructed yet"), ("volume show other", "recovery finish")] {
+        assert_error(run_line(&cluster, line), expected);
+    }
+    run_line(&cluster, "recovery finish")?;
+    assert_error(run_line(&cluster, "volume delete db --purge"), "not reconstructed yet");
+    assert_error(run_line(&cluster, "volume show other"), "does not exist");
+    cluster.close();
+    Ok(())
+}
+
 /// The guest of the discarded volume keeps reconnecting to its plain name.
 #[test]
 fn refuse_admitted_guest_of_discarded_volume() -> Result<()> {

@@ -78,6 +78,10 @@ impl Goal {
                 "the {kind} snapshot {snapshot_name:?}, which may still happen once volume {name:?} is available"
             ),
             Goal::Group(goal) => goal.describe_condition(name),
+            Goal::Delete { with_snapshots: false, .. } => format!(
+                "the deletion of volume {name:?}; if it is unavailable since a recovery, its snapshots are unknown, so pass \
+                 with_snapshots"
+            ),
             Goal::Delete { .. } => format!("the deletion of volume {name:?}"),
             Goal::Restore { .. } => format!("the restoration of volume {name:?}"),
             Goal::Purge { retention_id } => format!("the purge of retention_id={retention_id} of volume {name:?}"),
@@ -132,11 +136,14 @@ impl Goal {
                     return Ok(Step::Finish(AdminReply::Done));
                 };
                 record.validate_deletion(with_snapshots)?;
-                if cluster.state.has_pending_clone(volume_id, None) {
+                let may_have_snapshots = record.are_snapshots_unknown();
+                if cluster.state.has_pending_clone(volume_id, None) || may_have_snapshots && !with_snapshots {
                     return Ok(Step::Wait);
                 }
+                let is_retained = cluster.state.is_deletion_retained(record)
+                    || may_have_snapshots && cluster.state.get_retention_settings().period_seconds > 0;
                 // A volume that never had a primary has no content.
-                let command = if is_purged || record.config.is_new || !cluster.state.is_deletion_retained(record) {
+                let command = if is_purged || record.config.is_new || !is_retained {
                     Command::DeleteVolume { volume_id, with_snapshots }
                 } else {
                     Command::RetainVolume { volume_id, config_revision: record.config.revision, with_snapshots }

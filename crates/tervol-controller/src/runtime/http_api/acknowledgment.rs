@@ -1,5 +1,5 @@
 //! Delays the response to a change until the witnesses have stored it, so that restored controllers cannot undo it.
-//! Also withholds the answers of locked controllers, whose state may be outdated.
+//! Also withholds the answers of locked or recovering controllers, whose state may be outdated or incomplete.
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, StatusCode};
@@ -34,11 +34,19 @@ pub(super) async fn delay_response(State(context): SharedContext, request: Reque
     // The retry of a deletion takes this status for success.
     let is_deletion = request.method() == Method::DELETE;
     let requires_proof = LOCKED_PATH_PREFIXES.iter().any(|prefix| request.uri().path().starts_with(prefix));
+    let volume_path = request.uri().path().strip_prefix("/v1/volumes/");
+    let volume_name = volume_path.and_then(|path| path.split('/').next()).map(str::to_owned);
     let response = next.run(request).await;
     if requires_proof {
         let (locked, now) = context.shared.lock();
-        if locked.core.is_leader_locked() {
+        if locked.core.is_leading() {
             locked.core.validate_authority(now)?;
+        }
+        let state = locked.core.get_state();
+        if let Some(name) = volume_name.filter(|_| response.status() == StatusCode::NOT_FOUND)
+            && state.find_volume(&name).is_none()
+        {
+            state.validate_absence(&name)?;
         }
     }
     if is_witnessed && (response.status().is_success() || is_deletion && response.status() == StatusCode::NOT_FOUND) {

@@ -142,7 +142,8 @@ impl AffectedVolumes {
                 }
                 self.node_ids.retain(|node_id| lacks_revocation(*node_id));
                 let nodes = self.describe_pending_nodes(context, locked.core.get_state());
-                let Some(nodes) = nodes.or_else(|| ended_access.first().map(describe_enforcing_replicas)) else {
+                let describe_replicas = |access| describe_enforcing_replicas(locked.core.get_state(), access);
+                let Some(nodes) = nodes.or_else(|| ended_access.first().map(describe_replicas)) else {
                     return Ok(());
                 };
                 if !locked.core.is_leading() {
@@ -187,7 +188,10 @@ impl AffectedVolumes {
     }
 }
 
-fn describe_enforcing_replicas(access: &EndedAccess) -> String {
+fn describe_enforcing_replicas(state: &ClusterState, access: &EndedAccess) -> String {
+    if state.is_volume_unresolved(access.volume_id) {
+        return format!("the servers of volume={} (see `tervol recovery status`)", access.volume_name);
+    }
     let replicas = if access.kind == AccessKind::SnapshotReader { "all replicas" } else { "the primary" };
     format!("{replicas} of volume={}", access.volume_name)
 }

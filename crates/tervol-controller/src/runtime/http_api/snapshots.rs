@@ -40,6 +40,16 @@ async fn change_snapshots(
 /// Returns all snapshots of a volume, oldest first.
 #[utoipa::path(get, path = "/v1/volumes/{name}/snapshots", responses((status = OK, body = Vec<SnapshotStatus>)))]
 async fn list_snapshots(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
+    let deadline = tokio::time::Instant::now() + context.timeouts.retry_interval * 2;
+    let is_unknown =
+        |state: &crate::ClusterState| state.find_volume(&name).is_some_and(|record| record.are_snapshots_unknown());
+    // The primary of a volume that was just recovered reports them within moments.
+    while super::read_state(&context, is_unknown).await? {
+        if tokio::time::Instant::now() >= deadline {
+            return Err(tervol_api::ApiError::VolumeUnavailable { name });
+        }
+        tokio::time::sleep(context.timeouts.report_poll_interval).await;
+    }
     read_status(&context, |reader| reader.list_snapshots(&name)).await
 }
 

@@ -12,7 +12,7 @@ use tervol_api::{ApiError, EventKind};
 pub(super) type NameClaims = BTreeMap<String, BTreeSet<VolumeId>>;
 
 impl ClusterState {
-    fn iter_unresolved_ids(&self) -> impl Iterator<Item = VolumeId> {
+    pub(super) fn iter_unresolved_ids(&self) -> impl Iterator<Item = VolumeId> {
         self.list_unclaimed_volume_ids().into_iter().filter(|volume_id| self.is_volume_unresolved(*volume_id))
     }
 
@@ -47,13 +47,19 @@ impl ClusterState {
         self.validate_unreserved_name(name)
     }
 
+    /// Fails unless the absence of `name` from this state proves that no volume has it.
+    pub fn validate_absence(&self, name: &str) -> Result<(), ApiError> {
+        // Each reconstructed volume has left its name there.
+        let is_recovered = self.reconstruction.fenced_names.contains(name);
+        self.validate_unreserved_name(name)?;
+        if is_recovered { Ok(()) } else { self.validate_new_name(name) }
+    }
+
     /// Fails if an unresolved volume has `name`, because its guest would connect to the wrong volume.
     pub(crate) fn validate_unreserved_name(&self, name: &str) -> Result<(), ApiError> {
-        let has_name = |volume_id: &VolumeId| {
-            let evidence = self.collect_evidence(*volume_id);
-            !evidence.is_purged() && evidence.collect_names().iter().any(|(other, _)| **other == name)
+        let Some((volume_id, _)) = self.list_unresolved_names().into_iter().find(|(_, other)| other == name) else {
+            return Ok(());
         };
-        let Some(volume_id) = self.iter_unresolved_ids().find(has_name) else { return Ok(()) };
         let reason = format!(
             "the name {name:?} belongs to volume_id={volume_id}, which is not reconstructed yet: resolve it first, see \
              `tervol recovery status`"

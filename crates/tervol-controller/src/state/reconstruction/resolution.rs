@@ -60,6 +60,13 @@ impl<'a> Evidence<'a> {
     /// Returns each name that the volume may have had last, and when. A rename writes no log record, so the best replica
     /// may have missed it.
     pub fn collect_names(&self) -> BTreeSet<(&'a VolumeName, TimelinePosition)> {
+        let follows_replicas = |config: &&VolumeConfig| {
+            let mut positions = self.replicas.iter().map(|replica| replica.entry.get_config_position());
+            positions.all(|position| self.reconstruction.is_ancestor(position, config.get_timeline_position()))
+        };
+        if let Some(config) = self.find_current_config().filter(follows_replicas) {
+            return [(&config.name, config.get_timeline_position())].into();
+        }
         let entries = self.reconstruction.iter_latest_entries(&self.replicas);
         let surviving_config = self.surviving_record.map(|record| &record.config).filter(|_| self.replicas.is_empty());
         (entries.map(|entry| (&entry.volume_name, entry.get_config_position())))
@@ -432,6 +439,7 @@ impl Transaction<'_> {
         }
         self.start_synchronization(&mut record);
         let name = self.assign_recovered_name(&mut record, &names, name_claims);
+        self.end_lost_access(&mut record);
         self.state.reconstruction.fenced_names.insert(name.clone());
         let detail = format!(
             "volume_id={volume_id} continues after epoch={} lsn={} is_confirmed={is_confirmed}",

@@ -30,10 +30,12 @@ impl<'a> Evidence<'a> {
     }
 
     /// Returns the surviving config if it has every acknowledged change.
-    fn find_current_config(&self) -> Option<&'a VolumeConfig> {
+    pub fn find_current_config(&self) -> Option<&'a VolumeConfig> {
         let config = &self.surviving_record?.config;
         let is_proved = self.reconstruction.proved_revision == Some(self.reconstruction.surviving_revision);
-        (is_proved && self.is_latest_config(config)).then_some(config)
+        // The record of a volume that an earlier recovery has left unresolved is from that one's directory, of any age.
+        let is_own = config.revision.get_generation() == self.reconstruction.surviving_revision.get_generation();
+        (is_proved && is_own && self.is_latest_config(config)).then_some(config)
     }
 
     /// The end of an attachment is acknowledged once the primary has it in memory, so no other replica can rule it out.

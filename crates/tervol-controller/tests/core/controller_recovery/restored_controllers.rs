@@ -26,6 +26,19 @@ fn report_no_safety_while_a_server_has_a_newer_state() {
     assert_eq!(report_newer_state(&mut fixture, cluster_id), (Health::Unavailable, false));
 }
 
+#[test]
+fn report_no_health_on_emptied_controllers_that_an_empty_server_has_joined() {
+    let mut fixture = Fixture::new(3);
+    let holdings = Holdings { cluster_id: Some(ClusterId(7)), has_replicas: true, ..Holdings::default() };
+    let server_ids = Vec::from_iter(fixture.servers.keys().copied());
+    for (server_id, expected) in server_ids.into_iter().zip([Health::Healthy, Health::Unavailable]) {
+        fixture
+            .send(server_id, ControlRequest::Heartbeat(Heartbeat { holdings, ..fixture.build_heartbeat(server_id) }));
+        assert_eq!(fixture.core.read_status(fixture.now).unwrap().get_cluster_status().health, expected);
+        assert_eq!(fixture.core.validate_authority(fixture.now).is_ok(), expected == Health::Healthy);
+    }
+}
+
 fn create_volume(state: &mut ClusterState, name: String) -> VolumeId {
     let (servers, revision) = (state.get_servers().keys().copied().collect(), state.get_revision());
     let command =

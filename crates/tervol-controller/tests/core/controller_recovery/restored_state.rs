@@ -540,3 +540,83 @@ fn create_no_volume_of_the_directory_again_after_its_discard() {
     }
     assert!(fixture.execute(request).unwrap_err().to_string().contains("executed earlier"));
 }
+
+#[test]
+fn restore_no_holder_that_has_lost_its_access_while_the_volume_was_unconfirmed() {
+    let mut lost = create_cluster();
+    let gateway_id = issue_token(&mut lost, true).gateway_id;
+    lost.attach(NodeId::Gateway(gateway_id), 1, false).unwrap().unwrap();
+    let entries = list_entries(&lost);
+    let removal = Command::RemoveGrant { gateway_id, pattern: "*".into() };
+    let revocation = Command::RevokeGateway { gateway: "hypervisor".into(), min_serial: 1 };
+    for (command, pattern) in [(removal, Some("*".to_owned())), (revocation, None)] {
+        for is_forced in [false, true] {
+            let mut fixture = start_recovery(&lost, None, &entries[..1]);
+            send_inventory(&mut fixture, &entries[0], Vec::new());
+            fixture.commit(Command::AddGrant { gateway_id, gateway: "hypervisor".into(), pattern: "*".into() });
+            let guarded =
+                Command::ExecuteUnlessHeld { gateway_id, pattern: pattern.clone(), command: command.clone().into() };
+            fixture.commit(if is_forced { command.clone() } else { guarded });
+            let accesses = fixture.core.read_status(fixture.now).unwrap().list_unenforced_access(None);
+            assert!(accesses.iter().any(|access| access.volume_name == "db"), "no request would wait for the volume");
+            for entry in &entries[1..] {
+                fixture.send(entry.0, ControlRequest::Heartbeat(fixture.build_heartbeat(entry.0)));
+                send_inventory(&mut fixture, entry, Vec::new());
+            }
+            let config = fixture.get_config();
+            assert_eq!([config.attachment.is_none(), config.writer.token.is_none()], [is_forced; 2], "{command:?}");
+        }
+    }
+}
+
+#[test]
+fn keep_deletion_that_only_the_current_directory_has() {
+    let mut lost = create_cluster();
+    let entries = list_entries(&lost);
+    lost.execute(AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() }).unwrap();
+    let fixture = recover_volume(&lost, Some(lost.core.get_state()), &entries);
+    assert!(fixture.core.get_state().find_volume("db").is_none(), "the deleted volume is live");
+    assert_eq!(fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default()).len(), 1);
+}
+
+#[test]
+fn delete_no_recovered_volume_before_its_snapshots_are_known() {
+    let lost = create_cluster();
+    let mut fixture = recover_volume(&lost, None, &list_entries(&lost));
+    fixture.servers.values_mut().for_each(|server| server.is_running = true);
+    fixture.run_for(TIMEOUT);
+    assert!(get_record(&fixture).are_snapshots_unknown());
+    let query = tervol_api::DeleteVolumeQuery { is_purged: true, ..Default::default() };
+    fixture.submit(AdminRequest::DeleteVolume { name: "db".into(), query }).unwrap();
+    assert!(fixture.core.poll_admin_reply().is_none(), "the deletion does not wait");
+    let query = tervol_api::DeleteVolumeQuery { with_snapshots: true, ..query };
+    fixture.execute(AdminRequest::DeleteVolume { name: "db".into(), query }).unwrap();
+}
+
+#[test]
+fn issue_token_to_gateway_with_long_name() {
+    let mut fixture = create_cluster();
+    fixture.commit(FINALIZATION);
+    let gateway = ["node"; 20].join(".");
+    let gateway_id = GatewayId::from_name(&gateway);
+    fixture.commit(Command::AddGrant { gateway_id, gateway: gateway.clone(), pattern: "*".into() });
+    update_volume(&mut fixture, VolumeUpdate::EnsureToken { gateway });
+    assert_eq!(fixture.get_config().writer.token.unwrap().gateway_id, gateway_id);
+}
+
+#[test]
+fn restore_no_token_from_record_that_an_earlier_recovery_has_left_unresolved() {
+    let mut lost = create_cluster();
+    let ended = issue_token(&mut lost, true);
+    let (stale_state, entries) = (lost.core.get_state().clone(), list_entries(&lost));
+    issue_token(&mut lost, true);
+    let mut first = start_recovery(&lost, Some(&stale_state), &entries[..1]);
+    send_inventory(&mut first, &entries[0], Vec::new());
+    let mut second = start_recovery(&first, Some(first.core.get_state()), &entries);
+    let generation = second.core.get_state().get_revision().get_generation();
+    for (server_id, entry) in entries {
+        let inventory = Inventory { boot_id: BootId(1), generation, replicas: vec![entry], revocations: Vec::new() };
+        second.send(server_id, ControlRequest::Inventory(inventory));
+    }
+    assert!(!second.get_config().writer.has_token(ended.token), "the ended token has returned");
+}
