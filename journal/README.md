@@ -202,6 +202,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A serial log without its final newline lost two records](bugs/serial-log-joined-two-records.md)
 - [A mapped device hung after a deletion and a gateway's restart](bugs/mapped-device-hung-after-deletion.md)
 - [The CSI driver took a device of `volume map` for its own](bugs/csi-took-device-of-operator.md)
+- [A stalled device blocked the shutdown, and a removal of the package stalled devices](bugs/stalled-device-blocked-shutdown.md)
 - [A format on a lost node left a volume unmountable](bugs/format-on-lost-node.md)
 - [`volume unmap --force` waited for a full socket](bugs/forced-unmap-waited-for-full-socket.md)
 - [The guest of a discarded volume continued on its successor](bugs/discarded-volume-left-no-fence.md)

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -11,9 +12,11 @@ use rustix::mount::{UnmountFlags, unmount};
 use crate::{Device, Driver, read_mount_table};
 
 const UNIT_NAME: &str = "tervol-devices.service";
-/// The unit's `TimeoutStopSec` exceeds the sum of both timeouts.
+/// The unit's `TimeoutStopSec` exceeds the sum of the timeouts.
 const STOP_JOB_TIMEOUT: Duration = Duration::from_secs(900);
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Without any completed write. It covers a failover.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Unmounts and removes every device once its users have stopped. After the timeout, writes the cached data, and fails
@@ -23,18 +26,53 @@ pub fn remove_all_devices() -> Result<()> {
         return Ok(());
     }
     wait_for_other_units();
-    let (driver, mut devices, start_time) = (Driver::open()?, Device::list_devices(), Instant::now());
-    while !devices.is_empty() && start_time.elapsed() < REMOVAL_TIMEOUT {
-        let log_error =
-            |error: &anyhow::Error| tracing::warn!(error = format!("{error:#}"), "cannot remove a device yet");
-        devices.retain(|device| remove_device(&driver, device).inspect_err(log_error).is_err());
-        std::thread::sleep(RETRY_INTERVAL);
+    let (driver, devices, deadline) = (&Driver::open()?, Device::list_devices(), Instant::now() + REMOVAL_TIMEOUT);
+    // Each step can wait for a stalled device until its forced removal, so each has a thread.
+    thread::scope(|scope| {
+        let removals =
+            Vec::from_iter(devices.iter().map(|device| scope.spawn(move || retry_removal(driver, device, deadline))));
+        while Instant::now() < deadline && !removals.iter().all(ScopedJoinHandle::is_finished) {
+            thread::sleep(RETRY_INTERVAL);
+        }
+        let remaining = Vec::from_iter(devices.iter().filter(|device| device.is_mapped()));
+        let probes = Vec::from_iter(remaining.iter().map(|&device| (device, scope.spawn(|| device.is_readable()))));
+        let flush = scope.spawn(rustix::fs::sync);
+        wait_until_finished_or_stalled(&flush, &remaining);
+        // A device that answers no read can keep the flush from reaching the others.
+        for (device, _) in probes.iter().filter(|(_, probe)| !probe.is_finished()) {
+            device.unmap_export(driver, true)?;
+        }
+        wait_until_finished_or_stalled(&flush, &remaining);
+        remaining.iter().try_for_each(|device| device.unmap_export(driver, true))?;
+        let paths = Vec::from_iter(remaining.iter().map(|device| device.get_path()));
+        ensure!(paths.is_empty(), "devices={paths:?} were still in use or stalled after timeout={REMOVAL_TIMEOUT:?}");
+        Ok(())
+    })
+}
+
+fn retry_removal(driver: &Driver, device: &Device, deadline: Instant) {
+    while Instant::now() < deadline
+        && let Err(error) = remove_device(driver, device)
+    {
+        tracing::warn!(error = format!("{error:#}"), "cannot remove a device yet");
+        thread::sleep(RETRY_INTERVAL);
     }
-    rustix::fs::sync();
-    devices.iter().try_for_each(|device| device.unmap_export(&driver, true))?;
-    let paths = Vec::from_iter(devices.iter().map(Device::get_path));
-    ensure!(paths.is_empty(), "devices={paths:?} were still in use after timeout={REMOVAL_TIMEOUT:?}");
-    Ok(())
+}
+
+/// A slow `flush` may take any time while one of `devices` completes writes.
+fn wait_until_finished_or_stalled(flush: &ScopedJoinHandle<()>, devices: &[&Device]) {
+    let read_write_count = |device: &&Device| {
+        let statistics = fs::read_to_string(locate_device(&device.get_name()).join("stat")).ok()?;
+        statistics.split_whitespace().nth(4).map(String::from)
+    };
+    let (mut write_counts, mut progress_time) = (Vec::new(), Instant::now());
+    while !flush.is_finished() && progress_time.elapsed() < STALL_TIMEOUT {
+        let new_counts = Vec::from_iter(devices.iter().map(read_write_count));
+        if new_counts != write_counts {
+            (write_counts, progress_time) = (new_counts, Instant::now());
+        }
+        thread::sleep(RETRY_INTERVAL);
+    }
 }
 
 /// A service may need a mount that it has no file open on, so an unmount that succeeds does not prove that its users have stopped.
@@ -48,7 +86,7 @@ fn wait_for_other_units() {
     let (start_time, mut idle_count) = (Instant::now(), 0);
     while idle_count < 3 && start_time.elapsed() < STOP_JOB_TIMEOUT {
         idle_count = if has_running_job() { 0 } else { idle_count + 1 };
-        std::thread::sleep(RETRY_INTERVAL);
+        thread::sleep(RETRY_INTERVAL);
     }
 }
 

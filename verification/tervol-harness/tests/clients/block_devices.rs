@@ -188,6 +188,33 @@ fn write_cached_data_and_remove_devices_at_shutdown() -> Result<()> {
 }
 
 #[test]
+fn keep_package_and_finish_shutdown_with_stalled_device() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    let guest = &mut guest;
+    let format_mount = |name: &str| {
+        format!(
+            "tervol volume create {name} --size 16MiB; path=$(tervol volume map {name}); mkfs.ext4 -q $path; \
+             mkdir /mnt/{name}; mount $path /mnt/{name}"
+        )
+    };
+    guest.run_command(&format_mount("stalled"))?;
+    guest.run_command("echo lost >/mnt/stalled/file")?;
+    guest.run_command(PAUSE_CONNECTIONS)?;
+    guest.run_command(&format_mount("healthy"))?;
+    guest.run_command("echo kept >/mnt/healthy/file")?;
+
+    let prerm =
+        String::from_iter(include_bytes!("../../../../packaging/debian/prerm").map(|byte| format!("\\{byte:03o}")));
+    guest.run_command(&format!("mkdir -p /run/systemd/system; printf '{prerm}' >/tmp/prerm"))?;
+    check_refusal(guest, "sh /tmp/prerm remove", "Volumes are mapped")?;
+
+    check_refusal(guest, "tervol mapper --remove-devices", "devices=[\"/dev/nbd0\"] were still in use or stalled")?;
+    guest.run_command("mount $(tervol volume map healthy --force) /mnt/healthy; grep kept /mnt/healthy/file")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn map_snapshot_again_after_its_device_has_failed() -> Result<()> {
     let Machine { mut guest, _relays, cluster } = start_cluster()?;
     let guest = &mut guest;

@@ -60,6 +60,9 @@ fn run_demo_from_package_as_restricted_user() -> Result<()> {
     assert!(read_unit("tervol-devices.service")?.contains("\nAfter=tervol-gateway.service "));
     let gateway_unit = read_unit("tervol-gateway.service")?;
     assert!(gateway_unit.lines().any(|line| line.starts_with("Wants=") && line.contains("tervol-devices.service")));
+    for name in ["tervol-controller.service", "tervol-gateway.service"] {
+        assert!(read_unit(name)?.contains("\nStateDirectoryMode=0700\n"), "name={name}");
+    }
     assert_eq!(user_lines.len(), 3, "roles share a user: {user_lines:?}");
     let output = verification.output()?;
     assert!(output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("tervol"), "{output:?}");
