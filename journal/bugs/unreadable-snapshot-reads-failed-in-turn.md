@@ -6,4 +6,6 @@
 
 **Fix.** Such a reply starts its read's timeout in any attempt. Each attempt resends all reads, so each still reaches every replica.
 
+**Changed test.** `hold_region_of_snapshot_and_refuse_its_clone` relied on the bug: its reader's second query outlasted the first by 30 s, and succeeded after the resolution. It now lets both fail first.
+
 **Cost.** None. **Test.** `time_out_concurrent_damaged_reads_together`.

@@ -27,6 +27,11 @@ fn hold_region_of_snapshot_and_refuse_its_clone(seed: u64) -> Outcome {
     assert!(violation.to_string().ends_with(&IoError::Unreadable.to_string()), "{violation}");
     assert_eq!(simulation.get_count("server.cloned_replicas"), 0);
     simulation.clear_violation();
+    // The reader's second query has waited as long as the first, and fails in the same step or just after it.
+    if let Err(violation) = simulation.run_for(TIMEOUT / 6) {
+        assert!(violation.to_string().ends_with(&IoError::Unreadable.to_string()), "{violation}");
+        simulation.clear_violation();
+    }
     resolve_divergence(&mut simulation, 0, b)?;
     simulation.read_back_snapshots(0)
 }
