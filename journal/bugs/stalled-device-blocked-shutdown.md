@@ -5,10 +5,10 @@
 **Cause.** `tervol mapper --remove-devices` checked its timeout only between steps, but an unmount and `sync` wait without limit. The package stopped the gateway under its devices.
 
 **Fix.** Each device's removal has a thread, and so has the final `sync`. Once no write has completed for 15 s, the devices that answer no read are removed by force, which lets `sync` reach the others.
-`prerm` refuses while a device is mapped. The same tester found that the controller's unit lacked `StateDirectoryMode=0700`.
+`prerm` refuses while a device is mapped. The same tester found that the controller's unit lacked `StateDirectoryMode=0700`, and that a purge left the backup timers enabled.
 
 **Rejected.** A fixed timeout for `sync` would drop the data of a volume that is only slow. A `prerm` that removes the devices would unmount them under running services.
 
 **Cost.** A volume that is unavailable during a shutdown loses its cached writes after 45 s.
 
-**Tests.** `keep_package_and_finish_shutdown_with_stalled_device`, `run_demo_from_package_as_restricted_user`.
+**Tests.** `keep_package_and_finish_shutdown_with_stalled_device`, `run_demo_from_package_as_restricted_user`, `disable_services_and_timers_at_purge`. The fix has not run under systemd.

@@ -125,3 +125,19 @@ fn reload_no_gateway_of_node_protocol_4() -> Result<()> {
     assert!(output.contains("Restart all nodes together") && !output.contains("Reloading"), "output={output}");
     Ok(())
 }
+
+#[test]
+fn disable_services_and_timers_at_purge() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let paths = ["multi-user.target.wants/tervol-gateway.service", "timers.target.wants/tervol-backup@db.timer"]
+        .map(|name| directory.path().join(name));
+    for path in &paths {
+        fs::create_dir(path.parent().unwrap())?;
+        fs::write(path, "")?;
+    }
+    let script = include_str!("../../../../packaging/debian/postrm")
+        .replace("/etc/systemd/system", &directory.path().to_string_lossy());
+    run_command(Command::new("sh").args(["-c", &format!("systemctl() {{ :; }}\n{script}"), "postrm", "purge"]))?;
+    assert!(!paths.iter().any(|path| path.exists()));
+    Ok(())
+}
