@@ -306,6 +306,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A learner was promoted with damage that it had found](bugs/learner-promoted-with-found-damage.md)
 - [A learner's table pages were not read back](bugs/learner-table-pages-not-read-back.md)
 - [`volume attach` readmitted an old guest, which overwrote its successor](bugs/lifted-fence-readmitted-old-guest.md)
+- [A superseded process wrote again under a name with a lock token](bugs/superseded-lock-client-wrote-again.md)
 - [The test of link cuts took an earlier cut's event](bugs/link-cut-test-took-earlier-event.md)
 - [A test of the controllers' lock depended on the placement](bugs/lock-test-depended-on-placement.md)
 - [A gateway with a name of over 64 characters got no token](bugs/long-gateway-name-got-no-token.md)

@@ -1,7 +1,7 @@
 //! The connections that a client may be replacing. It resends their writes, whatever has happened to the volume since.
 
 use minicbor::{Decode, Encode};
-use tervol_protocol::{ExportIds, LineageId, Revision, VolumeConfig, VolumeId, WriterRecord};
+use tervol_protocol::{ExportIds, ExportMode, ExportName, LineageId, Revision, VolumeConfig, VolumeId, WriterRecord};
 
 /// The `first_revision` of the [`WriterRecord`] under which a connection could write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -30,6 +30,13 @@ pub struct ClientHistory {
 }
 
 impl ClientHistory {
+    /// Whether a process that writes under `name` is recorded and checked. A token or a generation reaches no volume that another
+    /// writer has used since.
+    pub(crate) fn is_enforced_for(name: &ExportName) -> bool {
+        name.mode == ExportMode::Plain
+            || name.find_lock_token().is_some() && name.ids.is_none_or(|ids| ids.instance_id.is_none())
+    }
+
     /// Whether the volume with `ids` has replaced that of a lost connection.
     pub(crate) fn is_volume_replaced(&self, ids: ExportIds) -> bool {
         self.lost_connections.iter().any(|lost| lost.requires_same_volume && !lost.ids.has_same_volume(ids))

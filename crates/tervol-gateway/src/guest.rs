@@ -192,6 +192,8 @@ pub enum ControlError {
     InUse { name: String },
     #[error("volume {name:?} has another writer: {conflict}")]
     OtherWriter { name: String, conflict: WriterConflict },
+    #[error("this process may resend writes that precede another writer or a rollback of volume {name:?}: restart it")]
+    WriterSuperseded { name: String },
     #[error("a later connection over TLS has opened volume {name:?} with this token")]
     ConnectionSuperseded { name: String },
     #[error(

@@ -6,7 +6,7 @@ use super::AttachedVolume;
 use super::write_access::WriteClaim;
 use crate::control_requests::WaitingClient;
 use crate::outputs::Outputs;
-use crate::{ClientId, ControlError, GuestEvent, OpenedExport};
+use crate::{ClientHistory, ClientId, ControlError, GuestEvent, OpenedExport};
 
 /// The driver's check of whether the disconnected processes have exited.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,27 +53,30 @@ impl AttachedVolume {
     }
 
     /// `claim` has no conflict with the present writers.
-    fn decide_write_access(&self, client: &WaitingClient, claim: WriteClaim) -> Decision {
+    fn decide_write_access(&self, client: &WaitingClient, claim: WriteClaim) -> Result<Decision, ControlError> {
         let (config, request) = (&self.config, &client.request);
         let record = config.get_writer_record(!self.is_holder());
-        if request.name.mode == ExportMode::Plain
+        if ClientHistory::is_enforced_for(&request.name)
             && !claim.iter_processes().any(|process| record.has_process(process))
             && client.history.is_superseded(config, record)
         {
+            if request.name.find_lock_token().is_some() {
+                return Err(ControlError::WriterSuperseded { name: config.name.to_string() });
+            }
             tracing::warn!(
                 volume = config.name.as_str(),
                 peer = %request.peer,
                 "the connection is read-only: its process may resend writes that precede another writer or a rollback. Restart it, or use a token"
             );
-            return Decision::ReadOnly;
+            return Ok(Decision::ReadOnly);
         }
         // The gateway may have missed `multi-writer on`, and ending the other client cannot be undone.
-        match client.confirmed_revision {
+        Ok(match client.confirmed_revision {
             _ if config.is_multi_writer || !self.write_access.supersedes_other_client(claim) => Decision::Write(claim),
             None => Decision::Confirm,
             Some(revision) if revision > config.revision => Decision::Wait,
             Some(_) => Decision::Write(claim),
-        }
+        })
     }
 
     fn decide_admission(
@@ -127,7 +130,7 @@ impl AttachedVolume {
         }
         let has_disconnected_process = !self.write_access.get_disconnected_processes().is_empty();
         match self.write_access.check_claim(config, !self.is_holder(), pending_claims, checked_claim, is_locking) {
-            Ok(()) => Ok(claim.map_or(Decision::ReadOnly, |claim| self.decide_write_access(client, claim))),
+            Ok(()) => claim.map_or(Ok(Decision::ReadOnly), |claim| self.decide_write_access(client, claim)),
             Err(WriterConflict::OtherProcess(_)) if has_disconnected_process && probe_state != ProbeState::Finished => {
                 Ok(Decision::Probe)
             }

@@ -117,11 +117,12 @@ impl GatewayCore {
         Some(WriterStamp(volume.config.get_writer_record(!volume.is_holder()).first_revision))
     }
 
-    /// Returns the volume's plain name and the client's process, if that writes without a token or a lock.
+    /// Returns the volume's plain name, with any lock token, and the client's process, if that writes without a token.
     pub(crate) fn find_plain_writer(&self, client_id: ClientId) -> Option<(ExportName, ClientProcess)> {
         let volume = &self.volumes[self.clients.get(&client_id)?.as_ref().ok()?];
         let WriteClaim::Process(process) = volume.write_access.find_claim(client_id)? else { return None };
-        volume.lock_token.is_none().then(|| (ExportName::new(&volume.config.name, ExportMode::Plain), process))
+        let mode = volume.lock_token.map_or(ExportMode::Plain, ExportMode::Lock);
+        Some((ExportName::new(&volume.config.name, mode), process))
     }
 
     pub(crate) fn is_client_fenced(&self, client_id: ClientId) -> bool {

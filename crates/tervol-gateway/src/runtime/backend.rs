@@ -278,7 +278,7 @@ impl VolumeBackend {
             let record =
                 self.reader_file.record_token_client(export.client_id, entry, token, &name.volume, is_multi_writer);
             record.await.map_err(convert_control_error)?;
-        } else if self.find_process().is_some() && name.mode == ExportMode::Plain {
+        } else if self.find_process().is_some() && ClientHistory::is_enforced_for(name) {
             for process in self.iter_processes() {
                 for file in [&self.upgrade_file, &self.rolling_upgrade_file] {
                     file.record_writer(process, entry.ids.volume_id).await;
@@ -563,6 +563,7 @@ fn convert_control_error(error: ControlError) -> ExportError {
         | ControlError::OtherIds { .. }
         | ControlError::ConnectionSuperseded { .. }
         | ControlError::TokenSuperseded { .. }
+        | ControlError::WriterSuperseded { .. }
         | ControlError::OtherWriter { .. } => ExportError::Refused { reason: error.to_string() },
         error => ExportError::Unavailable { reason: error.to_string() },
     }

@@ -84,6 +84,30 @@ fn restrict_superseded_writer_that_a_reload_has_inherited_without_record() -> Re
     Ok(())
 }
 
+#[test]
+fn refuse_superseded_process_with_lock_token() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let _first_writer = cluster.connect_export("db+7")?;
+    cluster.restart_node("gateway-1")?;
+    // No other writer has followed yet.
+    let mut second_writer = wait_until(TIMEOUT, || cluster.connect_export("db+7"))?;
+    second_writer.write_at(0, &[1; 4096])?;
+    cluster.kill_node("gateway-1")?;
+    run_line(&cluster, "volume detach db --force")?;
+    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    cluster.start_node("gateway-1")?;
+    wait_until(TIMEOUT, || write_from_other_process(&uri))?;
+    wait_until_detached(&cluster, "db")?;
+    assert_error(cluster.connect_export("db+7").map(drop), "may resend writes");
+    wait_until_detached(&cluster, "db")?;
+    ["volume detach db", "volume delete db"].into_iter().try_for_each(|line| run_line(&cluster, line).map(drop))?;
+    cluster.create_volume("db", MIB)?;
+    assert_error(cluster.connect_export("db+7").map(drop), "was replaced");
+    cluster.close();
+    Ok(())
+}
+
 /// Release 0.3.0 leaves no record of a writer, as with `+force`, and no file of an upgrade.
 #[test]
 fn restrict_superseded_writer_that_has_lost_its_connection_before_rolling_upgrade() -> Result<()> {
