@@ -11,4 +11,4 @@
 
 **Cost.** A volume that is unavailable during a shutdown loses its cached writes after 45 s.
 
-**Tests.** `keep_package_and_finish_shutdown_with_stalled_device`, `run_demo_from_package_as_restricted_user`, `disable_services_and_timers_at_purge`. The fix has not run under systemd.
+**Tests.** `keep_package_and_finish_shutdown_with_stalled_device`, `run_demo_from_package_as_restricted_user`, `disable_services_and_timers_at_purge`. Under systemd, the tester's three cases then rebooted within 43 to 83 s.
