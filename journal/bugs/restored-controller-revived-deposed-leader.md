@@ -13,8 +13,10 @@ timeouts hide the bug. The reproduction gives the leader a longer one, which the
 needs an unlocked majority or the servers' proof. A leader's report unlocks a controller only if its vote is at least the one with which that controller has started, and the controller has that leader's log.
 No timeout takes part in either rule.
 
+**Second fix.** A model tester restored both followers. Each took the other's answer for a record of its votes, and both followed the deposed leader. Beside an unlocked peer, a locked one now counts like a silent one.
+
 **Rejected.** Waiting for all peers: a restart with one member missing would never end. Letting the leader lock itself when it sees a locked follower: it counts that follower's acknowledgments before it polls its state.
 
-**Cost.** One election if a controller restarts while the peers that it cannot reach would form a quorum with it. Of three controllers, the leader has usually lost its quorum by then anyway.
+**Cost.** One election if a controller restarts while the locked peers and those that it cannot reach would form a quorum with it. Of three controllers, the leader has usually lost its quorum by then anyway.
 
-**Test.** `return_no_authority_to_deposed_leader_through_restored_controller`. The rule for reports has no test of its own.
+**Tests.** `return_no_authority_to_deposed_leader_through_restored_controller`, `end_term_only_if_a_quorum_may_have_forgotten_a_later_one`.

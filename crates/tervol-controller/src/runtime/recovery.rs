@@ -123,8 +123,10 @@ impl Recovery {
     /// leaders without making this member anyone's follower or a leader.
     pub fn choose_start_vote(&mut self, own_vote: Option<VoteOf<TypeConfig>>) -> Option<VoteOf<TypeConfig>> {
         let voter_answers = self.list_voter_answers();
-        let answer_count = voter_answers.iter().flatten().count();
-        // Otherwise a quorum of this member and the silent peers may have elected a leader that no answer shows.
+        let unlocked_count = voter_answers.iter().flatten().filter(|answer| answer.history.authority.is_some()).count();
+        // A locked peer may have forgotten its votes too. If all are locked, their leader needs the servers' proof anyway.
+        let answer_count = if unlocked_count > 0 { unlocked_count } else { voter_answers.iter().flatten().count() };
+        // Otherwise a quorum of this member and the other peers may have elected a leader that no answer shows.
         let are_votes_complete = 2 * (voter_answers.len() - answer_count + 1) <= voter_answers.len() + 1;
         let votes = self.answers.values().filter_map(|answer| answer.history.vote).map(|vote| {
             Some(match vote.committed && !are_votes_complete {
@@ -196,6 +198,30 @@ impl Recovery {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn end_term_only_if_a_quorum_may_have_forgotten_a_later_one() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let database = Database::open(directory.path()).unwrap();
+        let names = BTreeMap::from(["own", "first", "second"].map(|name| (name.to_owned(), String::new())));
+        let members = Arc::new(Members::new("own", &names));
+        let report = AuthorityReport { position: Default::default(), is_leader: true };
+        for (peers_unlocked, expected_term) in
+            [(&[true, true][..], 4), (&[false, false], 4), (&[true, false], 5), (&[true], 5)]
+        {
+            let mut recovery = Recovery::load(&database, members.clone(), Duration::MAX).unwrap();
+            for (member_id, is_unlocked) in members.list_peer_ids().into_iter().zip(peers_unlocked) {
+                let (vote, authority) = (Some(Vote::new_committed(4, 1)), is_unlocked.then_some(report));
+                let history =
+                    History { vote, last_log_id: None, versions: BTreeMap::new(), is_caught_up: true, authority };
+                recovery.record_answer(member_id, history, None);
+            }
+            assert_eq!(recovery.choose_start_vote(None).unwrap().leader_id.term, expected_term, "{peers_unlocked:?}");
+            let may_unlock =
+                recovery.list_authority_reports(Duration::MAX).iter().flatten().any(|report| report.is_leader);
+            assert_eq!(may_unlock, peers_unlocked == [true, true], "{peers_unlocked:?}");
+        }
+    }
 
     #[tokio::test]
     async fn count_no_member_as_caught_up_whose_log_has_stopped() {
