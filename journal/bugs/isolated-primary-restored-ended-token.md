@@ -18,14 +18,21 @@ attach, a detach and a handoff already wait. A confirmation by the gateway was n
 That wait had two faults. If a guest with a token exited while its volume was unavailable, every attach and detach timed out. And the end that such a command had stored was still lost in a recovery.
 
 **Third fix.** The gateway knows whether it has released an attachment, so its confirmation was built after all. A recovery without a current directory marks a restored token as unconfirmed. A gateway that still has
-the attachment sees the mark in its config, and clears it. If the attachment ends first, or that gateway requests a new one, the token is lost like any other. From cluster version 7, the wait is gone.
+the attachment sees the mark in its config, and clears it. If the attachment ends first, or that gateway requests a new one, the token is lost like any other.
+
+**Failed attempt.** The third fix also removed the wait. A model tester then unpublished a volume whose servers had lost the controllers. The recovery restored its attachment, which nothing ended, and Kubernetes never
+repeats a successful unpublish. The wait is back, so its timeout remains a known issue: `acknowledge_end_of_released_token_while_all_servers_are_down` is an expected failure. Removing it needs a leader that
+releases what the gateway denies, and a substitute token that reserves the volume for no node.
+
+**Fourth fix.** The same tester replaced an unused token while a reader held the volume. That ends no attachment, so it did not wait, and the gateway confirmed the earlier token after a recovery. Both tokens wrote.
+The attach of a held volume now waits for the primary. In case that times out, a gateway gives up an attachment whose restored token is older than one that it has seen.
 
 **Rejected.** Taking the gateway's `Detach` or `GetVolume` for the confirmation: it repeats a `Detach` whose response was lost, and a pushed config ends its `GetVolume`.
 
-**Cost.** After such a recovery, a guest with a token gets `EIO` if its gateway has restarted since the loss of the controllers. One field in the config, and one log entry per restored token.
+**Cost.** After such a recovery, a guest with a token gets `EIO` if its gateway has restarted since the loss of the controllers. The attach of a held volume takes up to one heartbeat longer. One field in the config, and one log entry per restored token.
 
 **Limit.** A forced command that has timed out, and that has reached neither the primary nor the gateway, has had no effect outside the lost controllers. Its guest keeps running.
 
-**Tests.** `restore_no_token_from_primary_that_a_header_contradicts`, `acknowledge_no_end_of_token_before_the_primary_has_seen_the_release`, `acknowledge_end_of_released_token_while_all_servers_are_down`,
+**Tests.** `restore_no_token_from_primary_that_a_header_contradicts`, `acknowledge_no_end_of_token_before_the_primary_has_seen_the_release`, `acknowledge_no_token_of_held_volume_that_its_primary_lacks`, `confirm_no_restored_token_that_was_replaced`,
 `keep_restored_token_only_if_its_holder_confirms_it_before_the_release`, `repeat_confirmation_of_restored_token`, `keep_token_of_connected_guest_through_recovery_without_directory`.
 `restore_no_token_whose_end_no_replica_has_seen` was an expected failure that inspected the recovered config, which must keep the token for a running guest. It now attaches with that token.

@@ -201,6 +201,14 @@ impl AttachedVolume {
         if !has_taken_over && !config.has_attachment(own) {
             return false;
         }
+        // A controller recovery has restored a token that this gateway has seen replaced, so its writer has no right.
+        let restored = config.writer.token.filter(|issued| issued.is_unconfirmed);
+        if restored
+            .zip(self.config.writer.token)
+            .is_some_and(|(restored, known)| restored.token.revision < known.token.revision)
+        {
+            return false;
+        }
         let previous = std::mem::replace(&mut self.config, config);
         // The primary may have reported the size of a later config.
         self.config.size_bytes = self.config.size_bytes.max(previous.size_bytes);

@@ -14,7 +14,7 @@ const MIN_PRUNING_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum AccessKind {
-    /// An attachment whose gateway may still have clients, or that has had a token below cluster version 7.
+    /// An attachment whose gateway may still have clients, or that has had a token.
     Attachment,
     /// An attachment that its gateway has given up. Only misused credentials can still use it.
     DetachedAttachment,
@@ -45,10 +45,9 @@ impl EndedAccessTable {
     pub fn record_change(&mut self, now: Timestamp, state: &ClusterState, command: &Command, change: &VolumeChange) {
         let Some(previous) = &change.previous_config else { return };
         let config = state.get_volumes().get(&change.volume_id).map(|record| &record.config);
-        // Below cluster version 7, a controller recovery may restore the token from a primary that has missed the release, without
-        // the gateway's confirmation. So its end must wait.
-        let is_detach = matches!(command.strip_wrappers(), Command::Detach { .. })
-            && (previous.writer.token.is_none() || state.has_corrected_transitions());
+        // A controller recovery would restore the attachment and its token from a primary that has missed the release, so the
+        // token's end must wait.
+        let is_detach = matches!(command.strip_wrappers(), Command::Detach { .. }) && previous.writer.token.is_none();
         let attachment_kind = if is_detach { AccessKind::DetachedAttachment } else { AccessKind::Attachment };
         let attachments = (previous.iter_attachments())
             .filter(|attachment| config.is_none_or(|config| !config.has_attachment(*attachment)))

@@ -78,6 +78,21 @@ fn repeat_confirmation_of_restored_token() {
 }
 
 #[test]
+fn confirm_no_restored_token_that_was_replaced() {
+    let mut scenario = Scenario::new();
+    issue_token(&mut scenario);
+    let replaced = scenario.cluster.config.writer.token.unwrap();
+    let name = issue_token(&mut scenario);
+    let (client_id, _) = open_export(&mut scenario, &name, build_peer(1, None)).unwrap();
+    scenario.cluster.config.revision.0 += 1;
+    scenario.cluster.config.writer.token = Some(IssuedToken { is_unconfirmed: true, ..replaced });
+    scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
+    scenario.run_for(FAILURE_TIMEOUT * 2);
+    assert!(scenario.cluster.config.writer.is_token_unconfirmed());
+    assert!(scenario.gateway.find_generation(client_id).is_none(), "the later token's client keeps the volume");
+}
+
+#[test]
 fn refuse_writes_of_clients_without_identity_or_token() {
     let mut scenario = Scenario::new();
     for peer in [ClientPeer::Unidentified, build_tls_peer(1, 1)] {

@@ -246,6 +246,22 @@ fn deny_no_volume_that_a_recovery_may_still_find() -> Result<()> {
     Ok(())
 }
 
+/// A controller recovery would take the earlier token from the primary.
+#[test]
+fn acknowledge_no_token_of_held_volume_that_its_primary_lacks() -> Result<()> {
+    let cluster = start_with_nodes(6, 1)?;
+    cluster.create_volume("db", MIB)?;
+    let mut reader = cluster.connect_export("db+read-only")?;
+    reader.read_at(0, 1)?;
+    run_line(&cluster, "volume attach db")?;
+    let (mut servers, spare_servers) = (cluster.list_node_names("server")?, cluster.list_spare_servers("db")?);
+    servers.retain(|name| !spare_servers.contains(name));
+    servers.iter().try_for_each(|name| cluster.kill_node(name))?;
+    assert_error(run_line(&cluster, "volume attach db"), "the primary of volume=db");
+    cluster.close();
+    Ok(())
+}
+
 /// The guest of the discarded volume keeps reconnecting to its plain name.
 #[test]
 fn refuse_admitted_guest_of_discarded_volume() -> Result<()> {
