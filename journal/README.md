@@ -344,6 +344,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [An interrupted `replica export` left a truncated image under its final name](bugs/partial-replica-export.md)
 - [Trims of 512 bytes used up the reserve of a full disk](bugs/partial-trims-fill-reserve.md)
 - [The partial trims of many volumes could use up the reserve of a full disk](bugs/partial-trims-of-many-volumes.md)
+- [A damaged table page leaked the space of its blocks](bugs/damaged-table-page-leaked-space.md)
 - [An unreadable table page stopped the writes of its whole server](bugs/kept-table-page-blocked-server.md)
 - [Partial trims failed on full disks (open for shared blocks)](bugs/partial-trims-failed-on-full-disks.md)
 - [A gateway and a replica in one partition read a deleted snapshot](bugs/partitioned-gateway-reads-deleted-snapshot.md)

@@ -18,7 +18,7 @@ use crate::merge::{TableMerger, VersionMerger};
 use crate::migration;
 use crate::options::StoreOptions;
 use crate::read::BlockReader;
-use crate::reclamation::{Compactor, Reclaimer, SpaceMeter};
+use crate::reclamation::{Compactor, Reclaimer, SpaceMeter, Sweeper};
 use crate::replica::ReplicaRegistry;
 use crate::runtime::Runtime;
 use crate::space::SpaceAccount;
@@ -42,6 +42,7 @@ pub(crate) struct Engine {
     pub compactor: Rc<Compactor>,
     pub reclaimer: Rc<Reclaimer>,
     pub space_meter: Rc<SpaceMeter>,
+    pub sweeper: Rc<Sweeper>,
     pub lifecycle: Rc<Lifecycle>,
     pub cloner: Rc<Cloner>,
     pub pruner: Rc<Pruner>,
@@ -70,6 +71,7 @@ impl Engine {
         let reclaimer =
             Reclaimer::new(&context, index_reader.clone(), reader.clone(), manifest.clone(), compactor.clone());
         let space_meter = SpaceMeter::new(&context, reader.clone());
+        let sweeper = Sweeper::new(&context, index_reader.clone(), reader.clone());
         let lifecycle = Lifecycle::new(&context, log.clone(), manifest.clone(), checkpointer.clone());
         let cloner = Cloner::new(&context, reader.clone(), log.clone(), checkpointer.clone(), version_merger.clone());
         let pruner =
@@ -104,6 +106,7 @@ impl Engine {
             compactor,
             reclaimer,
             space_meter,
+            sweeper,
             lifecycle,
             cloner,
             pruner,

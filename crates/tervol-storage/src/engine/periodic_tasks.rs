@@ -58,6 +58,7 @@ async fn run_maintenance(engine: Rc<Engine>) {
         }
         start_reclamation(&engine);
         engine.space_meter.start_census();
+        engine.sweeper.start_sweep();
     }
 }
 

@@ -19,11 +19,21 @@ impl IndexReader {
         section: Section,
         frame: Option<FrameLocation>,
     ) -> RoaringBitmap {
-        let Some(frame) = frame else { return RoaringBitmap::new() };
+        self.find_stored_slots(file, section, frame).await.unwrap_or_default()
+    }
+
+    /// Returns `None` if `frame` is unusable.
+    pub async fn find_stored_slots(
+        &self,
+        file: IndexFile,
+        section: Section,
+        frame: Option<FrameLocation>,
+    ) -> Option<RoaringBitmap> {
+        let Some(frame) = frame else { return Some(RoaringBitmap::new()) };
         let body = self.read_frame_body(file, file.get_slot_key(section, frame), frame, IoClass::Guest).await;
         let body = body
             .inspect_err(|cause| tracing::warn!(file = %file.get_name(), section, %cause, "cannot read free slots"));
-        body.ok().and_then(|(_, body)| postcard::from_bytes(&body).ok()).unwrap_or_default()
+        postcard::from_bytes(&body.ok()?.1).ok()
     }
 
     /// No slot may be reserved meanwhile without being used, so only the task that punches holes calls this.

@@ -49,6 +49,7 @@ impl MetadataScrubber {
             if !self.verify_index(&replica).await {
                 self.checkpointer.request_index_rewrite(&replica).await;
             }
+            replica.modify_state(|state| state.is_sweep_due |= std::mem::take(&mut state.is_unswept_since_start));
             next_replica = self.replicas.find_source(&replica).map(|(source, _)| source);
         }
     }

@@ -59,6 +59,12 @@ impl BlockMap {
         self.counters.record_merge(merged_count, self.garbage_regions.len());
     }
 
+    /// A sweep has freed units. Each of its `slot_count` slots held a version of a lost page.
+    pub fn record_sweep(&mut self, slot_count: u64) {
+        self.has_unlogged_sweep = true;
+        self.record_page_replacement(slot_count, 0);
+    }
+
     /// A table page with `old_count` data versions was replaced by one with `new_count`.
     pub fn record_page_replacement(&mut self, old_count: u64, new_count: u64) {
         self.table_version_count = self.table_version_count.saturating_sub(old_count).saturating_add(new_count);

@@ -79,6 +79,8 @@ pub(crate) struct BlockMap {
     unlogged_groups: Vec<GroupIndex>,
     /// The index log ends with a summary that names regions with dead versions.
     has_logged_garbage: bool,
+    /// A sweep has freed units since the start of the last checkpoint, which changes no group.
+    has_unlogged_sweep: bool,
     /// The changes that the groups' frames lack. They stay in memory, and a start reads them.
     tail_change_count: usize,
     /// How often a group was salvaged, or its frame recovered.

@@ -81,7 +81,7 @@ impl BlockMap {
         });
         let group_summaries = self.take_unlogged_summaries();
         let has_garbage = !summary.garbage_regions.is_empty();
-        let is_redundant = !take(&mut self.conversion.is_unlogged)
+        let is_redundant = !(take(&mut self.conversion.is_unlogged) | take(&mut self.has_unlogged_sweep))
             && group_summaries.is_empty()
             && !has_garbage
             && !self.has_logged_garbage;

@@ -218,6 +218,7 @@ impl ReplicaState {
         if merged.is_fragmented && self.is_durably_complete {
             self.compaction.mark_fragmented(region);
         }
+        self.is_sweep_due |= merged.old.is_page_lost();
         self.checkpoint.record_table_write();
     }
 

@@ -6,8 +6,10 @@
 
 mod compaction;
 mod punching;
+mod sweep;
 mod usage;
 
 pub(crate) use self::compaction::Compactor;
 pub(crate) use self::punching::Reclaimer;
+pub(crate) use self::sweep::Sweeper;
 pub(crate) use self::usage::SpaceMeter;

@@ -106,6 +106,7 @@ impl Replay<'_> {
             let ManifestContent::Checkpoint(checkpoint) = &entry.content else { continue };
             let mut state = ReplicaState::new(checkpoint.metadata.clone());
             state.index_extent = checkpoint.index_extent;
+            state.is_unswept_since_start = true;
             let covered_lsns = checkpoint.covered_snapshot_lsns.iter().copied();
             state.covered_snapshots = CoveredSnapshots::decode(covered_lsns, checkpoint.mark_generations.clone());
             if let Err(cause) = self.engine.index_reader.read_index_log(replica_id, &mut state).await {

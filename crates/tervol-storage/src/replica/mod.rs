@@ -115,6 +115,10 @@ pub(crate) struct ReplicaState {
     /// their repair needs this replica to keep up with the log. Those of a region with too many dead deltas count again.
     pub lost_delta_cost: usize,
     pub kept_pages: KeptPages,
+    /// Some used units may have been named only by lost metadata.
+    pub is_sweep_due: bool,
+    /// An earlier boot may have left such units. The next scrub makes a sweep due.
+    pub is_unswept_since_start: bool,
     /// The proof since the last reset has started the digests of the regions before this one.
     pub first_undigested_region: u64,
     pub compaction: CompactionQueue,

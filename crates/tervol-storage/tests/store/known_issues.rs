@@ -33,15 +33,3 @@ fn free_a_deleted_rollback_target_that_both_branches_have_overwritten() {
     ];
     expect_unread_pages(start_with_records(&records), &Content::from_records(&records), 40);
 }
-
-#[test]
-fn free_the_slots_of_a_damaged_table_page_after_its_repair() {
-    let records = [create_write(1, 10..13), create_trim(2, 12..13)];
-    let mut driver = start_with_records(&records);
-    driver.run_for(4 * SECOND);
-    damage_table(&mut driver);
-    let mut driver = restart_driver(driver);
-    let content = Content::from_records(&records);
-    driver.resolve_future(driver.store.merge_versions(REPLICA, content.read_versions(0..256, ALL_STAMPS))).unwrap();
-    expect_unread_pages(driver, &content, 2);
-}

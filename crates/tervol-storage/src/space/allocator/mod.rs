@@ -2,6 +2,7 @@
 
 mod pool;
 mod slot_pager;
+mod sweep;
 
 use std::collections::BTreeMap;
 use std::mem::take;

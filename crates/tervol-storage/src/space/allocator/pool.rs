@@ -27,6 +27,8 @@ pub(super) struct UnitPool {
     demand_count: u64,
     /// The changes since the start of the last checkpoint.
     pub changes: AllocationChanges,
+    /// The candidates of a running sweep.
+    pub unswept: RoaringBitmap,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -85,6 +87,7 @@ impl UnitPool {
         for unit in units {
             self.used.insert(unit);
             self.changes.added.insert(unit);
+            self.unswept.remove(unit);
         }
     }
 
@@ -96,6 +99,7 @@ impl UnitPool {
                 self.unlisted_count = self.unlisted_count.saturating_sub(1);
             }
             self.changes.freed.insert(unit);
+            self.unswept.remove(unit);
         }
     }
 
