@@ -87,7 +87,8 @@ impl ReplicaState {
             let RecordBody::Write { first_block, payload } = &pending.record.body else { continue };
             for region in get_regions(&(*first_block..first_block + payload.get_block_count())) {
                 if self.map.find_entry(region).is_none_or(|entry| entry.has_page()) {
-                    self.map.mark_garbage(region);
+                    // The merge frees no more than the write takes, so the region must add nothing to the reclaimable space.
+                    self.map.record_trim(region, 0);
                 }
             }
         }

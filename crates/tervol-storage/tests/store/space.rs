@@ -423,3 +423,19 @@ fn keep_compacted_regions_across_crashes_clones_and_full_disks() {
         workload.run_with_crashes().verify_reclamation(TESTED_RANGES.into());
     });
 }
+
+#[test]
+fn stay_full_while_overwrites_wait_for_their_merges() {
+    const REGION_COUNT: u64 = 16;
+    let mut fixture = Fixture::with_filled_regions(REGION_COUNT);
+    (0..REGION_COUNT)
+        .for_each(|region| fixture.commit_body(create_trim(0, region * 256..region * 256 + 1).body.clone()));
+    fixture.driver.run_for(16 * SECOND);
+    fixture.limit_free_space(2 * WAL_BYTES - MIB / 2);
+    for index in 0..200 {
+        let block = index % REGION_COUNT * 256 + 1 + index;
+        fixture.write_blocks(block..block + 1);
+        assert!(fixture.driver.store.get_status().is_disk_full, "index={index}");
+    }
+    fixture.verify_after_power_loss();
+}
