@@ -209,6 +209,15 @@ async fn start_although_one_replica_file_cannot_be_opened() {
     wait_for_unlock(path);
     run_store(FileDisk::open(path).unwrap(), async |store, _| store.checkpoint(REPLICA).await).await;
     wait_for_unlock(path);
+    // The store does not run, so no checkpoint changes the set of files.
+    let open_store = async || {
+        let (mut disk, queue) = (FileDisk::open(path).unwrap(), DiskQueue::new());
+        let open = Store::open(queue.clone(), StoreOptions::new_tiny(), DiskId(1), BootId(1));
+        disk.run_until(&queue, open).await.unwrap().1
+    };
+    // A start removes an earlier generation of the index, which the replica does not need.
+    open_store().await;
+    wait_for_unlock(path);
     let mut files: Vec<_> = std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()).collect();
     files.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("replica."));
     assert!(files.len() >= 2, "files={files:?}");
@@ -216,11 +225,13 @@ async fn start_although_one_replica_file_cannot_be_opened() {
     for file in files {
         std::fs::rename(&file, &original).unwrap();
         std::fs::create_dir(&file).unwrap();
-        run_store(FileDisk::open(path).unwrap(), async |_, recovery| {
-            assert_eq!(recovery.provisional_quarantine.unwrap().replica_ids, [REPLICA]);
-            assert!(recovery.replicas[0].is_quarantined);
-        })
-        .await;
+        let recovery = open_store().await;
+        assert_eq!(
+            recovery.provisional_quarantine.map(|quarantine| quarantine.replica_ids),
+            Some(vec![REPLICA]),
+            "file={file:?}"
+        );
+        assert!(recovery.replicas[0].is_quarantined);
         wait_for_unlock(path);
         std::fs::remove_dir(&file).unwrap();
         std::fs::rename(&original, &file).unwrap();
