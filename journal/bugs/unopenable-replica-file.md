@@ -6,12 +6,13 @@
 
 **Fix.** The start quarantines that replica and its clones, but only in memory: they get no checkpoint, so the manifest and the WAL keep all that a later start needs. The server reports a stalled disk and runs nothing in that shard
 until a list of assignments shows that each of those volumes has evicted the replica and has two voters. Only then does the quarantine become permanent, and the controllers retain and replace the replica as after any damaged index.
-Otherwise the server exits after 20 failure timeouts. A missing permission still stops the start, because the operator can correct it without a rebuild.
+It retries the file every 5 s meanwhile, and exits if that succeeds, so that its next start uses the replica. A missing permission still stops the start, because the operator can correct it without a rebuild.
 
 **Failed attempts.**
 
 - The first fix quarantined the replica at once, and its checkpoints omitted the writes to that file. A model tester noted that the error can be transient, and that those writes may be the only copy of saved data. It was undone.
 - Without the reported stall, the waiting server answered pings, so its peers evicted it only after ten failure timeouts.
+- The waiting server first exited after 20 failure timeouts. A model tester's script restarted it as systemd does, and each registration restarted the delay before the replacement of its other replicas.
 
 **Remains.** If the volume may need the replica, the server cannot run its other volumes either: the replica's entries keep the shared WAL from being reused. Moving them to a file of their own would need a new format.
 The start also fails if the quarantine itself would write to that file, which is true of the last data file and of a later generation of the index.

@@ -238,9 +238,9 @@ impl RunningServer {
             ControlCommand::Assignments { boot_id, position, configs, unclaimed_ids, .. }
                 if boot_id == options.boot_id =>
             {
-                if let Some(gate) = &mut self.quarantine_gate {
+                if let Some(gate) = &self.quarantine_gate {
                     if !gate.are_replicas_expendable(position.revision, &configs, &unclaimed_ids) {
-                        return gate.start_timeout(self.set.server.now);
+                        return;
                     }
                     self.quarantine_gate = None;
                     self.set.effects.store.confirm_quarantines();
@@ -250,11 +250,10 @@ impl RunningServer {
             ControlCommand::StorePosition { boot_id, position, .. } if boot_id == options.boot_id => {
                 self.assignments.witness_position(&self.set, position);
             }
-            ControlCommand::TakeInventory { boot_id, generation, .. } if boot_id == options.boot_id => {
-                match &mut self.quarantine_gate {
-                    Some(gate) => gate.start_timeout(self.set.server.now),
-                    None => self.assignments.send_inventory(&mut self.set, generation),
-                }
+            ControlCommand::TakeInventory { boot_id, generation, .. }
+                if boot_id == options.boot_id && self.quarantine_gate.is_none() =>
+            {
+                self.assignments.send_inventory(&mut self.set, generation);
             }
             ControlCommand::Volume(config) => self.assignments.apply_config(&mut self.set, config),
             ControlCommand::VolumeDeleted { volume_id, revision, timeline_id, .. } => {
@@ -405,11 +404,6 @@ impl Node for ShardCore {
             Some(Err(error)) => self.fatal_error = Some(ServerError::Open(error)),
             None if self.open_task.is_runnable() => return now,
             None => {}
-        }
-        if let Some(gate) = self.running.as_ref().and_then(|running| running.quarantine_gate.as_ref())
-            && let Err(error) = gate.check_timeout(now, self.options.failure_timeout)
-        {
-            self.fatal_error.get_or_insert(error);
         }
         match self.advance_running(now) {
             Some(Ok(deadline)) => return deadline,

@@ -7,11 +7,6 @@ use tervol_storage::{DataDirectory, StoreError};
 pub enum ServerError {
     #[error("cannot open the data directory: {0}")]
     Open(StoreError),
-    #[error(
-        "{cause}. replica_ids={replica_ids:?} need that file, and one of them is retained, or its volume does not have two other \
-         members: repair the file, or start this server again once the volume has them"
-    )]
-    UnopenableReplica { cause: String, replica_ids: Vec<u64> },
     #[error("the disk failed: {0}")]
     Disk(StoreError),
     #[error(
@@ -36,7 +31,7 @@ impl ServerError {
     /// Names `shard` if the error concerns its files.
     pub(crate) fn format_message(&self, shard: usize) -> String {
         match self {
-            Self::Open(_) | Self::UnopenableReplica { .. } | Self::Disk(_) => {
+            Self::Open(_) | Self::Disk(_) => {
                 format!("{}: {self}", DataDirectory::describe_shard(shard))
             }
             _ => self.to_string(),

@@ -27,6 +27,8 @@ pub enum StoreError {
     DamagedManifest { causes: [FormatError; 2] },
     #[error("wal_bytes={wal_bytes} is not a multiple of 4096 in allowed_bytes={allowed_bytes:?}")]
     InvalidWalSize { wal_bytes: u64, allowed_bytes: RangeInclusive<u64> },
+    #[error("file={file} could not be opened at the start, but can be now; the next start uses it")]
+    FileRestored { file: FileName },
     #[error("a log entry of entry_bytes={entry_bytes} does not fit in half of wal_bytes={wal_bytes}")]
     EntryTooLarge { entry_bytes: u64, wal_bytes: u64 },
 }

@@ -19,6 +19,7 @@ pub(crate) fn spawn_periodic_tasks(engine: &Rc<Engine>) {
     runtime.spawn_task(run_space_monitor(engine.clone()));
     runtime.spawn_task(run_maintenance(engine.clone()));
     runtime.spawn_task(engine.pruner.clone().run_clone_maintenance());
+    runtime.spawn_task(engine.lifecycle.clone().retry_unopenable_files());
     runtime.spawn_task(run_map_monitor(engine.clone()));
     runtime.spawn_task(convert_indexes(engine.context.clone(), engine.checkpointer.clone()));
 }

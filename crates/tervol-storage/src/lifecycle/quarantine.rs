@@ -10,14 +10,36 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tervol_protocol::Lsn;
 
 use super::Lifecycle;
+use crate::disk::DiskOperation;
+use crate::error::StoreError;
 use crate::metadata::{CloneSource, ReplicaCondition, ReplicaMetadata};
 use crate::replica::{DiskReplica, ReplicaState};
 
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
 impl Lifecycle {
+    /// Stops the store if a file of a provisionally quarantined replica can be opened again, because only a start undoes that.
+    pub async fn retry_unopenable_files(self: Rc<Self>) {
+        let is_provisional =
+            |replica: &Rc<DiskReplica>| replica.read_state(|state| state.provisional_quarantine.is_some());
+        while self.replicas.list_all().iter().any(is_provisional) {
+            self.runtime.sleep(OPEN_RETRY_INTERVAL).await;
+            for replica in self.replicas.list_all().into_iter().filter(is_provisional) {
+                for file in self.open_files.list_unopenable_files(replica.id) {
+                    let result = self.io.get_disk().execute(DiskOperation::Open { file, should_create: false }).await;
+                    if result.is_ok() && is_provisional(&replica) {
+                        return self.runtime.report_fatal_error(StoreError::FileRestored { file });
+                    }
+                }
+            }
+        }
+    }
+
     /// Makes all provisional quarantines permanent.
     pub fn confirm_quarantines(&self) {
         for replica in self.replicas.list_all() {

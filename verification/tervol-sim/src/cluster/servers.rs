@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use tervol_protocol::{BootId, DiskId, ReplicaId, Timestamp, VolumeId};
 use tervol_server::{Counters, ReplicaSnapshot, ServerError, ServerOptions};
-use tervol_storage::{DiskOperation, FileName, MemoryDisk, PAGE_SIZE, Store};
+use tervol_storage::{DiskOperation, FileName, MemoryDisk, PAGE_SIZE, Store, StoreError};
 
 use super::{Event, Input, Simulation, advance_node};
 use crate::audit::Audit;
@@ -499,8 +499,9 @@ impl Simulation {
         trace!(self, "FAULT server-{server} exits: {error}");
         let is_open_error = matches!(error, ServerError::Open(_));
         let is_out_of_space = matches!(error, ServerError::Open(error) if error.is_out_of_space());
-        let is_unopenable = matches!(error, ServerError::UnopenableReplica { .. }) && state.is_corrupted;
-        if state.has_disk_failed() || is_out_of_space || is_unopenable {
+        let is_file_restored =
+            matches!(error, ServerError::Disk(StoreError::FileRestored { .. })) && state.is_corrupted;
+        if state.has_disk_failed() || is_out_of_space || is_file_restored {
             self.count_state("exits_after_io_error");
             self.crash_server(server, CrashKind::Process);
         } else if is_open_error && state.is_corrupted {

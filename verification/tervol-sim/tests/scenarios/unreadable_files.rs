@@ -124,16 +124,18 @@ fn keep_last_copy_with_unopenable_file(seed: u64) -> Outcome {
     [a, b, c].into_iter().for_each(|server| make_file_unopenable(&mut simulation, server, seed));
     [a, b, c].into_iter().for_each(|server| simulation.start_server(server));
     simulation.run_for(TIMEOUT)?;
-    assert!(simulation.get_count("exits_after_io_error") >= 3);
+    assert_eq!(simulation.get_count("exits_after_io_error"), 0);
     simulation.end_faults();
-    [a, b, c].into_iter().for_each(|server| simulation.restart_server(server, CrashKind::PowerLoss));
+    simulation
+        .wait_until(TIMEOUT, "a server has exited", |simulation| simulation.get_count("exits_after_io_error") > 0)?;
+    simulation.run_for(TIMEOUT)?;
     simulation.wait_until_healthy(TIMEOUT)?;
     assert_eq!(simulation.read_block(client, 1)?, [expected]);
     simulation.finish().map(drop)
 }
 
 fn start_beside_unopenable_file_of_degraded_volume(seed: u64) -> Outcome {
-    let (mut simulation, [client, _], [_, b, c]) = start_with_two_volumes(seed)?;
+    let (mut simulation, [client, other_client], [_, b, c]) = start_with_two_volumes(seed)?;
     fill_replica_files(&mut simulation, client)?;
     simulation.crash_server(c, CrashKind::PowerLoss);
     simulation.run_for(Duration::from_secs(5))?;
@@ -141,11 +143,8 @@ fn start_beside_unopenable_file_of_degraded_volume(seed: u64) -> Outcome {
     make_file_unopenable(&mut simulation, b, seed);
     simulation.start_server(b);
     simulation.run_for(TIMEOUT)?;
-    let check_exits = || {
-        anyhow::ensure!(simulation.get_count("exits_after_io_error") == 0, "the server exits");
-        Ok(())
-    };
-    expect_known_failure("the server exits", check_exits).unwrap();
+    let outcome = simulation.write_block(other_client, 1).map(drop).map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("timeout: operation=", || outcome).unwrap();
     simulation.end_faults();
     simulation.restart_server(b, CrashKind::PowerLoss);
     simulation.finish().map(drop)
