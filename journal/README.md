@@ -221,7 +221,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A volume stayed attached after a controller recovery](bugs/empty-controllers-answered-a-detach.md)
 - [Kubernetes never published a volume again after its token had ended](bugs/ended-token-was-never-published-again.md)
 - [Writes failed with ENOSPC although retained items could be purged](bugs/enospc-before-purge.md)
-- [After a gradual shutdown, a volume with an evicted backup needs its last primary (open)](bugs/evicted-backup-keeps-volume-locked.md)
+- [After a gradual shutdown, a volume with an evicted backup needed its last primary](bugs/evicted-backup-keeps-volume-locked.md)
 - [A gap in the history hid a former member's saved write](bugs/eviction-in-history-gap.md)
 - [An eviction that was sent to paused controllers blocked I/O later](bugs/eviction-with-paused-controllers-blocked-writes.md)
 - [An eviction that no controller could commit blocked writes later](bugs/eviction-without-controllers-blocked-writes.md)

@@ -239,9 +239,12 @@ impl Leader {
             ControlRequest::ProposeMembers(_) if state.find_volume_lock(config.volume_id).is_some() => {}
             // A stale proposal goes through the log too, so that its refusal is on record.
             ControlRequest::ProposeMembers(mut proposal) if !is_proposal_resolved(record, &proposal) => {
-                // Before that version, a restart does not end the right to rejoin without a session.
+                // Before that version, a restart does not end the right to rejoin without a session. An ended process cannot
+                // use that right, which would make the volume's lock require its primary.
                 for eviction in &mut proposal.evictions {
-                    eviction.can_rejoin &= state.has_corrected_transitions();
+                    let server = record.find_server(eviction.replica_id).map(|id| self.servers.get_observation(id));
+                    eviction.can_rejoin &=
+                        state.has_corrected_transitions() && server.is_some_and(|server| !server.has_exited);
                 }
                 let is_current = proposal.config_version == config.config_version;
                 if is_primary || !is_current {

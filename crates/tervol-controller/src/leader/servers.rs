@@ -43,6 +43,8 @@ pub(super) struct ServerObservation {
     pub is_unreachable: bool,
     /// The server was heard, and its connection has not been reset since. So it has lost no message.
     pub is_connected: bool,
+    /// The connection was reset while the server was answering, as when its process ends. A timeout takes longer.
+    pub has_exited: bool,
     /// A peer has suspected one of its primaries since the server was last heard.
     pub is_suspected: bool,
     pub online_since: Timestamp,
@@ -92,6 +94,7 @@ impl ServerObservation {
         self.heard_at = Some(now);
         self.is_unreachable = false;
         self.is_connected = true;
+        self.has_exited = false;
         self.is_suspected = false;
         self.is_disk_stalled = is_disk_stalled;
         if !is_disk_stalled {
@@ -341,6 +344,7 @@ impl ServerTable {
         let Some(server) = self.observations.get_mut(&server_id) else { return false };
         let was_reachable = !server.is_unreachable;
         server.is_connected = false;
+        server.has_exited |= server.heard_at.is_some_and(|time| now - time < self.timeouts.failure);
         server.mark_unreachable(now);
         was_reachable
     }

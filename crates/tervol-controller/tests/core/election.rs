@@ -176,13 +176,11 @@ fn report_new_volume_as_unavailable_only_once_its_first_election_is_overdue() {
     }
 }
 
-/// A known issue: the evicted backup may have rejoined, so restarted controllers require the primary's report.
-#[test]
-#[should_panic(expected = "the volume is unlocked")]
-fn unlock_volume_after_clean_stop_of_one_server_at_a_time() {
+/// Returns whether the volume stays locked without its primary, after `stop_backup` and an eviction.
+fn is_locked_after_eviction(stop_backup: impl FnOnce(&mut Fixture, ServerId)) -> bool {
     let (mut fixture, [primary, backup, evicted]) = Fixture::with_volume(3);
     fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
-    fixture.kill_server(evicted);
+    stop_backup(&mut fixture, evicted);
     let replica_id = fixture.get_replica(evicted);
     let evictions = vec![Eviction { replica_id, cause: EvictionCause::Silent, can_rejoin: true }];
     let proposal = MembershipProposal { evictions, ..fixture.build_proposal(&[primary, backup]) };
@@ -192,5 +190,20 @@ fn unlock_volume_after_clean_stop_of_one_server_at_a_time() {
     fixture.commit(Command::LockVolumes);
     [backup, evicted].into_iter().for_each(|server_id| fixture.restart_server(server_id, |_| ()));
     fixture.run_for(TIMEOUT * 10);
-    assert_eq!(fixture.core.get_state().iter_locked_volumes().count(), 0, "the volume is unlocked");
+    fixture.core.get_state().iter_locked_volumes().count() > 0
+}
+
+#[test]
+fn unlock_volume_after_clean_stop_of_one_server_at_a_time() {
+    assert!(!is_locked_after_eviction(Fixture::kill_server));
+}
+
+/// That backup's process may have kept running, and rejoined in a history that these controllers lack.
+#[test]
+fn keep_volume_locked_after_eviction_of_backup_whose_connection_timed_out() {
+    assert!(is_locked_after_eviction(|fixture, server_id| {
+        fixture.get_server(server_id).is_running = false;
+        fixture.run_for(TIMEOUT * 2);
+        fixture.kill_server(server_id);
+    }));
 }
