@@ -387,6 +387,9 @@ pub struct RebuildSettings {
     /// Whether the network itself makes base lanes yield to guests.
     #[cbor(n(12), default)]
     pub has_priority_queues: bool,
+    /// Whether the cluster has version 7, so that the server may store its fields.
+    #[cbor(n(13), default)]
+    pub has_corrected_transitions: bool,
 }
 
 impl Default for RebuildSettings {
@@ -400,6 +403,7 @@ impl Default for RebuildSettings {
             link_bytes_per_second: None,
             host_server_count: 1,
             has_priority_queues: false,
+            has_corrected_transitions: false,
         }
     }
 }

@@ -184,6 +184,10 @@ pub struct ReplicaHeader {
     /// Divergent regions that no config of this replica has covered yet.
     #[n(10)]
     pub unreported_regions: crate::HeldRegions,
+    /// Like [`crate::ControllerPosition::stopped_boot_id`] for this replica alone, if its shard could not set that. Needs
+    /// cluster version 7.
+    #[n(11)]
+    pub stopped_boot_id: Option<crate::BootId>,
 }
 
 /// The part of a config from which a controller recovery learns which replicas it must wait for, and which regions stay held.

@@ -100,6 +100,14 @@ impl Replica {
         !self.local.is_confirmed && self.local.config.find_member(self.local.replica_id).is_some()
     }
 
+    /// Records that a confirmed replica acknowledges nothing more in this boot.
+    pub fn log_stop(&mut self, context: &mut Context) {
+        if self.local.is_confirmed {
+            self.local.header.stopped_boot_id = Some(context.server.boot_id);
+            self.local.log.write_header(context, &self.local.header);
+        }
+    }
+
     /// Returns whether a clone may start from this replica's copy of the snapshot without a proof. The survivor of a forced
     /// recovery may have yet to delete an incomplete one.
     pub fn has_intact_snapshot(&self, id: SnapshotId) -> bool {

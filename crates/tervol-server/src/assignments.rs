@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
-    ChecksumPhase, ClusterId, ControlCommand, ControlRequest, ControllerPosition, Coverage, Holdings, Inventory,
-    InventoryEntry, LineageId, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId, Revision, ServerId,
-    StoredReplica, TimelinePosition, VolumeConfig, VolumeId, VolumeState,
+    BootId, ChecksumPhase, ClusterId, ControlCommand, ControlRequest, ControllerPosition, Coverage, Holdings,
+    Inventory, InventoryEntry, LineageId, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId, Revision,
+    ServerId, StoredReplica, TimelinePosition, VolumeConfig, VolumeId, VolumeState,
 };
 use tervol_replication::Replica;
 
@@ -42,6 +42,7 @@ pub(crate) struct Assignments {
     displaced: BTreeMap<ReplicaId, InventoryEntry>,
     /// The WAL ends with the stop record of the previous boot, so it has everything that was ever acknowledged.
     pub is_log_complete: bool,
+    pub previous_boot_id: Option<BootId>,
 }
 
 impl Assignments {
@@ -70,6 +71,7 @@ impl Assignments {
             unclaimed_ids: BTreeSet::new(),
             displaced: BTreeMap::new(),
             is_log_complete: false,
+            previous_boot_id: None,
         }
     }
 
@@ -138,7 +140,7 @@ impl Assignments {
     }
 
     /// The shard must send nothing after this call.
-    pub fn log_stop(&self, set: &ReplicaSet) {
+    pub fn log_stop(&self, set: &mut ReplicaSet) {
         // Unlike a replica that a controller recovery has left unclaimed, one that these controllers retain never runs again.
         let is_retained = |stored: &StoredReplica| {
             self.unclaimed_ids.contains(&stored.replica_id)
@@ -153,7 +155,29 @@ impl Assignments {
         if let Some((cluster_id, position)) = self.cluster_id.zip(self.position).filter(|_| is_confirmed) {
             let stopped_boot_id = Some(set.server.boot_id);
             set.effects.store.set_controller_position(ControllerPosition { cluster_id, position, stopped_boot_id });
+        } else {
+            self.log_replica_stops(set);
         }
+    }
+
+    /// Keeps an unconfirmed replica from denying the proof of a clean stop to the others of its shard.
+    fn log_replica_stops(&self, set: &mut ReplicaSet) {
+        let is_supported = set.server.settings.has_corrected_transitions;
+        for volume_id in Vec::from_iter(set.replicas.keys().copied().filter(|_| is_supported)) {
+            set.deliver(volume_id, Replica::log_stop);
+        }
+        for stored in self.recovered.values().filter(|stored| self.has_stop_record(stored)) {
+            // An earlier record shows the cluster's version to a boot that has heard no controller.
+            if is_supported || stored.header.stopped_boot_id.is_some() {
+                let header = ReplicaHeader { stopped_boot_id: Some(set.server.boot_id), ..stored.header.clone() };
+                set.effects.store.write_header(stored.replica_id, header);
+            }
+        }
+    }
+
+    /// Returns whether `stored` has everything that it has ever acknowledged.
+    fn has_stop_record(&self, stored: &StoredReplica) -> bool {
+        self.is_log_complete || self.previous_boot_id.is_some_and(|id| stored.header.stopped_boot_id == Some(id))
     }
 
     pub fn witness_position(&mut self, set: &ReplicaSet, position: TimelinePosition) {
@@ -328,7 +352,7 @@ impl Assignments {
             return set.deliver(volume_id, |replica, context| replica.handle_config(context, config));
         }
         let recovered = self.recovered.remove(&replica_id);
-        let is_confirmed = recovered.is_none() || self.is_log_complete;
+        let is_confirmed = recovered.as_ref().is_none_or(|stored| self.has_stop_record(stored));
         let stored = match recovered {
             Some(stored) => stored,
             None => match create_stored_replica(set, replica_id, &config) {

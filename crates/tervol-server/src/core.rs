@@ -106,9 +106,9 @@ impl ShardCore {
     /// Ends all output, and logs the stop. Returns whether the process may exit.
     pub fn poll_stop(&mut self) -> bool {
         let was_stopping = std::mem::replace(&mut self.is_stopping, true);
-        let Some(running) = &self.running else { return true };
+        let Some(running) = &mut self.running else { return true };
         if !was_stopping {
-            running.assignments.log_stop(&running.set);
+            running.assignments.log_stop(&mut running.set);
         }
         running.set.effects.store.request_wal_witness()
     }
@@ -205,7 +205,8 @@ impl RunningServer {
         server.record_own_stall();
         let mut assignments = Assignments::new(ServerId::from_name(&options.name), replicas, controller_position);
         let stopped_boot_id = controller_position.and_then(|stored| stored.stopped_boot_id);
-        assignments.is_log_complete = stopped_boot_id.is_some_and(|boot_id| recent_boot_ids.get(1) == Some(&boot_id))
+        assignments.previous_boot_id = recent_boot_ids.get(1).copied();
+        assignments.is_log_complete = stopped_boot_id.is_some_and(|id| assignments.previous_boot_id == Some(id))
             || mutation::is_enabled(Mutation::AssumeCleanStop);
         let mut store_task = TaskSet::new();
         store_task.spawn(store.run());

@@ -133,7 +133,9 @@ impl Election {
     fn has_all_saved_records(&self, view: &VolumeView) -> bool {
         let is_wal_checked = |replica_id: &ReplicaId| {
             let server_id = view.record.find_server(*replica_id).expect("a valid report is from a member");
-            let revisions = view.state.get_servers()[&server_id].wal_revision.zip(view.record.activity_revision);
+            let revisions = view.state.get_servers()[&server_id]
+                .find_wal_revision(view.config.volume_id)
+                .zip(view.record.activity_revision);
             revisions.is_some_and(|(wal, activity)| wal >= activity)
                 || mutation::is_enabled(Mutation::IgnoreWalRevision)
         };

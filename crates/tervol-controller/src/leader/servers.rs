@@ -20,6 +20,8 @@ use tervol_api::ServerMode;
 /// More lost servers than both of these, in several racks, are a partition or a power failure, not a set of dead disks.
 const MASS_OUTAGE_FRACTION: f64 = 0.1;
 const MASS_OUTAGE_SERVER_COUNT: usize = 8;
+/// Bounds the exceptions of one server's WAL revision. One command has fewer than twice as many, which is about 70 KB.
+const MAX_UNCONFIRMED_VOLUME_COUNT: usize = 4096;
 
 /// A resource that a proposed command takes once it is applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +59,8 @@ pub(super) struct ServerObservation {
     pub wal_positions: tervol_protocol::WalPositions,
     /// The value of `ServerRecord::wal_revision` for `wal_positions`.
     wal_revision: Option<Revision>,
+    /// The same for all volumes but these, while their members are unconfirmed.
+    partial_wal_revision: Option<(Revision, BTreeSet<VolumeId>)>,
     pub reports: BTreeMap<VolumeId, VolumeReport>,
     /// From the last heartbeat of a boot that has its assignments. Until then, all of the server's volumes.
     pub unconfirmed_volumes: BTreeSet<VolumeId>,
@@ -266,6 +270,7 @@ impl ServerTable {
         server.space.record_registration(registration);
         server.wal_positions = registration.wal_positions.clone();
         server.wal_revision = None;
+        server.partial_wal_revision = None;
         server.reports.clear();
         server.sent_settings = None;
     }
@@ -290,8 +295,12 @@ impl ServerTable {
         has_all_configs: bool,
     ) -> bool {
         let server = &mut self.observations[&server_id];
-        if has_all_configs && heartbeat.has_assignments && heartbeat.unconfirmed_volumes.is_empty() {
-            server.wal_revision = server.wal_revision.max(Some(heartbeat.holdings.position.revision));
+        if has_all_configs && heartbeat.has_assignments {
+            let (revision, unconfirmed_ids) = (heartbeat.holdings.position.revision, &heartbeat.unconfirmed_volumes);
+            server.wal_revision = server.wal_revision.max(unconfirmed_ids.is_empty().then_some(revision));
+            server.partial_wal_revision = (1..=MAX_UNCONFIRMED_VOLUME_COUNT)
+                .contains(&unconfirmed_ids.len())
+                .then(|| (revision, unconfirmed_ids.iter().copied().collect()));
         }
         let was_online = server.is_online();
         server.record_contact(now, heartbeat.is_disk_stalled);
@@ -444,7 +453,22 @@ impl ServerTable {
                 (*server_id, record.registration.boot_id, server.wal_positions.clone(), server.wal_revision)
             })
             .collect();
-        (!positions.is_empty()).then_some(Command::RecordWalPositions(positions))
+        let mut revisions = Vec::new();
+        let mut volume_count = 0;
+        for ((server_id, record), server) in state.get_servers().iter().zip(self.iter_observations()) {
+            if let Some((revision, unconfirmed_ids)) = &server.partial_wal_revision
+                && state.has_corrected_transitions()
+                && volume_count < MAX_UNCONFIRMED_VOLUME_COUNT
+                && record.is_wal_revision_new(*revision, unconfirmed_ids)
+            {
+                volume_count += unconfirmed_ids.len();
+                revisions.push((*server_id, record.registration.boot_id, *revision, unconfirmed_ids.clone()));
+            }
+        }
+        match revisions.is_empty() {
+            true => (!positions.is_empty()).then_some(Command::RecordWalPositions(positions)),
+            false => Some(Command::RecordPartialWalRevisions { positions, revisions }),
+        }
     }
 
     pub fn reserve(&mut self, reservations: &[Reservation]) {

@@ -30,6 +30,15 @@ pub enum Command {
     },
     #[n(2)]
     RecordWalPositions(#[n(0)] Vec<(ServerId, BootId, tervol_protocol::WalPositions, Option<Revision>)>),
+    /// `RecordWalPositions`, and the revisions of the servers that have unconfirmed members of these volumes. Needs cluster
+    /// version 7.
+    #[n(170)]
+    RecordPartialWalRevisions {
+        #[n(0)]
+        positions: Vec<(ServerId, BootId, tervol_protocol::WalPositions, Option<Revision>)>,
+        #[n(1)]
+        revisions: Vec<(ServerId, BootId, Revision, std::collections::BTreeSet<VolumeId>)>,
+    },
     #[n(3)]
     CreateVolume {
         #[n(0)]

@@ -46,6 +46,19 @@ pub struct ServerRecord {
     /// The recorded WAL positions cover all that the server had acknowledged when it got its configs through this revision.
     #[n(30)]
     pub(crate) wal_revision: Option<Revision>,
+    /// Later than `wal_revision`. Needs cluster version 7.
+    #[n(40)]
+    pub(crate) partial_wal_revision: Option<PartialWalRevision>,
+}
+
+/// Like [`ServerRecord::wal_revision`], for all volumes whose members on that server were confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub(crate) struct PartialWalRevision {
+    #[n(0)]
+    pub revision: Revision,
+    /// Each of the other volumes keeps the revision that it had before.
+    #[n(1)]
+    pub exceptions: BTreeMap<VolumeId, Option<Revision>>,
 }
 
 impl ServerRecord {
@@ -62,7 +75,24 @@ impl ServerRecord {
             logged_space_level: Default::default(),
             slow_flag: None,
             wal_revision: None,
+            partial_wal_revision: None,
         }
+    }
+
+    /// Returns [`Self::wal_revision`] for the records of one volume.
+    pub(crate) fn find_wal_revision(&self, volume_id: VolumeId) -> Option<Revision> {
+        let find_revision =
+            |partial: &PartialWalRevision| *partial.exceptions.get(&volume_id).unwrap_or(&Some(partial.revision));
+        self.wal_revision.max(self.partial_wal_revision.as_ref().and_then(find_revision))
+    }
+
+    /// Returns whether a report of `revision` without `unconfirmed_ids` changes the record.
+    pub(crate) fn is_wal_revision_new(&self, revision: Revision, unconfirmed_ids: &BTreeSet<VolumeId>) -> bool {
+        let is_outdated = |partial: &PartialWalRevision| {
+            partial.revision < revision
+                || partial.revision == revision && !partial.exceptions.keys().eq(unconfirmed_ids)
+        };
+        self.wal_revision < Some(revision) && self.partial_wal_revision.as_ref().is_none_or(is_outdated)
     }
 }
 

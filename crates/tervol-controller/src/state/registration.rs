@@ -1,9 +1,11 @@
 //! Server restarts, the loss of votes by old, empty or damaged disks, and the return of absent disks.
 
+use std::collections::BTreeSet;
+
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{BootId, DiskId, Registration, ReplicaId, Revision, ServerId, VolumeId, WalPositions};
 
-use super::record::AbsentDisk;
+use super::record::{AbsentDisk, PartialWalRevision};
 use super::{ElectionCause, ServerRecord, Transaction, VolumeRecord};
 use tervol_api::{EventKind, ServerMode};
 
@@ -113,7 +115,9 @@ impl Transaction<'_> {
                 disk_state = DiskState::Returned;
             }
         }
-        server.wal_revision.take_if(|_| disk_state != DiskState::Current);
+        if disk_state != DiskState::Current {
+            (server.wal_revision, server.partial_wal_revision) = (None, None);
+        }
         let absent_disk_id = disk_state.is_other_disk().then_some(previous.disk_id);
         if absent_disk_id.is_some() {
             previous.wal_positions.advance_to(previous_wal_positions);
@@ -211,11 +215,29 @@ impl Transaction<'_> {
         positions: &[(ServerId, BootId, WalPositions, Option<Revision>)],
     ) -> Option<()> {
         for (server_id, boot_id, wal_positions, revision) in positions {
-            if let Some(ServerRecord { registration, wal_revision, .. }) = self.state.servers.get_mut(server_id)
+            if let Some(ServerRecord { registration, wal_revision, partial_wal_revision, .. }) =
+                self.state.servers.get_mut(server_id)
                 && registration.boot_id == *boot_id
             {
                 registration.wal_positions.advance_to(wal_positions);
                 *wal_revision = (*wal_revision).max(*revision);
+                partial_wal_revision.take_if(|partial| Some(partial.revision) <= *wal_revision);
+            }
+        }
+        Some(())
+    }
+
+    pub(super) fn record_partial_wal_revisions(
+        &mut self,
+        revisions: &[(ServerId, BootId, Revision, BTreeSet<VolumeId>)],
+    ) -> Option<()> {
+        for (server_id, boot_id, revision, unconfirmed_ids) in revisions {
+            if let Some(server) = self.state.servers.get_mut(server_id)
+                && server.registration.boot_id == *boot_id
+                && server.is_wal_revision_new(*revision, unconfirmed_ids)
+            {
+                let exceptions = unconfirmed_ids.iter().map(|id| (*id, server.find_wal_revision(*id))).collect();
+                server.partial_wal_revision = Some(PartialWalRevision { revision: *revision, exceptions });
             }
         }
         Some(())

@@ -66,6 +66,10 @@ impl Transaction<'_> {
                 self.register_server(registration, *previous_boot_id, previous_wal_positions)
             }
             Command::RecordWalPositions(positions) => self.record_wal_positions(positions),
+            Command::RecordPartialWalRevisions { positions, revisions } => {
+                self.record_wal_positions(positions);
+                self.record_partial_wal_revisions(revisions)
+            }
             Command::CreateVolume { name, size_bytes, token, servers, revision, import_token } => {
                 self.create_volume(name, *size_bytes, *token, servers, *revision, *import_token)
             }

@@ -106,6 +106,7 @@ fn create_header() -> ReplicaHeader {
         membership: Some(Box::new(membership)),
         epoch_history: [Position::default(), POSITION].into_iter().collect(),
         unreported_regions,
+        stopped_boot_id: None,
     }
 }
 

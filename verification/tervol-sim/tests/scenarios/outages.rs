@@ -1,6 +1,7 @@
 //! All members stop together, and the primary A stays absent.
 
-use tervol_sim::Address::{Controller, Server};
+use tervol_protocol::{ClusterVersion, Epoch, ShardOptions};
+use tervol_sim::Address::{Controller, Gateway, Server};
 use tervol_sim::{Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
@@ -8,6 +9,9 @@ use crate::support::*;
 define_tests!(
     resume_after_clean_stop,
     resume_after_clean_stop_with_retained_replicas,
+    resume_after_clean_stop_beside_waiting_volume,
+    wait_beside_waiting_volume_after_later_crash_or_before_finalization,
+    resume_with_position_of_gateway_beside_waiting_volume,
     resume_with_position_of_gateway,
     resume_on_request,
     wait_for_write_that_gateway_has_saved,
@@ -86,15 +90,13 @@ fn resume_after_clean_stop_with_retained_replicas(seed: u64) -> Outcome {
     })
 }
 
-/// A known issue: one replica that waits for a proof denies the stop record to its whole shard.
-#[test]
-#[should_panic(expected = "the second volume has a primary")]
-fn resume_after_clean_stop_beside_waiting_volume() {
-    let config = SimulationConfig { server_count: 4, ..SimulationConfig::new(0) };
-    let (mut simulation, _, [a, b, c]) = start_cluster(config).unwrap();
+/// Volume 0 waits for A. Returns the members of volume 1, of which B and C also have volume 0.
+fn create_volume_beside_waiting_volume(config: SimulationConfig) -> Outcome<(Simulation, [usize; 3])> {
+    let server_shards = vec![ShardOptions { count: 1, min_replica_count: 0 }];
+    let (mut simulation, _, [a, b, c]) = start_cluster(SimulationConfig { server_count: 4, server_shards, ..config })?;
     simulation.crash_gateway(0, CrashKind::PowerLoss);
-    restart_backups(&mut simulation, [a, b, c], cut_power).unwrap();
-    check_no_election(&mut simulation).unwrap();
+    restart_backups(&mut simulation, [a, b, c], cut_power)?;
+    check_no_election(&mut simulation)?;
     let request = tervol_api::CreateVolumeRequest {
         name: "volume-1".into(),
         size_bytes: 1 << 20,
@@ -102,17 +104,68 @@ fn resume_after_clean_stop_beside_waiting_volume() {
         import_token: None,
     };
     simulation.submit_admin_request(tervol_controller::AdminRequest::CreateVolume(request));
-    simulation.run_for(TIMEOUT / 6).unwrap();
-    let find_primary =
-        |simulation: &Simulation| simulation.get_cluster_state().find_volume("volume-1").unwrap().config.primary;
-    let first_primary = find_primary(&simulation).expect("the new volume is elected");
-    let d = 6 - a - b - c;
-    restart_backups(&mut simulation, [d, b, c], Simulation::stop_server).unwrap();
-    simulation.run_for(TIMEOUT).unwrap();
-    assert!(
-        find_primary(&simulation).is_some_and(|primary| primary != first_primary),
-        "the second volume has a primary"
-    );
+    simulation.run_for(TIMEOUT / 6)?;
+    Ok((simulation, [6 - a - b - c, b, c]))
+}
+
+/// Returns whether B or C has become the primary of volume 1 since `epoch`. Volume 0 must keep waiting.
+fn is_second_volume_elected(simulation: &mut Simulation, epoch: Epoch) -> Outcome<bool> {
+    check_no_election(simulation)?;
+    let config = simulation.get_volume_config(1);
+    Ok(config.epoch > epoch && config.primary.is_some())
+}
+
+/// With an odd seed, B and C start and stop once more without hearing a controller.
+fn resume_after_clean_stop_beside_waiting_volume(seed: u64) -> Outcome {
+    let (mut simulation, members) = create_volume_beside_waiting_volume(SimulationConfig::new(seed))?;
+    let epoch = simulation.get_volume_config(1).epoch;
+    restart_backups(&mut simulation, members, |simulation, server| {
+        simulation.stop_server(server)?;
+        if seed % 2 == 1 {
+            simulation.cut_both_directions(Server(server), Controller);
+            simulation.start_server(server);
+            simulation.run_for(SETTLE_DURATION)?;
+            simulation.stop_server(server)?;
+        }
+        Ok(())
+    })?;
+    assert!(is_second_volume_elected(&mut simulation, epoch)?);
+    Ok(())
+}
+
+/// A stop record proves nothing about a later boot, and release 0.3.0 could not read that of a single replica.
+fn wait_beside_waiting_volume_after_later_crash_or_before_finalization(seed: u64) -> Outcome {
+    let is_finalized = seed % 2 == 1;
+    let mut config = SimulationConfig::new(seed);
+    config.initial_cluster_version = if is_finalized { config.initial_cluster_version } else { ClusterVersion(6) };
+    let (mut simulation, members) = create_volume_beside_waiting_volume(config)?;
+    let epoch = simulation.get_volume_config(1).epoch;
+    restart_backups(&mut simulation, members, |simulation, server| {
+        simulation.stop_server(server)?;
+        if is_finalized {
+            simulation.cut_both_directions(Server(server), Controller);
+            simulation.start_server(server);
+            simulation.run_for(SETTLE_DURATION)?;
+        }
+        cut_power(simulation, server)
+    })?;
+    assert!(!is_second_volume_elected(&mut simulation, epoch)?);
+    Ok(())
+}
+
+/// The gateway is paused until the controllers have recorded the WAL positions of the new boots.
+fn resume_with_position_of_gateway_beside_waiting_volume(seed: u64) -> Outcome {
+    let (mut simulation, members) = create_volume_beside_waiting_volume(SimulationConfig::new(seed))?;
+    let client = simulation.attach_volume(1, 1, false)?;
+    simulation.run_for(TIMEOUT / 6)?;
+    simulation.write_block(client, 1)?;
+    let epoch = simulation.get_volume_config(1).epoch;
+    simulation.pause_node(Gateway(1));
+    restart_backups(&mut simulation, members, cut_power)?;
+    assert!(!is_second_volume_elected(&mut simulation, epoch)?);
+    simulation.resume_node(Gateway(1));
+    assert!(is_second_volume_elected(&mut simulation, epoch)?);
+    Ok(())
 }
 
 fn resume_with_position_of_gateway(seed: u64) -> Outcome {

@@ -68,7 +68,7 @@ convert_structs! {
         logged_space_level, slow_flag,
     } removed {
         last_replica_id, removed_replicas,
-    } added { wal_revision: None, was_boot_removed: false };
+    } added { wal_revision: None, partial_wal_revision: None, was_boot_removed: false };
 
     SlowDelay { cause, delay, peer_delay };
 
