@@ -16,4 +16,6 @@ Treating every disconnect as an exit: a partition ends the connection after 2 s,
 
 **Limit.** The lock still requires the primary if the backup was already silent when it stopped, if the leader changed between its exit and its eviction, or if a rebuild had started.
 
+`keep_session_of_move_when_another_member_rejoins` had modelled a pause by a reset. It now pauses the server, with the same assertions.
+
 **Tests.** `unlock_volume_after_clean_stop_of_one_server_at_a_time` and `keep_volume_locked_after_eviction_of_backup_whose_connection_timed_out`.

@@ -98,7 +98,9 @@ fn keep_session_of_move_when_another_member_rejoins() {
     set_mode(&mut fixture, drained, ServerMode::Draining).unwrap();
     fixture.run_for(TIMEOUT);
     let (session, replica_id) = (fixture.find_session().unwrap(), fixture.get_replica(absent));
-    fixture.kill_server(absent);
+    // A pause, because a server whose connection is reset gets no right to rejoin.
+    fixture.get_server(absent).is_running = false;
+    fixture.run_for(TIMEOUT * 2);
     let evictions = vec![Eviction { replica_id, cause: EvictionCause::Silent, can_rejoin: true }];
     let eviction = MembershipProposal { evictions, ..fixture.build_proposal(&[primary, drained]) };
     fixture.send(primary, ControlRequest::ProposeMembers(eviction));
