@@ -8,6 +8,8 @@
 
 **Fix.** A learner with a session qualifies, and is preferred. A move of the balancer or for the separation of racks still ends, because its cause is not recorded.
 
+A removed server whose process has kept running can rejoin too. That is no bug: `server remove` evicts no running member either, and a move then replaces it.
+
 **Cost.** None.
 
 **Test.** `keep_session_of_move_when_another_member_rejoins`.

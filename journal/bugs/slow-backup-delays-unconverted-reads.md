@@ -4,10 +4,12 @@
 
 **Cause.** The [cross-check](stale-block-read-during-conversion.md) of an unconverted block waits for every member whose server answers pings. Its reads count for no detector of slow servers.
 
-**Why it stays.** A model fixer considered two fixes, and built neither.
+**Why it stays.** A model fixer considered the first two of these fixes, and built neither.
 
 - Ignoring a late member would serve a stale block that two members share, as after a rebuild by an earlier release, although the third one is about to contradict it.
 - Reporting these reads to the detector starts a move. That ends only after a comparison of all data, which reads the same slow disk, so the guest would gain little.
+- A second model fixer considered ignoring the slow member if the two others were never rebuilt, so that their copies are independent. Only the controllers know that, by the absence of a proof. A clone's members and those
+  after a controller recovery have none either, so the rule would serve a shared stale block there. It was not built.
 
 Stopping the slow server ends the delay.
 

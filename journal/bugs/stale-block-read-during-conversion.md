@@ -45,7 +45,9 @@ during an outage of two servers, where they now wait. In one of 800 migrated see
 that, if no former member remains.
 
 **Remains.** A former member that was evicted before the upgrade copies the old blocks that it has missed, and then confirms them. Refusing it by its watermarks was rejected without being built: an earlier session
-raises them, and after a crash at the upgrade both backups can lack an unsaved write, so the volume would wait with all its servers online. `refuse_stale_block_that_the_former_member_has_missed` is the expected failure.
+raises them, and after a crash at the upgrade both backups can lack an unsaved write, so the volume would wait with all its servers online. A second model tester showed the same on real processes for a former
+member that was rolled back, or had damage in that block. Requiring `is_disk_current` would cover the rollback, but the migration clears it for every learner, so each volume that a gradual stop before the upgrade had left with one member would need
+a forced recovery. A fix needs a stored mark on each copied version, or the refusal of that copy. `refuse_stale_block_that_the_former_member_has_missed` is the expected failure.
 
 **Tests.** In the simulator, `refuse_stale_block_before_its_conversion`, `refuse_stale_block_that_only_the_primary_has_converted`, `refuse_stale_block_of_snapshot`, `refuse_snapshot_read_whose_region_becomes_held`,
 `refuse_stale_block_of_sole_member`, `restore_three_members_once_a_former_member_confirms_the_sole_member`, `accept_unconfirmed_sole_member_by_forced_recovery`, `promote_copy_of_sole_member_that_was_compared`,

@@ -12,7 +12,7 @@ Model testers and model fixers noted these. None has a test.
   seconds and an election refused `volume verify`. `resume_rebuild_after_learner_crashes` resent over 5%. The messages of `jump_wall_clocks_in_both_directions` and
   `kill_leader_at_each_step_of_promotion` were not kept; both assert that no election occurs, and each passed five further runs, four of them under CPU contention.
 - Simulator seed 60029268 at commit e38897c missed its healing deadline. Its longest copy ran at 99% of the seed's rate limit, 256 KiB/s. The check's extension for that limit omits the time of the balancing moves themselves.
-- A run of 240 servers stopped once with "a volume has two replicas in one rack".
+- A run of 240 servers stopped once with "a volume has two replicas in one rack". That was before racks were separated. The benchmark's check also counts the learner of a balancing move, which may share its source's rack, so it may be a false alarm.
 - In release 0.1.0: requests of 11 s and 24 s under faults, and a small rebuild that was unfinished after 170 s.
 - In recorded histories, requests took up to 16 s under faults, and one took 6.9 s without a fault on a loaded machine.
 - In one random run, a snapshot vanished that no recovery plan had named. The tester's checker may have been wrong.
@@ -40,7 +40,7 @@ The simulator still [accepts three kinds of failure](simulator-excuses.md).
 Model testers and fixers noted these, from reading unless stated.
 
 - A gateway of ca7fcc2 or 5c46859 whose first start with this release follows the finalization does not know that it was upgraded, so it [restricts no earlier client](reader-crossed-snapshots-after-upgrade.md).
-- A rejoin ends a move of the balancer or of the rack separation, and a removed server whose process has kept running can rejoin.
+- A rejoin [ends a move](rejoin-discarded-copy-of-move.md) of the balancer or of the rack separation, which discards its copy.
 - With reads of 60 ms on a learner, 18 sessions ended with `RetentionExceeded` in one run of 0.3.0.
 - On Linux 6.12, a request can still [enter a growing device](growth-deadlocked-devices.md) between its drain and its new size. A gateway's crash before the answer would deadlock the machine's devices.
 - `tervol-devices.service` starts after the local servers, whose start has no timeout, and before `remote-fs-pre.target`. A server that hangs at a boot may therefore delay logins and the kubelet. The shutdown needs that order.
