@@ -560,7 +560,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A gateway assumed a writer's exit or identity across PID namespaces](bugs/unproved-writer-identity.md)
 - [Space that nothing reads stays allocated (open)](bugs/unread-space-stays-allocated.md)
 - [An unreadable object stopped `verify`, `prune` and every later backup](bugs/unreadable-backup-object-stopped-commands.md)
-- [Two space leaks and the limit on rollbacks stay](bugs/unreclaimed-space-and-rollback-limit.md)
+- [A space leak and the limit on rollbacks stay](bugs/unreclaimed-space-and-rollback-limit.md)
 - [`cluster down` left a node running](bugs/unrecorded-local-node.md)
 - [An unsaved write blocked the repair of a sole member's table page](bugs/unsaved-write-blocked-repair-of-sole-member.md)
 - [An unwritable stderr aborted backups and restores](bugs/unwritable-stderr-aborted-commands.md)

@@ -19,4 +19,9 @@ so they would have to be deleted without a confirmation. That design was not imp
 In one run of the fault test, the primary was killed about 20 ms after it had become the only voter. An eviction that waits for the checkpoint might pass that test.
 It was not implemented: the WAL would hold the only copy just as long, and damage to a later batch would still need an operator.
 
+**Why a refusal is the only safe answer with today's state.** Take two histories of a volume with the members A and B, and the evicted replica C. In the first, the damaged batch of A's WAL holds a write that A and B have
+acknowledged, and B then loses its disk. In the second, that batch holds a record that was never acknowledged, or that C has too. In both, A's replay ends at the same position, C's disk is the same, B is empty, and the controllers have
+the same configs. A rule that elects A or C in the second history therefore does so in the first, where the guest then reads older data without an error. A damaged index frame is the same case. Only a position that is stored elsewhere before the
+damage can tell the histories apart, and it helps only in the second. In the fault test the damaged write is one that all three replicas have, but nothing that survives proves that it was the last.
+
 **Tests.** The scenario `keep_saved_writes_despite_wal_damage_on_the_sole_member`. The fault test `heal_after_wal_damage_on_the_sole_member` is an expected failure.
