@@ -73,6 +73,14 @@ mod tests {
         (1000..).find(|now| wait.poll_deadline(build_time(*now), find_report_time(*now))).unwrap() - 1000
     }
 
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "is refused without a wait")]
+    fn wait_for_release_before_refusing_end_of_multi_writer() {
+        let request = AdminRequest::UpdateVolume { name: "db".into(), update: VolumeUpdate::SetMultiWriter(false) };
+        assert!(find_volume_name(&request).is_some(), "the request is refused without a wait");
+    }
+
     #[test]
     fn wait_for_release_until_the_holder_has_reported_again() {
         assert_eq!(measure_wait(&[900, 2900, 4900]), 2400);
