@@ -6,6 +6,8 @@
 
 **Fix.** In that state, the list waits 2 s and is then refused, and a deletion without `with_snapshots` waits. One with it is retained like that of a volume with snapshots.
 
-**Cost.** Both also hold for such a volume without snapshots, until it is available.
+**Regression.** The first version also took the registry after a forced recovery for unknown, as a model tester found. The rule now covers only a volume that has had a controller recovery.
+
+**Cost.** Both also hold for such a volume without snapshots, until it is available, and again after a later forced recovery of it.
 
 **Test.** `delete_no_recovered_volume_before_its_snapshots_are_known`.

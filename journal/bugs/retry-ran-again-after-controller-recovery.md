@@ -9,6 +9,8 @@
 **Fix.** They cannot know the token, so the request must show that it is new. A recovery without a current directory marks the state, and a later recovery inherits the mark. The leader then refuses every token
 unless the header `tervol-generation` has the recovery's generation, which each of its responses states. `ApiClient` sends the last value that it has seen. It adopts a new one within a call only if no attempt can have had an effect.
 
+A model tester read that an error of the wait for the witnesses lacked the header, although its request had had an effect. The header is now added after that wait.
+
 | Rejected | Reason |
 |---|---|
 | Storing the tokens on the servers | A new server format, and grants, tenants and purged volumes have no replicas |

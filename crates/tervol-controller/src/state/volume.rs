@@ -52,10 +52,13 @@ impl VolumeRecord {
         }
     }
 
-    /// Whether the volume lists no snapshot only because its primary has reported none since a recovery.
+    /// Whether the volume may list no snapshot only because its primary has reported none since a controller recovery.
     pub fn are_snapshots_unknown(&self) -> bool {
+        let is_reconstructed =
+            self.config.volume_id.get_revision().get_generation() < self.config.revision.get_generation();
         let action = self.config.snapshot_operation.map(|operation| operation.action);
-        action == Some(tervol_protocol::SnapshotAction::Synchronize)
+        is_reconstructed
+            && action == Some(tervol_protocol::SnapshotAction::Synchronize)
             && self.registry.iter_visible_snapshots().next().is_none()
     }
 

@@ -239,3 +239,14 @@ fn place_a_stalled_clone_again_through_its_request_before_the_finalization() {
     assert!(list_ids(&fixture).iter().all(|id| !stalled_ids.contains(id)));
     assert_eq!(fixture.count_events(EventKind::VolumeCloned), 4);
 }
+
+#[test]
+fn delete_no_group_with_snapshot_of_unresolved_volume() {
+    let mut lost = create_fixture(3);
+    let group_id = create_group(&mut lost);
+    let mut state = tervol_controller::ClusterState::default();
+    for command in lost.core.get_state().list_import_commands() {
+        state.apply(&Command::Recover(command));
+    }
+    assert_eq!([group_id, group_id + 1].map(|id| state.validate_group_resolved(id).is_ok()), [false, true]);
+}

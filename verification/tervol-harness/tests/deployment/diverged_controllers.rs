@@ -239,6 +239,13 @@ fn deny_no_volume_that_a_recovery_may_still_find() -> Result<()> {
     for (line, expected) in [("volume show db", "not reconstructed yet"), ("volume show other", "recovery finish")] {
         assert_error(run_line(&cluster, line), expected);
     }
+    cluster.get_network().enter_namespace()?;
+    // A client takes a response without this header for one without an effect, also if a middleware has replaced it.
+    wait_until(TIMEOUT, || {
+        let response = crate::false_success::send_api_request(&cluster, "GET", "volumes/db", "", Default::default())?;
+        ensure!(response.contains("tervol-generation:"), "response={response}");
+        Ok(())
+    })?;
     run_line(&cluster, "recovery finish")?;
     assert_error(run_line(&cluster, "volume delete db --purge"), "not reconstructed yet");
     assert_error(run_line(&cluster, "volume show other"), "does not exist");

@@ -52,8 +52,8 @@ async fn create_snapshot_group(
 #[utoipa::path(delete, path = "/v1/snapshot-groups/{group_id}", responses((status = OK, body = ())))]
 async fn delete_snapshot_group(State(context): SharedContext, Path(group_id): Path<u64>) -> ApiResult {
     let token = bind_token(Some(group_id), "delete group");
-    let request = GroupRequest::Delete { group_id };
-    execute_request(&context, AdminRequest::ChangeSnapshotGroup { request, token }).await
+    let request = AdminRequest::ChangeSnapshotGroup { request: GroupRequest::Delete { group_id }, token };
+    execute_checked_request(&context, request, |state| state.validate_group_resolved(group_id)).await
 }
 
 /// Rolls back all volumes of a complete group. Refused for all while one is attached or protected.

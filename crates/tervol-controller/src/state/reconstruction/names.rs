@@ -55,6 +55,23 @@ impl ClusterState {
         if is_recovered { Ok(()) } else { self.validate_new_name(name) }
     }
 
+    /// Fails if an unresolved volume has a snapshot of the group, which would return with it.
+    pub fn validate_group_resolved(&self, group_id: u64) -> Result<(), ApiError> {
+        let is_member = |record: &&VolumeRecord| {
+            record
+                .registry
+                .snapshots
+                .iter()
+                .any(|snapshot| snapshot.group.is_some_and(|group| group.group_id == group_id))
+        };
+        let Some(record) = self.reconstruction.surviving_volumes.values().find(is_member) else { return Ok(()) };
+        let reason = format!(
+            "group_id={group_id} has a snapshot of volume_id={}, which is not reconstructed yet: see `tervol recovery status`",
+            record.config.volume_id
+        );
+        Err(ApiError::ControllerRecoveryRefused { reason })
+    }
+
     /// Fails if an unresolved volume has `name`, because its guest would connect to the wrong volume.
     pub(crate) fn validate_unreserved_name(&self, name: &str) -> Result<(), ApiError> {
         let Some((volume_id, _)) = self.list_unresolved_names().into_iter().find(|(_, other)| other == name) else {
