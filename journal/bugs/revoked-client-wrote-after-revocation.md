@@ -12,7 +12,11 @@ but only while the stream is open, because the primary may still execute those o
 **Cost.** While such writes wait for an unavailable volume, their gateway confirms no revocation. Unfinished writes of a closed TLS connection keep its slot, and prevent a reload.
 
 **Reloads.** With `reload_closes_tls`, the next process inherited such writes without their certificate, and did not wait for them. It now attributes all inherited writes of closed connections to any `nbd-client`, from before its
-first message to the leader. Passing on the certificates was rejected, because release 0.3.0 passes on none. So once any `nbd-client` has been revoked, a reload also drops the unsent writes of closed local connections, and
-confirms no revocation while the sent ones wait. None of these writes has been answered.
+first message to the leader. Passing on the certificates was rejected, because release 0.3.0 passes on none.
 
-**Tests.** `execute_no_write_of_client_after_its_revocation`, `execute_no_inherited_write_of_client_after_its_revocation`, `drop_only_unsent_writes_of_revoked_client`, `drop_coalesced_writes_of_revoked_client_unless_they_cover_another_client` and `acknowledge_revocation_only_after_last_request_of_revoked_peer`.
+**Regression.** The first version did that at every reload. A model tester showed that a dead local guest's write to an unavailable volume then blocked the revocation of an unrelated client. It now applies only if the reload
+has closed a TLS connection, if such writes remain from an earlier reload, or if 0.3.0 reloads into a gateway with a TLS listener. In those cases, once any `nbd-client` has been revoked, the gateway also drops the unsent writes
+of closed local connections, and confirms no revocation while the sent ones wait. None of these writes has been answered.
+
+**Tests.** `execute_no_write_of_client_after_its_revocation`, `execute_no_inherited_write_of_client_after_its_revocation`, `keep_inherited_writes_of_local_client_at_revocation`,
+`drop_only_unsent_writes_of_revoked_client`, `drop_coalesced_writes_of_revoked_client_unless_they_cover_another_client` and `acknowledge_revocation_only_after_last_request_of_revoked_peer`.

@@ -11,7 +11,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::{Arc, MutexGuard};
+use std::sync::{Arc, MutexGuard, Weak};
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
@@ -84,6 +84,9 @@ struct InheritedState {
     /// The TCP addresses that become free at the `exec`.
     #[n(5)]
     listen_addresses: Vec<SocketAddr>,
+    /// Whether `core` may have mutations of connections over TLS. `None` from release 0.3.0, which counts no closed connection.
+    #[n(6)]
+    may_have_tls_mutations: Option<bool>,
 }
 
 pub struct Restarter {
@@ -95,8 +98,10 @@ pub struct Restarter {
     requests: Signal,
     hangups: Signal,
     inherited_state: Option<InheritedState>,
-    /// Stands for the closed connections whose mutations are in `inherited_state`, which has none of their certificates.
-    inherited_peer: Option<ActivePeer>,
+    /// Stands for the connections over TLS whose mutations are in `inherited_state`, which has none of their certificates.
+    inherited_peer: Option<Arc<ActivePeer>>,
+    /// Refers to `inherited_peer` until those mutations have finished.
+    unfinished_peer: Weak<ActivePeer>,
     pub(super) tls_connections: ConnectionCounter,
 }
 
@@ -126,7 +131,11 @@ impl Restarter {
         if let Some(InheritedState { revocations: (revocations, version), .. }) = &inherited_state {
             credentials.merge_revocations(revocations.iter().cloned(), *version);
         }
-        let inherited_peer = inherited_state.as_ref().map(|_| credentials.register_unknown_peer(Role::NbdClient));
+        let may_have_tls_mutations = inherited_state.as_ref().is_some_and(|state| {
+            state.may_have_tls_mutations.unwrap_or(state.tls_connection_count > 0 || config.tls.is_some())
+        });
+        let inherited_peer =
+            may_have_tls_mutations.then(|| Arc::new(credentials.register_unknown_peer(Role::NbdClient)));
         let requests = signal(SignalKind::user_defined2())?;
         let hangups = signal(SignalKind::hangup())?;
         set_signal_mask(libc::SIG_UNBLOCK);
@@ -141,6 +150,7 @@ impl Restarter {
             hangups,
             inherited_state,
             inherited_peer,
+            unfinished_peer: Weak::new(),
             tls_connections,
         }))
     }
@@ -166,11 +176,12 @@ impl Restarter {
         let mut cores: Vec<_> = shards.iter_mut().map(|shard| &mut shard.core).collect();
         let clients = GatewayCore::restore_state(&mut cores, Default::default(), state.core);
         drop(shards);
-        for shard in backend.shards.get_all() {
-            let (shard, peer) = (shard.clone(), self.credentials.register_unknown_peer(Role::NbdClient));
-            tokio::spawn(async move { shard.finish_mutations(ClientId::RELEASED, || peer.is_revoked()).await });
+        if let Some(peer) = self.inherited_peer.take() {
+            self.unfinished_peer = Arc::downgrade(&peer);
+            for (shard, peer) in backend.shards.get_all().iter().map(|shard| (shard.clone(), peer.clone())) {
+                tokio::spawn(async move { shard.finish_mutations(ClientId::RELEASED, || peer.is_revoked()).await });
+            }
         }
-        self.inherited_peer = None;
         let connection_count = clients.len();
         let servers = Servers::restore_state(state.servers, clients, config, backend)?;
         tracing::info!(connection_count, "graceful restart completed");
@@ -282,6 +293,7 @@ impl Restarter {
             tls_connection_count,
             servers: servers.save_state(descriptors),
             listen_addresses: self.listen_addresses.clone(),
+            may_have_tls_mutations: Some(tls_connection_count > 0 || self.unfinished_peer.strong_count() > 0),
         }
     }
 }

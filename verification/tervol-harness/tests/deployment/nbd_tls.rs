@@ -303,6 +303,13 @@ fn refuse_superseded_client_with_same_credentials_after_gateway_restart() -> Res
     })
 }
 
+fn wait_for_write_requests(cluster: &LocalCluster, expected_count: u64) -> Result<()> {
+    wait_until(TIMEOUT, || {
+        let request_count = cluster.get_counter("gateway-1", "write_requests")?;
+        (request_count == expected_count).then_some(()).with_context(|| format!("request_count={request_count}"))
+    })
+}
+
 fn check_revocation_with_queued_writes(has_reload: bool) -> Result<()> {
     const WRITE_COUNT: u64 = 16;
     let cluster = start_cluster()?;
@@ -313,10 +320,7 @@ fn check_revocation_with_queued_writes(has_reload: bool) -> Result<()> {
     let mut command = cluster.get_network().create_command("qemu-io");
     command.args(arguments.split(' ')).args(commands).arg("--cmd=aio_flush");
     let qemu = ChildGuard::spawn(command.stdout(Stdio::null()))?;
-    wait_until(TIMEOUT, || {
-        let request_count = cluster.get_counter("gateway-1", "write_requests")?;
-        (request_count == WRITE_COUNT).then_some(()).with_context(|| format!("request_count={request_count}"))
-    })?;
+    wait_for_write_requests(&cluster, WRITE_COUNT)?;
     if has_reload {
         // A reconnection would resend the writes, and the revocation would wait for those.
         rustix::process::kill_process(rustix::process::Pid::from_child(&qemu), Signal::STOP)?;
@@ -341,6 +345,29 @@ fn execute_no_write_of_client_after_its_revocation() -> Result<()> {
 #[test]
 fn execute_no_inherited_write_of_client_after_its_revocation() -> Result<()> {
     check_revocation_with_queued_writes(true)
+}
+
+/// The gateway drops unsent writes if and only if it also delays the revocation for them.
+#[test]
+fn keep_inherited_writes_of_local_client_at_revocation() -> Result<()> {
+    const WRITE_COUNT: u64 = 16;
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    run_line(&cluster, "volume limits db --max-iops 4")?;
+    run_line(&cluster, "credentials revoke nbd-client --role nbd-client --force")?;
+    let commands = (0..WRITE_COUNT).map(|index| format!("--cmd=aio_write -P 7 {} 4k", index * 4096));
+    let mut command = cluster.get_network().create_command("qemu-io");
+    command.args(["-f", "raw", &uri]).args(commands).arg("--cmd=aio_flush");
+    let qemu = ChildGuard::spawn(command.stdout(Stdio::null()))?;
+    wait_for_write_requests(&cluster, WRITE_COUNT)?;
+    drop(qemu);
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    // A read waits for the overlapping writes of other clients.
+    let data = cluster.connect_export("db+read-only")?.read_at(0, WRITE_COUNT as u32 * 4096)?;
+    assert!(data.iter().all(|byte| *byte == 7), "a local client's write was dropped");
+    cluster.close();
+    Ok(())
 }
 
 #[test]
