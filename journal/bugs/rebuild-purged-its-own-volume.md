@@ -8,6 +8,9 @@
 
 **Fix.** A deleted volume's replica goes only to a server that stays `normal`, and no item is purged to make room for it.
 
+**Failed attempt.** The first fix passed its test, but not the tester's script. Just after a registration, the ledger still listed the replicas of the previous disk, so it reserved nothing for them.
+Such a placement now waits for the boot's first complete report.
+
 **Cost.** Such a volume can stay degraded, and block a drain, until it expires or is purged.
 
 **Remains.** Live data that arrives later can still make the server `filling`, which purges as documented.

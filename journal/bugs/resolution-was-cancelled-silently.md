@@ -8,8 +8,10 @@
 
 **Fix.** The command waits for that point, and fails if the choice is cancelled before it.
 
-**Rejected, without being built.** Refusing the eviction: a dead chosen replica would then stop the guest's writes.
+**Failed attempt.** That alone was not enough, as a second model tester showed: one rejected member could still evict the chosen one to unblock a rebuild. It no longer does. Guest I/O waits in that state anyway.
+
+**Cost.** If the chosen server is then lost for good, the volume waits until the operator chooses again.
 
 **Remains.** An evicted replica lacks later writes, so its content can only be restored as the runbook describes for a former member.
 
-**Test.** `confirm_resolution_only_once_rejected_members_cannot_evict_the_chosen_one`.
+**Tests.** `wait_for_chosen_member_that_crashes_during_first_rebuild`, `confirm_resolution_only_once_rejected_members_cannot_evict_the_chosen_one`.

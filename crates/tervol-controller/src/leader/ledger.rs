@@ -129,10 +129,13 @@ impl SpaceAccount {
     pub fn has_free_space(&self, demand: Demand) -> bool {
         !self.report.is_full
             && self.is_below_level(demand, SpaceLevel::Low)
-            && (!demand.is_purgeable || self.project_level(demand.copy_bytes, 0) == SpaceLevel::Normal)
+            && (!demand.is_purgeable
+                || self.is_measured && self.project_level(demand.copy_bytes, 0) == SpaceLevel::Normal)
     }
 
     pub fn record_registration(&mut self, registration: &Registration) {
+        // The listed replicas may be those of a previous disk.
+        self.is_measured = false;
         self.report.is_full &= registration.free_bytes < self.report.min_free_bytes;
         self.report.capacity_bytes = registration.capacity_bytes;
         self.report.free_bytes = registration.free_bytes;

@@ -23,12 +23,21 @@ const MAX_TICK_SECONDS: u64 = 60;
 const MAX_BLOCKED_VOLUME_COUNT: usize = 8;
 /// An exhausted server whose backlog is unchanged for this many rounds may need a purge to reclaim anything.
 const MAX_STALLED_ROUND_COUNT: u32 = 5;
+/// The rounds in which a server can delete a snapshot and report what that frees.
+const MEASUREMENT_ROUND_COUNT: u32 = 3;
 
 /// The space that an exhausted server is about to free.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Backlog {
-    size_bytes: u64,
+    /// Before and after the table merges.
+    sizes_bytes: [u64; 2],
     stalled_round_count: u32,
+}
+
+impl Backlog {
+    fn requires_purge(&self) -> bool {
+        self.sizes_bytes == [0; 2] || self.stalled_round_count == MAX_STALLED_ROUND_COUNT
+    }
 }
 
 pub(super) struct Purger {
@@ -37,11 +46,14 @@ pub(super) struct Purger {
     /// The servers that had an expiring item in the last round.
     pub retaining_servers: BTreeSet<ServerId>,
     backlogs: BTreeMap<ServerId, Backlog>,
+    /// Until when each server's report may lack the effect of a purged snapshot of unknown size.
+    measurement_deadlines: BTreeMap<ServerId, Timestamp>,
 }
 
 impl Purger {
     pub fn new(now: Timestamp) -> Self {
-        Self { next_round_at: now, last_tick_at: now, retaining_servers: BTreeSet::new(), backlogs: BTreeMap::new() }
+        let (retaining_servers, backlogs, measurement_deadlines) = Default::default();
+        Self { next_round_at: now, last_tick_at: now, retaining_servers, backlogs, measurement_deadlines }
     }
 
     /// Returns the commands of a round, if one is due. No server can take a replica of `blocked_volumes`.
@@ -69,12 +81,24 @@ impl Purger {
         let server_ids = state.get_servers().keys().copied();
         self.backlogs =
             server_ids.clone().filter_map(|id| Some((id, self.measure_backlog(state, servers, id)?))).collect();
-        let filling_items = server_ids.flat_map(|id| list_filling_items(state, servers, id, self.backlogs.get(&id)));
+        self.measurement_deadlines.retain(|_, deadline| now < *deadline);
+        let mut filling_items = Vec::new();
+        for server_id in server_ids {
+            if self.measurement_deadlines.contains_key(&server_id) {
+                continue;
+            }
+            let items = list_filling_items(state, servers, server_id, self.backlogs.get(&server_id));
+            let space = &servers.get_observation(server_id).space;
+            if items.last().is_some_and(|item| is_unmeasured_snapshot(state, item, space)) {
+                self.measurement_deadlines.insert(server_id, now + timeouts.purge_interval * MEASUREMENT_ROUND_COUNT);
+            }
+            filling_items.extend(items);
+        }
         let blocking_items = blocked_volumes
             .filter(|record| !record.is_deleted())
             .take(MAX_BLOCKED_VOLUME_COUNT)
             .find_map(|record| find_blocking_items(&VolumeView::new(now, timeouts, state, record, servers)));
-        let mut causes: BTreeMap<_, _> = (filling_items.chain(blocking_items.into_iter().flatten()))
+        let mut causes: BTreeMap<_, _> = (filling_items.into_iter().chain(blocking_items.into_iter().flatten()))
             .filter(|item| is_purgeable(state, item))
             .map(|item| (item.retention.id, PurgeCause::LowSpace))
             .collect();
@@ -104,17 +128,18 @@ impl Purger {
     fn measure_backlog(&self, state: &ClusterState, servers: &ServerTable, server_id: ServerId) -> Option<Backlog> {
         let space = &servers.get_observation(server_id).space;
         let report = space.get_report();
-        let size_bytes = if report.has_shortage() && report.free_bytes < report.min_free_bytes {
-            count_pending_bytes(state, space) + report.usage.reclaimable_bytes
+        let sizes_bytes = if report.has_shortage() && report.free_bytes < report.min_free_bytes {
+            [count_pending_bytes(state, space), report.usage.reclaimable_bytes]
         } else if report.has_shortage() || report.is_out_of_resources {
             // Only the removal of a replica returns descriptors, inodes and memory.
-            iter_purged_replicas(state, space).map(|replica| replica.usage.get_total_bytes()).sum()
+            [iter_purged_replicas(state, space).map(|replica| replica.usage.get_total_bytes()).sum(), 0]
         } else {
             return None;
         };
-        let previous = self.backlogs.get(&server_id).filter(|previous| previous.size_bytes == size_bytes);
-        let stalled_round_count = previous.map_or(0, |previous| previous.stalled_round_count.saturating_add(1));
-        Some(Backlog { size_bytes, stalled_round_count })
+        let previous = self.backlogs.get(&server_id).filter(|previous| previous.sizes_bytes == sizes_bytes);
+        let stalled_round_count =
+            previous.map_or(0, |previous| previous.stalled_round_count % MAX_STALLED_ROUND_COUNT + 1);
+        Some(Backlog { sizes_bytes, stalled_round_count })
     }
 }
 
@@ -187,6 +212,11 @@ fn may_free_shared_blocks(state: &ClusterState, item: &RetainedItem, space: &Spa
     replica.is_some_and(|replica| replica.usage.shared_bytes > 0 || is_orphan && replica.inherited_bytes > 0)
 }
 
+/// A server reports no size for a snapshot until its next census.
+fn is_unmeasured_snapshot(state: &ClusterState, item: &RetainedItem, space: &SpaceAccount) -> bool {
+    item.snapshot.is_some() && count_item_bytes(item, space) == 0 && is_purgeable(state, item)
+}
+
 /// Returns the expiring items with a replica on the server, oldest first.
 fn list_server_items(state: &ClusterState, server_id: ServerId) -> Vec<RetainedItem<'_>> {
     let records = state.get_servers()[&server_id].load.volumes.iter().map(|id| &state.get_volumes()[id]);
@@ -222,17 +252,16 @@ fn list_filling_items<'a>(
     let server = servers.get_observation(server_id);
     let space = &server.space;
     let is_sufficient = |freed_bytes| space.project_level(0, freed_bytes) == SpaceLevel::Normal;
-    let is_stuck = backlog
-        .is_some_and(|backlog| backlog.size_bytes == 0 || backlog.stalled_round_count >= MAX_STALLED_ROUND_COUNT);
+    let is_stuck = backlog.is_some_and(Backlog::requires_purge);
     if !server.is_online() || !space.is_measured() || is_sufficient(0) && !is_stuck {
         return Vec::new();
     }
     let mut items = list_server_items(state, server_id);
     let item_count = count_required_items(state, space, &items, is_sufficient).unwrap_or(items.len());
-    // The next report shows what the purge of shared blocks has freed.
+    // Only a later report shows what the purge of these items has freed.
     let item_count = items[..item_count]
         .iter()
-        .position(|item| may_free_shared_blocks(state, item, space))
+        .position(|item| may_free_shared_blocks(state, item, space) || is_unmeasured_snapshot(state, item, space))
         .map_or(item_count, |index| index + 1);
     items.truncate(item_count.max(is_stuck.into()));
     items

@@ -1,10 +1,11 @@
 //! Reversible deletion and rollback, and the automatic purges.
 
-use tervol_api::{ApiError, RetainedStatus, RetentionSettings, SnapshotRequest};
+use tervol_api::{ApiError, RetainedStatus, RetentionSettings, ServerMode, SnapshotRequest};
 use tervol_controller::{AdminReply, AdminRequest, Command, SnapshotCommandKind as Kind};
 use tervol_protocol::*;
 
 use crate::fixture::*;
+use crate::operations::set_mode;
 use crate::space::{evict_dead_server, fill_three_servers, set_usable_percent};
 
 fn delete_volume(fixture: &mut Fixture, name: &str) {
@@ -133,13 +134,27 @@ fn purge_nothing_for_space_that_a_deleted_snapshot_is_about_to_free() {
 }
 
 #[test]
+fn measure_the_purge_of_a_rollback_of_unknown_size_before_the_next() {
+    let (mut fixture, [filling, .., spare]) = fill_three_servers(&[1, 79]);
+    set_mode(&mut fixture, spare, ServerMode::Cordoned).unwrap();
+    fixture.create_volume("db").unwrap();
+    change_snapshots(&mut fixture, Kind::Create, "first").unwrap();
+    change_snapshots(&mut fixture, Kind::ReversibleRollback, "first").unwrap();
+    delete_volume(&mut fixture, "volume-0");
+    set_usable_percent(&mut fixture, filling, 81);
+    assert!(matches!(finish_operation(&mut fixture), Some(SnapshotAction::Delete(_))));
+    assert_eq!(count_items_after_reports(&mut fixture, filling, |_, report| report.garbage_bytes = 30 << 30), 1);
+}
+
+#[test]
 fn purge_for_a_full_server_only_once_its_reclamation_stalls() {
     let (mut fixture, [full, ..]) = fill_three_servers(&[1, 10]);
     delete_volume(&mut fixture, "volume-0");
-    let mut count_items = |compute_freed_bytes: fn(u64) -> u64| {
+    let mut count_items = |compute_merged_bytes: fn(u64) -> u64| {
         count_items_after_reports(&mut fixture, full, |index, report| {
-            (report.is_full, report.min_free_bytes, report.free_bytes) = (true, 1 << 30, compute_freed_bytes(index));
-            report.usage.reclaimable_bytes = (50 << 30) - report.free_bytes;
+            (report.is_full, report.min_free_bytes, report.free_bytes) = (true, 1 << 30, 0);
+            report.garbage_bytes = 100 - compute_merged_bytes(index);
+            report.usage.reclaimable_bytes = (50 << 30) - report.garbage_bytes;
         })
     };
     assert_eq!([count_items(|index| index), count_items(|index| 10 + index), count_items(|_| 20)], [1; 3]);

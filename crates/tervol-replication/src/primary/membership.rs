@@ -262,7 +262,12 @@ impl Membership {
         // Its silence may also predate the election, for which it has just restarted.
         let is_newly_elected = server.now - self.election_time < server.timeouts.failure;
         let is_voter_needed = (is_damaged || is_newly_elected) && !iter_backups().all(awaits_rebuild);
+        // Its eviction would cancel the operator's confirmed choice.
+        let is_chosen_voter =
+            |peer: &Peer| peer.has_vote && local.config.is_replica_chosen(peer.link.endpoint.replica_id);
+        let is_choice_at_risk =
+            local.config.is_replica_rejected(local.replica_id) && iter_backups().any(is_chosen_voter);
         members.push(local.replica_id);
-        (members.len() > 1 || is_rebuild_blocked && !is_voter_needed).then_some((members, None))
+        (members.len() > 1 || is_rebuild_blocked && !is_voter_needed && !is_choice_at_risk).then_some((members, None))
     }
 }

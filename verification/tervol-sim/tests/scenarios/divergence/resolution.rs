@@ -8,6 +8,7 @@ define_tests!(
     release_region_that_guest_overwrites,
     replace_rejected_members_while_guest_writes,
     cancel_resolution_without_chosen_member,
+    wait_for_chosen_member_that_crashes_during_first_rebuild,
     remove_rejected_former_member,
     replace_rejected_former_member_without_backoff,
     resolve_during_blocked_move,
@@ -67,6 +68,22 @@ fn cancel_resolution_without_chosen_member(seed: u64) -> Outcome {
     assert_eq!(simulation.list_learners(0), [b]);
     assert!(simulation.get_volume_config(0).has_unresolved_divergence());
     Ok(())
+}
+
+fn wait_for_chosen_member_that_crashes_during_first_rebuild(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_without_audits(seed, 3 + seed as usize % 2)?;
+    simulation.inject_divergence(c, 0, 0)?;
+    start_divergence(&mut simulation, b)?;
+    resolve_divergence(&mut simulation, 0, a)?;
+    simulation
+        .wait_until(TIMEOUT, "a rejected member is evicted", |simulation| simulation.list_members(0).len() == 2)?;
+    simulation.crash_server(a, CrashKind::Process);
+    simulation.run_for(TIMEOUT / 2)?;
+    assert!(simulation.list_members(0).contains(&a));
+    simulation.start_server(a);
+    wait_for_held_regions(&mut simulation, 0, &[])?;
+    simulation.read_block(client, 0)?;
+    simulation.finish().map(drop)
 }
 
 fn remove_rejected_former_member(seed: u64) -> Outcome {
