@@ -9,9 +9,10 @@ On a disk without a free byte, they also purged one item per second while the se
 found that the remaining items did not suffice, and took all of them. Besides, a full server forced one purge per round whatever was pending.
 
 **Fix.** A server reports an upper bound of what its pending merges will free. The purger counts that, and the deleted snapshots that the server still lists, as freed.
-It forces a purge only if nothing is pending, or if the pending amount has not changed for five rounds, because reclamation may itself need space.
+It forces a purge only if nothing is pending, or if the pending amount has not changed for a minute, because reclamation may itself need space.
 
 **Failed attempt.** A second model tester broke the first fix twice. It compared the sum of the pending and the reclaimable bytes, which a merge leaves constant, so a slow merge counted as a stall.
+On a slow disk, the report also stayed unchanged for longer than the first limit of 5 s.
 And a rollback has no size until its server's next census, so it was purged together with all later items. Such a rollback now ends the round, and its server gets three rounds to report the effect.
 
 **Rejected, without being built.** Remembering the purges in the leader: a new leader would forget them, and a snapshot that the operator deletes has the same effect.

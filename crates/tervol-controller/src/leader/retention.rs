@@ -22,7 +22,7 @@ const MAX_TICK_SECONDS: u64 = 60;
 /// Each blocked volume costs a pass over all servers.
 const MAX_BLOCKED_VOLUME_COUNT: usize = 8;
 /// An exhausted server whose backlog is unchanged for this many rounds may need a purge to reclaim anything.
-const MAX_STALLED_ROUND_COUNT: u32 = 5;
+const MAX_STALLED_ROUND_COUNT: u32 = 60;
 /// The rounds in which a server can delete a snapshot and report what that frees.
 const MEASUREMENT_ROUND_COUNT: u32 = 3;
 

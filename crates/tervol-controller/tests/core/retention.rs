@@ -158,7 +158,8 @@ fn purge_for_a_full_server_only_once_its_reclamation_stalls() {
         })
     };
     assert_eq!([count_items(|index| index), count_items(|index| 10 + index), count_items(|_| 20)], [1; 3]);
-    assert_eq!(count_items(|_| 20), 0);
+    let item_counts = [(); 13].map(|()| count_items(|_| 20));
+    assert_eq!((item_counts[9], item_counts[12]), (1, 0));
 }
 
 #[test]

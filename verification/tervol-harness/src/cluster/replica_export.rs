@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use tervol_protocol::ReplicaId;
 
 use crate::cluster::{LocalCluster, STEP_TIMEOUT};
 use crate::process::{map_in_parallel, run_command};
@@ -44,7 +45,10 @@ impl LocalCluster {
             let mut hashes = Vec::new();
             for (volume_index, status) in statuses.iter().enumerate().filter(|(_, status)| status.is_in_sync_on(server))
             {
-                self.export_replica(server, &status.name, &path)?;
+                // The server may not yet have deleted the retained predecessor of a rebuilt replica.
+                let rebuilt =
+                    status.replicas.iter().find(|replica| replica.server == *server && replica.proof.is_some());
+                self.export_replica(server, &status.name, rebuilt.map(|replica| replica.replica_id), &path)?;
                 let hash = hash_image(volume_index, &path).with_context(|| format!("replica on {server} is wrong"))?;
                 fs::remove_file(&path)?;
                 hashes.push((volume_index, server.clone(), hash));
@@ -61,9 +65,16 @@ impl LocalCluster {
     }
 
     /// Writes the replica that the stopped `server` holds to `output_path`.
-    pub fn export_replica(&self, server: &str, volume_name: &str, output_path: &Path) -> Result<()> {
+    pub fn export_replica(
+        &self,
+        server: &str,
+        volume_name: &str,
+        replica_id: Option<ReplicaId>,
+        output_path: &Path,
+    ) -> Result<()> {
         let mut command = self.create_tervol_command();
         command.args(["replica", "export", "--volume", volume_name, "--output"]).arg(output_path);
+        command.args(replica_id.map(|id| format!("--replica-id={id}")));
         run_command(command.arg("--data-directory").arg(self.get_node(server)?.data_directory)).map(drop)
     }
 }

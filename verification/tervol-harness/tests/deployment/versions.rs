@@ -58,7 +58,10 @@ fn refuse_other_versions() -> Result<()> {
     }
     let expected = "format_version=9999, but this build supports only";
     assert_error(cluster.start_node("server-1"), expected);
-    assert_error(cluster.export_replica("server-1", "db", &cluster.get_scratch_directory().join("db.raw")), expected);
+    assert_error(
+        cluster.export_replica("server-1", "db", None, &cluster.get_scratch_directory().join("db.raw")),
+        expected,
+    );
     for (path, expected) in manifests {
         assert!(fs::read(&path)? == expected, "{path:?} was modified");
     }
