@@ -8,7 +8,8 @@
 
 **Fix.** The command waits for that point, and fails if the choice is cancelled before it.
 
-**Failed attempt.** That alone was not enough, as a second model tester showed: one rejected member could still evict the chosen one to unblock a rebuild. It no longer does. Guest I/O waits in that state anyway.
+**Failed attempt.** That alone was not enough, as a second model tester showed: one rejected member could still evict the chosen one to unblock a rebuild. Forbidding only that eviction failed in the simulator, where it promoted a copy of itself first. It now changes no member.
+Guest I/O waits in that state anyway.
 
 **Cost.** If the chosen server is then lost for good, the volume waits until the operator chooses again.
 

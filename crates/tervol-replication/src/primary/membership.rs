@@ -228,6 +228,12 @@ impl Membership {
         let iter_backups = || peers.iter().filter(|peer| peer.rebuild.is_none());
         let iter_rebuilds = || peers.iter().filter_map(|peer| peer.rebuild.as_ref());
         let has_failed = |peer: &&Peer| peer.find_failure(server).is_some();
+        // Evicting the chosen member of a pair, at once or after a promotion, would cancel the operator's confirmed choice.
+        let is_chosen = |peer: &Peer| peer.has_vote && local.config.is_replica_chosen(peer.link.endpoint.replica_id);
+        let is_rejected_in_pair = self.members.len() == 2 && local.config.is_replica_rejected(local.replica_id);
+        if is_rejected_in_pair && iter_backups().filter(has_failed).any(is_chosen) {
+            return None;
+        }
         let rebuild_proof = self.find_due_proof(&local.config, peers);
         // A rejoin needs no commit, so it does not wait for the eviction of a failed backup.
         if self.members.len() < local.config.get_max_member_count()
@@ -262,12 +268,7 @@ impl Membership {
         // Its silence may also predate the election, for which it has just restarted.
         let is_newly_elected = server.now - self.election_time < server.timeouts.failure;
         let is_voter_needed = (is_damaged || is_newly_elected) && !iter_backups().all(awaits_rebuild);
-        // Its eviction would cancel the operator's confirmed choice.
-        let is_chosen_voter =
-            |peer: &Peer| peer.has_vote && local.config.is_replica_chosen(peer.link.endpoint.replica_id);
-        let is_choice_at_risk =
-            local.config.is_replica_rejected(local.replica_id) && iter_backups().any(is_chosen_voter);
         members.push(local.replica_id);
-        (members.len() > 1 || is_rebuild_blocked && !is_voter_needed && !is_choice_at_risk).then_some((members, None))
+        (members.len() > 1 || is_rebuild_blocked && !is_voter_needed).then_some((members, None))
     }
 }
