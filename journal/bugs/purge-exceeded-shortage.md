@@ -14,10 +14,11 @@ It forces a purge only if nothing is pending, or if the pending amount has not c
 **Failed attempt.** A second model tester broke the first fix twice. It compared the sum of the pending and the reclaimable bytes, which a merge leaves constant, so a slow merge counted as a stall.
 On a slow disk, the report also stayed unchanged for longer than the first limit of 5 s.
 And a rollback has no size until its server's next census, so it was purged together with all later items. Such a rollback now ends the round, and its server gets three rounds to report the effect.
+That made ten empty rollbacks delay a purge by 31 s, so a server now also reports whether its census is current.
 
 **Rejected, without being built.** Remembering the purges in the leader: a new leader would forget them, and a snapshot that the operator deletes has the same effect.
 
-**Cost.** If the bound is too high, the next purge waits for the merge. A guest of a full server gets ENOSPC if that takes over 10 s. Each rollback that frees nothing delays the next purge by 3 s.
+**Cost.** If the bound is too high, the next purge waits for the merge. A guest of a full server gets ENOSPC if that takes over 10 s. Each empty rollback of a volume that has changed since its census delays the next purge by 3 s.
 A server of 0.3.0 reports no bound.
 
 **Tests.** `measure_the_purge_of_a_rollback_of_unknown_size_before_the_next`, `purge_nothing_for_space_that_a_deleted_snapshot_is_about_to_free`, `purge_for_a_full_server_only_once_its_reclamation_stalls`, `report_the_space_of_a_deleted_snapshot_until_it_is_free`.

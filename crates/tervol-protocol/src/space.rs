@@ -104,6 +104,9 @@ pub struct ReplicaSpace {
     /// An unreadable table page makes this replica refuse writes, as if its server were full.
     #[cbor(n(5), skip_if = "crate::encoding::is_default")]
     pub is_blocked_by_damage: bool,
+    /// The replica is unchanged since `snapshot_bytes` was measured, so an unlisted snapshot holds no data.
+    #[cbor(n(6), skip_if = "crate::encoding::is_default")]
+    pub has_current_census: bool,
 }
 
 impl ReplicaSpace {

@@ -83,6 +83,7 @@ fn build_space_report(set: &ReplicaSet) -> SpaceReport {
                 image_bytes,
                 snapshot_bytes,
                 is_blocked_by_damage: store.is_blocked_by_damage(replica_id),
+                has_current_census: store.has_current_census(replica_id),
             }
         })
         .collect();

@@ -214,7 +214,9 @@ fn may_free_shared_blocks(state: &ClusterState, item: &RetainedItem, space: &Spa
 
 /// A server reports no size for a snapshot until its next census.
 fn is_unmeasured_snapshot(state: &ClusterState, item: &RetainedItem, space: &SpaceAccount) -> bool {
-    item.snapshot.is_some() && count_item_bytes(item, space) == 0 && is_purgeable(state, item)
+    let lacks_census =
+        space.find_replica(item.record.config.volume_id).is_none_or(|replica| !replica.has_current_census);
+    item.snapshot.is_some() && lacks_census && count_item_bytes(item, space) == 0 && is_purgeable(state, item)
 }
 
 /// Returns the expiring items with a replica on the server, oldest first.

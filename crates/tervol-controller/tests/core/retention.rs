@@ -135,15 +135,26 @@ fn purge_nothing_for_space_that_a_deleted_snapshot_is_about_to_free() {
 
 #[test]
 fn measure_the_purge_of_a_rollback_of_unknown_size_before_the_next() {
-    let (mut fixture, [filling, .., spare]) = fill_three_servers(&[1, 79]);
-    set_mode(&mut fixture, spare, ServerMode::Cordoned).unwrap();
-    fixture.create_volume("db").unwrap();
-    change_snapshots(&mut fixture, Kind::Create, "first").unwrap();
-    change_snapshots(&mut fixture, Kind::ReversibleRollback, "first").unwrap();
-    delete_volume(&mut fixture, "volume-0");
-    set_usable_percent(&mut fixture, filling, 81);
-    assert!(matches!(finish_operation(&mut fixture), Some(SnapshotAction::Delete(_))));
-    assert_eq!(count_items_after_reports(&mut fixture, filling, |_, report| report.garbage_bytes = 30 << 30), 1);
+    for (has_current_census, expected_count) in [(false, 1), (true, 0)] {
+        let (mut fixture, [filling, .., spare]) = fill_three_servers(&[1, 79]);
+        set_mode(&mut fixture, spare, ServerMode::Cordoned).unwrap();
+        fixture.create_volume("db").unwrap();
+        fixture.data_bytes.insert(fixture.get_config().volume_id, 0);
+        change_snapshots(&mut fixture, Kind::Create, "first").unwrap();
+        change_snapshots(&mut fixture, Kind::ReversibleRollback, "first").unwrap();
+        delete_volume(&mut fixture, "volume-0");
+        fixture.get_server(filling).registration.free_bytes = 81 << 30;
+        let mut heartbeat = fixture.build_heartbeat(filling);
+        heartbeat.space.replicas.iter_mut().for_each(|replica| replica.has_current_census = has_current_census);
+        fixture.get_server(filling).is_running = false;
+        for _ in 0..4 {
+            fixture.send(filling, ControlRequest::Heartbeat(heartbeat.clone()));
+            fixture.run_for(TIMEOUT / 2);
+        }
+        assert!(matches!(finish_operation(&mut fixture), Some(SnapshotAction::Delete(_))));
+        let item_count = count_items_after_reports(&mut fixture, filling, |_, report| report.garbage_bytes = 30 << 30);
+        assert_eq!(item_count, expected_count);
+    }
 }
 
 #[test]

@@ -231,7 +231,7 @@ impl Membership {
         // Evicting the chosen member of a pair, at once or after a promotion, would cancel the operator's confirmed choice.
         let is_chosen = |peer: &Peer| peer.has_vote && local.config.is_replica_chosen(peer.link.endpoint.replica_id);
         let is_rejected_in_pair = self.members.len() == 2 && local.config.is_replica_rejected(local.replica_id);
-        if is_rejected_in_pair && iter_backups().filter(has_failed).any(is_chosen) {
+        if is_rejected_in_pair && iter_backups().any(is_chosen) {
             return None;
         }
         let rebuild_proof = self.find_due_proof(&local.config, peers);

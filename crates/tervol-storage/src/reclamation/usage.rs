@@ -19,6 +19,12 @@ use crate::wal::Wal;
 const CENSUS_PAUSE_FACTOR: u32 = 20;
 
 impl ReplicaState {
+    pub(crate) fn has_current_census(&self) -> bool {
+        self.last_census.start_time.is_some_and(|time| time > self.checkpoint.get_last_change_time())
+            && self.get_referenced_bytes() == self.last_census.referenced_bytes
+            && self.clones.count_clones() == self.last_census.clone_count
+    }
+
     /// A snapshot's content is constant, so its size as of the census is not scaled to later writes.
     fn find_cloned_bytes(&self, snapshot_lsn: Lsn) -> Option<u64> {
         let CensusResult { census, referenced_bytes, .. } = &self.last_census;
@@ -168,10 +174,7 @@ impl SpaceMeter {
         let is_due = |replica: &&Rc<DiskReplica>| {
             replica.read_state(|state| {
                 let is_outdated = |time| {
-                    (time <= state.checkpoint.get_last_change_time()
-                        || state.get_referenced_bytes() != state.last_census.referenced_bytes
-                        || state.clones.count_clones() != state.last_census.clone_count)
-                        && self.runtime.get_time() - time >= self.options.get_idle_timeout() / 4
+                    !state.has_current_census() && self.runtime.get_time() - time >= self.options.get_idle_timeout() / 4
                 };
                 state.has_several_readers()
                     && (state.is_durably_complete || state.metadata.is_retired && !state.is_quarantined())

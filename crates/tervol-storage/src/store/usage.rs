@@ -65,6 +65,11 @@ impl Store {
             .map_or_else(Vec::new, |replica| replica.read_state(|state| state.iter_snapshot_bytes().collect()))
     }
 
+    /// Returns whether the replica is unchanged since the census behind [`Self::list_snapshot_bytes`].
+    pub fn has_current_census(&self, id: ReplicaId) -> bool {
+        self.find_replica(id).is_some_and(|replica| replica.read_state(|state| state.has_current_census()))
+    }
+
     /// Describes all files of the store.
     pub fn get_space_usage(&self) -> SpaceUsage {
         self.engine.space_meter.get_space_usage()
