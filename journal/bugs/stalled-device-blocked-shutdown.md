@@ -7,8 +7,10 @@
 **Fix.** Each device's removal has a thread, and so has the final `sync`. Once no write has completed for 15 s, the devices that answer no read are removed by force, which lets `sync` reach the others.
 `prerm` refuses while a device is mapped. The same tester found that the controller's unit lacked `StateDirectoryMode=0700`, and that a purge left the backup timers enabled.
 
+**Failed attempt.** At first a write on any device counted as progress. A second model tester showed that a process which kept writing to a healthy device then prolonged the wait without limit.
+
 **Rejected.** A fixed timeout for `sync` would drop the data of a volume that is only slow. A `prerm` that removes the devices would unmount them under running services.
 
 **Cost.** A volume that is unavailable during a shutdown loses its cached writes after 45 s.
 
-**Tests.** `keep_package_and_finish_shutdown_with_stalled_device`, `run_demo_from_package_as_restricted_user`, `disable_services_and_timers_at_purge`. Under systemd, the tester's three cases then rebooted within 43 to 83 s.
+**Tests.** `finish_shutdown_with_stalled_device_beside_writer`, `keep_package_and_finish_shutdown_with_stalled_device`, `run_demo_from_package_as_restricted_user`, `disable_services_and_timers_at_purge`. Under systemd, the tester's three cases then rebooted within 43 to 83 s.

@@ -37,12 +37,12 @@ pub fn remove_all_devices() -> Result<()> {
         let remaining = Vec::from_iter(devices.iter().filter(|device| device.is_mapped()));
         let probes = Vec::from_iter(remaining.iter().map(|&device| (device, scope.spawn(|| device.is_readable()))));
         let flush = scope.spawn(rustix::fs::sync);
-        wait_until_finished_or_stalled(&flush, &remaining);
-        // A device that answers no read can keep the flush from reaching the others.
-        for (device, _) in probes.iter().filter(|(_, probe)| !probe.is_finished()) {
-            device.unmap_export(driver, true)?;
-        }
-        wait_until_finished_or_stalled(&flush, &remaining);
+        // A device that answers no read can keep the flush from reaching the others, whose own users may keep writing.
+        let list_unresponsive =
+            || Vec::from_iter(probes.iter().filter(|(_, probe)| !probe.is_finished()).map(|(device, _)| *device));
+        wait_until_finished_or_stalled(&flush, list_unresponsive);
+        list_unresponsive().iter().try_for_each(|device| device.unmap_export(driver, true))?;
+        wait_until_finished_or_stalled(&flush, || remaining.clone());
         remaining.iter().try_for_each(|device| device.unmap_export(driver, true))?;
         let paths = Vec::from_iter(remaining.iter().map(|device| device.get_path()));
         ensure!(paths.is_empty(), "devices={paths:?} were still in use or stalled after timeout={REMOVAL_TIMEOUT:?}");
@@ -59,15 +59,15 @@ fn retry_removal(driver: &Driver, device: &Device, deadline: Instant) {
     }
 }
 
-/// A slow `flush` may take any time while one of `devices` completes writes.
-fn wait_until_finished_or_stalled(flush: &ScopedJoinHandle<()>, devices: &[&Device]) {
+/// A slow `flush` may take any time while one of the listed devices completes writes.
+fn wait_until_finished_or_stalled<'a>(flush: &ScopedJoinHandle<()>, list_devices: impl Fn() -> Vec<&'a Device>) {
     let read_write_count = |device: &&Device| {
         let statistics = fs::read_to_string(locate_device(&device.get_name()).join("stat")).ok()?;
         statistics.split_whitespace().nth(4).map(String::from)
     };
     let (mut write_counts, mut progress_time) = (Vec::new(), Instant::now());
     while !flush.is_finished() && progress_time.elapsed() < STALL_TIMEOUT {
-        let new_counts = Vec::from_iter(devices.iter().map(read_write_count));
+        let new_counts = Vec::from_iter(list_devices().iter().map(read_write_count));
         if new_counts != write_counts {
             (write_counts, progress_time) = (new_counts, Instant::now());
         }

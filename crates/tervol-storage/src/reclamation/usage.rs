@@ -19,7 +19,7 @@ use crate::wal::Wal;
 const CENSUS_PAUSE_FACTOR: u32 = 20;
 
 impl ReplicaState {
-    pub(crate) fn has_current_census(&self) -> bool {
+    fn has_current_census(&self) -> bool {
         self.last_census.start_time.is_some_and(|time| time > self.checkpoint.get_last_change_time())
             && self.get_referenced_bytes() == self.last_census.referenced_bytes
             && self.clones.count_clones() == self.last_census.clone_count
@@ -97,6 +97,10 @@ impl SpaceMeter {
         }
         self.space.finish_measurement(disk);
         Ok(())
+    }
+
+    pub fn has_current_census(&self, replica: &DiskReplica) -> bool {
+        replica.read_state(ReplicaState::has_current_census)
     }
 
     pub fn get_replica_usage(&self, replica: &DiskReplica) -> SpaceUsage {

@@ -67,7 +67,7 @@ impl Store {
 
     /// Returns whether the replica is unchanged since the census behind [`Self::list_snapshot_bytes`].
     pub fn has_current_census(&self, id: ReplicaId) -> bool {
-        self.find_replica(id).is_some_and(|replica| replica.read_state(|state| state.has_current_census()))
+        self.find_replica(id).is_some_and(|replica| self.engine.space_meter.has_current_census(&replica))
     }
 
     /// Describes all files of the store.

@@ -188,6 +188,25 @@ fn write_cached_data_and_remove_devices_at_shutdown() -> Result<()> {
 }
 
 #[test]
+fn finish_shutdown_with_stalled_device_beside_writer() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    let guest = &mut guest;
+    guest.run_command("tervol volume create stalled --size 16MiB; tervol volume map stalled")?;
+    guest.run_command(
+        "mkfs.ext4 -q /dev/nbd0; mkdir /mnt/stalled; mount /dev/nbd0 /mnt/stalled; echo lost >/mnt/stalled/file",
+    )?;
+    guest.run_command(PAUSE_CONNECTIONS)?;
+    guest.run_command("tervol volume create healthy --size 16MiB; tervol volume map healthy")?;
+    guest.run_command(
+        "(exec 3</dev/nbd1; while dd if=/dev/zero of=/dev/nbd1 bs=4096 count=1 conv=fsync; do sleep 1; done) \
+         </dev/null >/dev/null 2>&1 & true",
+    )?;
+    check_refusal(guest, "tervol mapper --remove-devices", "\"/dev/nbd1\"] were still in use or stalled")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn keep_package_and_finish_shutdown_with_stalled_device() -> Result<()> {
     let Machine { mut guest, _relays, cluster } = start_cluster()?;
     let guest = &mut guest;
