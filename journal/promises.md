@@ -382,6 +382,14 @@ These replace the rows above where they differ.
 | Backups | A confirmed backup has all its objects. An unreadable object deletes nothing, and one damaged catalog object has no effect. Retention is per volume ID | backups |
 | Groups | **Weaker:** a repeated attempt holds writes for up to 4 s | snapshot-groups |
 | Access | A removal of access also waits for that of earlier commands. A revoked gateway's link closes up to 3 s later, and nothing is accepted from it | security |
+| Retries | A late retry has its first result or is refused, also after a controller recovery. **Weaker:** after one without a current directory, a token needs the header `tervol-generation` | api |
+| Tokens | An attach or a detach succeeds only once the primary has seen it. **Weaker:** both then time out while the volume is unavailable | guests |
+| Controllers (X6) | An older copy of one directory loses no change; the controllers stay locked instead | guarantees |
+| Sole members | **Weaker:** during a conversion, a volume with one member waits for a former member or a forced recovery | guarantees |
+| Failover | **Weaker:** a paused primary is replaced after 0.2 to 0.25 s | failures |
+| Retention | Only a shortage or a live volume's blocked rebuild purges early, and no more than it needs | volumes |
+| Resolution | `volume resolve` succeeds once the chosen content is read, and only the operator can then cancel the choice while that replica keeps its disk | runbook |
+| Mapped devices (X62) | A device whose access has ended fails its requests, from cluster version 7 | block-devices |
 | Devices | `unmap` refuses every open device. A shutdown writes the cached data before the gateway stops | block-devices |
 
 ## Stated exceptions

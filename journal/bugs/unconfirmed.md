@@ -45,6 +45,13 @@ Model testers and fixers noted these, from reading unless stated.
 - On Linux 6.12, a request can still [enter a growing device](growth-deadlocked-devices.md) between its drain and its new size. A gateway's crash before the answer would deadlock the machine's devices.
 - `tervol-devices.service` starts after the local servers, whose start has no timeout, and before `remote-fs-pre.target`. A server that hangs at a boot may therefore delay logins and the kubelet. The shutdown needs that order.
 - At a shutdown, a loop device or an overlay above a mapped device is not removed. In five runs, its file system then needed its journal, and lost no data. A stop job of LVM that waits for a stalled device delays the removal by up to 15 minutes.
+- A server that waits beside an unopenable file sends no inventory, which may block a controller recovery.
+- The purge for a blocked rebuild counts a rollback without a census as 0 bytes. The purge of a deleted source of live clones frees its space only through a merge, and was not tried with a slow one.
+- Placing a fourth learner may remove the former member that a sole member needs during a conversion.
+- `volume verify` joins a running verification, so it can miss damage from before its own start. A replacement certificate is recorded before the handshake has proved its key.
+- The resize in a CSI unpublish names the volume without its ID, so it could grow a later volume of that name. At a shutdown, two threads can race for nested mounts.
+- A reload may restrict the process of a running import, because an inherited writer with a lock token has no generation. `NBD_OPT_LIST_META_CONTEXT` succeeds for an unknown volume.
+- `PUT /imports/T` with a larger size timed out once, on a volume that was created with the same `import_token`.
 - Not tried at a shutdown: btrfs and Kubernetes pods. The device tests reach the gateway through a relay, so the kernel never holds the gateway's own socket in them.
 
 A model's review found these gaps in the checks:

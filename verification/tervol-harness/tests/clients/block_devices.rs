@@ -286,8 +286,9 @@ fn reconnect_after_gateway_crash_while_growth_waits_for_request() -> Result<()> 
     let Machine { mut guest, _relays, cluster } = start_cluster_with_kernel(Kernel::Linux6_12)?;
     guest.run_command("tervol volume create db --size 1MiB; head -c 1 $(tervol volume map db) >/dev/null")?;
     guest.run_command(PAUSE_CONNECTIONS)?;
-    guest
-        .run_command("(dd if=/dev/zero of=/dev/nbd0 bs=4096 count=1 oflag=direct; touch /tmp/written) 2>/dev/null &")?;
+    guest.run_command(
+        "(dd if=/dev/zero of=/dev/nbd0 bs=4096 count=1 oflag=direct && touch /tmp/written) 2>/dev/null &",
+    )?;
     guest.run_command("until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.1; done")?;
     guest.run_command("(tervol volume resize db --size 2MiB; touch /tmp/resized) >/dev/null &")?;
     guest.run_command("until grep -qs blk_mq_freeze_queue /proc/*/task/*/stack; do sleep 0.1; done")?;

@@ -294,7 +294,7 @@ fn fail_guest_of_gateway_that_was_revoked_while_cut_off() -> Result<()> {
     cluster.heal_partitions()?;
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || sender.send(client.write_at(0, &[2; 4096])));
-    let result = receiver.recv_timeout(std::time::Duration::from_secs(10)).context("the write has no reply")?;
+    let result = receiver.recv_timeout(TIMEOUT).context("the write has no reply")?;
     ensure!(result.is_err(), "the revoked gateway has written");
     cluster.close();
     Ok(())

@@ -119,8 +119,9 @@ impl Simulation {
             let last_server = config.iter_locations().last().map(|location| self.find_server(location));
             let report =
                 config.find_primary_location().and_then(|primary| self.inspect_location(primary)?.primary_report);
-            let is_unconfirmable =
-                former_member.is_none() && report.is_some_and(|report| report.requires_former_member);
+            let is_unconfirmable = self.checker.is_migrated
+                && former_member.is_none()
+                && report.is_some_and(|report| report.requires_former_member);
             if !matches!(&members[..], [member] if is_unconfirmable || self.servers[self.find_server(&member.location)].is_corrupted)
             {
                 continue;

@@ -368,8 +368,14 @@ fn acknowledge_end_of_released_token_while_all_servers_are_down() {
 /// A request that ends a token is acknowledged only once its volume has no unenforced `AccessKind::Attachment`.
 #[test]
 fn acknowledge_no_end_of_token_before_the_primary_has_seen_the_release() {
+    [false, true].into_iter().for_each(check_acknowledgment_of_ended_token);
+}
+
+fn check_acknowledgment_of_ended_token(is_finalized: bool) {
     let mut lost = create_cluster();
-    lost.commit(FINALIZATION);
+    if is_finalized {
+        lost.commit(FINALIZATION);
+    }
     let ended = issue_token(&mut lost, false);
     let generation = lost.attach(NodeId::Gateway(ended.gateway_id), 1, false).unwrap().unwrap().generation;
     lost.run_for(TIMEOUT);
