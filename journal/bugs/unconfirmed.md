@@ -26,6 +26,14 @@ Model testers and model fixers noted these. None has a test.
 - In one simulation on an unmerged commit, a set of two elected no primary for 150 s, after its primary had restarted with an older disk during a change of the controllers' leader.
   A volume lock is the likely cause. Seed 71001090 no longer produces that run.
 
+## Reproduced on real processes, but not yet fixed or tested
+
+- If the replacement of an unused token has timed out, a controller recovery without a directory gives EIO to the volume's plain-name guest. A reconnection works. The gateway gives up the whole attachment when it sees the older token.
+- A superseded process that is refused `VOLUME+NUMBER` can still write if it changes to the plain name, because the gateway keeps its history per export name.
+- While a volume is unconfirmed after a controller recovery, `rollback-group` and `clone-group` call its snapshot deleted, and `delete-group` says that a group of only that volume does not exist.
+- Over 500 opens per second of other volumes delayed a token's detach by up to 8.2 s of its 10 s, because a server counts as synchronized only when all its configs match.
+- A controller recovery that left out one server left a volume with two intact replicas `unconfirmed`, in 3 of 8 runs. The cause is unknown.
+
 ## By reading
 
 These are the cases that fixes have left open, beyond the [known issues](../../docs/known-issues.md) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).
@@ -45,7 +53,6 @@ Model testers and fixers noted these, from reading unless stated.
 - On Linux 6.12, a request can still [enter a growing device](growth-deadlocked-devices.md) between its drain and its new size. A gateway's crash before the answer would deadlock the machine's devices.
 - `tervol-devices.service` starts after the local servers, whose start has no timeout, and before `remote-fs-pre.target`. A server that hangs at a boot may therefore delay logins and the kubelet. The shutdown needs that order.
 - At a shutdown, a loop device or an overlay above a mapped device is not removed. In five runs, its file system then needed its journal, and lost no data. A stop job of LVM that waits for a stalled device delays the removal by up to 15 minutes.
-- A server that waits beside an unopenable file sends no inventory, which may block a controller recovery.
 - The purge for a blocked rebuild counts a rollback without a census as 0 bytes. The purge of a deleted source of live clones frees its space only through a merge, and was not tried with a slow one.
 - Placing a fourth learner may remove the former member that a sole member needs during a conversion.
 - `volume verify` joins a running verification, so it can miss damage from before its own start. A replacement certificate is recorded before the handshake has proved its key.

@@ -13,8 +13,9 @@ It retries the file every 5 s meanwhile, and exits if that succeeds, so that its
 - The first fix quarantined the replica at once, and its checkpoints omitted the writes to that file. A model tester noted that the error can be transient, and that those writes may be the only copy of saved data. It was undone.
 - Without the reported stall, the waiting server answered pings, so its peers evicted it only after ten failure timeouts.
 - The waiting server first exited after 20 failure timeouts. A model tester's script restarted it as systemd does, and each registration restarted the delay before the replacement of its other replicas.
+- A model tester showed that a clean stop stored the provisional quarantine's flag with the replica's own stop record, so an intact replica lost its vote. Such a replica now gets no record (`keep_vote_after_clean_stop_with_unopenable_file`).
 
-**Remains.** If the volume may need the replica, the server cannot run its other volumes either: the replica's entries keep the shared WAL from being reused. Moving them to a file of their own would need a new format.
+**Remains.** The waiting server sends no inventory, so it stalls a controller recovery that counts it. If the volume may need the replica, the server cannot run its other volumes either: the replica's entries keep the shared WAL from being reused. Moving them to a file of their own would need a new format.
 The start also fails if the quarantine itself would write to that file, which is true of the last data file and of a later generation of the index.
 
 **Cost.** Such a start takes about one failure timeout longer. The file stays until a start can open it. `replica export` treats the replica as incomplete, and no longer refuses the others of its shard.

@@ -166,7 +166,8 @@ impl Assignments {
         for volume_id in Vec::from_iter(set.replicas.keys().copied().filter(|_| is_supported)) {
             set.deliver(volume_id, Replica::log_stop);
         }
-        for stored in self.recovered.values().filter(|stored| self.has_stop_record(stored)) {
+        // The header of a provisionally quarantined replica is suspect only in memory.
+        for stored in self.recovered.values().filter(|stored| self.has_stop_record(stored) && !stored.is_quarantined) {
             // An earlier record shows the cluster's version to a boot that has heard no controller.
             if is_supported || stored.header.stopped_boot_id.is_some() {
                 let header = ReplicaHeader { stopped_boot_id: Some(set.server.boot_id), ..stored.header.clone() };

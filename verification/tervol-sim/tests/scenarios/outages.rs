@@ -10,6 +10,7 @@ define_tests!(
     resume_after_clean_stop,
     resume_after_clean_stop_with_retained_replicas,
     resume_after_clean_stop_beside_waiting_volume,
+    keep_vote_after_clean_stop_with_unopenable_file,
     wait_beside_waiting_volume_after_later_crash_or_before_finalization,
     resume_with_position_of_gateway_beside_waiting_volume,
     resume_with_position_of_gateway,
@@ -130,6 +131,27 @@ fn resume_after_clean_stop_beside_waiting_volume(seed: u64) -> Outcome {
         Ok(())
     })?;
     assert!(is_second_volume_elected(&mut simulation, epoch)?);
+    Ok(())
+}
+
+/// The second stop must not store the provisional quarantine.
+fn keep_vote_after_clean_stop_with_unopenable_file(seed: u64) -> Outcome {
+    let (mut simulation, [_, b, _]) = create_volume_beside_waiting_volume(SimulationConfig::new(seed))?;
+    let client = simulation.attach_volume(1, 1, false)?;
+    simulation.write_block(client, 0)?;
+    simulation.run_for(TIMEOUT / 2)?;
+    let replica_id = simulation.find_replica_id(b, 1);
+    simulation.stop_server(b)?;
+    simulation.cut_both_directions(Server(b), Controller);
+    crate::unreadable_files::make_replica_file_unopenable(&mut simulation, b, replica_id, 0);
+    simulation.start_server(b);
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.stop_server(b)?;
+    simulation.fail_disk_operations(b, |_| false);
+    simulation.heal_network();
+    simulation.start_server(b);
+    simulation.run_for(SETTLE_DURATION)?;
+    assert_eq!(simulation.get_count("controller.vote_lost"), 0);
     Ok(())
 }
 

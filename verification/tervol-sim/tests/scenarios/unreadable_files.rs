@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
 use tervol_harness::known_issue::expect_known_failure;
-use tervol_protocol::BLOCK_BYTES;
+use tervol_protocol::{BLOCK_BYTES, ReplicaId};
 use tervol_sim::{Client, CrashKind, Simulation, SimulationConfig, WriteId};
 use tervol_storage::{DiskOperation, FileName};
 
@@ -74,7 +74,15 @@ fn fill_replica_files(simulation: &mut Simulation, client: Client) -> Outcome<Wr
 
 /// `seed` selects the files of volume 0 that `server` cannot open: its current index, its table, its chunks or its slots.
 fn make_file_unopenable(simulation: &mut Simulation, server: usize, seed: u64) {
-    let replica_id = simulation.find_replica_id(server, 0);
+    make_replica_file_unopenable(simulation, server, simulation.find_replica_id(server, 0), seed);
+}
+
+pub fn make_replica_file_unopenable(
+    simulation: &mut Simulation,
+    server: usize,
+    replica_id: Option<ReplicaId>,
+    seed: u64,
+) {
     let unopenable_files = std::cell::RefCell::new(Vec::new());
     simulation.fail_disk_operations(server, move |operation| {
         if let DiskOperation::Open { file, should_create: false } = *operation
