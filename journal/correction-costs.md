@@ -54,6 +54,20 @@ Commits 5ecdd8ed and 5c3fc402 ran the script alternately on the same kind of mac
 All ranges overlap. The two slow rebuilds followed the two fast imports, so a limit of the virtual disk's throughput may explain them, which was not checked. The volume had no guest,
 so these runs do not show the wait for a lagging learner.
 
+## The last corrections
+
+Commits 0a4bcd03 and cee67421 ran alternately, three times each, on the same kind of machine. Between them, the controller began to wait longer for a silent primary, and the gateway to keep memory for each volume's next large request.
+The commands were `tervol-harness data-path --runs 1 --duration 2s --size 256MiB --workloads large-write,large-read,random-write` and `tervol-harness failover --faults pause --runs 2`.
+
+| Figure | 0a4bcd03 | cee67421 |
+|---|---|---|
+| Longest stall after the primary's pause, ms | 167, 161, 164, 161, 164, 160 | 211, 236, 226, 226, 238, 216 |
+| 1 MiB writes/s | 882, 792, 788 | 813, 731, 780 |
+| 1 MiB reads/s | 1,276, 1,162, 1,149 | 1,422, 1,028, 1,177 |
+| 4 KiB writes/s | 44.7k, 39.1k, 43.3k | 39.9k, 39.6k, 39.0k |
+
+Only the stalls' ranges do not overlap. Both kinds of write have a lower median, by 2% and 8%. Requests over 2 MiB and the sweep's table read at a start were not measured.
+
 ## The script
 
 It needs fio, jq, a release build, and a file from `head -c 4G /dev/urandom >/var/tmp/input.raw`. Read that file once to cache it, and run the script with bash in the checkout.

@@ -14,7 +14,7 @@ and TCP delivered nothing later until it had resent that, after about 100 ms.
 
 **Rejected, without being built.** Requiring a report of the gateway from after the controller's timeout: in one capture the gateway was still waiting for its retransmission then.
 
-**Cost.** The failover of a paused or partitioned primary starts about 55 ms later. A killed primary and a cut path are not affected.
+**Cost.** The failover of a paused or partitioned primary takes [about 60 ms longer](../correction-costs.md#the-last-corrections). A killed primary and a cut path are not affected.
 
 **Remains.** No timeout can tell a pause from a link that drops the pings of both nodes.
 

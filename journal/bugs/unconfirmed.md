@@ -15,7 +15,6 @@ Model testers and model fixers noted these. None has a test.
 - A run of 240 servers stopped once with "a volume has two replicas in one rack". That was before racks were separated. The benchmark's check also counts the learner of a balancing move, which may share its source's rack, so it may be a false alarm.
 - In release 0.1.0: requests of 11 s and 24 s under faults, and a small rebuild that was unfinished after 170 s.
 - In recorded histories, requests took up to 16 s under faults, and one took 6.9 s without a fault on a loaded machine.
-- In one random run, a snapshot vanished that no recovery plan had named. The tester's checker may have been wrong.
 - One migration under QEMU 7.2's emulator corrupted the guest's kernel. With 8 KiB more guest memory, 150 passed.
 - Once, `status` said `healthy` just after three full servers had restarted. The scenario `report_no_health_while_full_servers_restart` does not reproduce it.
   One possible cause is fixed: a registration cleared the server's full flag until its next heartbeat.
@@ -26,8 +25,10 @@ Model testers and model fixers noted these. None has a test.
 - In one simulation on an unmerged commit, a set of two elected no primary for 150 s, after its primary had restarted with an older disk during a change of the controllers' leader.
   A volume lock is the likely cause. Seed 71001090 no longer produces that run.
 
-## Reproduced on real processes, but not yet fixed or tested
+## Seen on real processes, but not yet fixed or tested
 
+- The plan of a forced recovery names only the damaged snapshots that its survivor has. In one random run, the survivor's rebuild had not started, and two snapshots were lost that the plan had not named.
+  It had announced an arbitrary loss of writes. An earlier run had the same symptom.
 - If the replacement of an unused token has timed out, a controller recovery without a directory gives EIO to the volume's plain-name guest. A reconnection works. The gateway gives up the whole attachment when it sees the older token.
 - A superseded process that is refused `VOLUME+NUMBER` can still write if it changes to the plain name, because the gateway keeps its history per export name.
 - While a volume is unconfirmed after a controller recovery, `rollback-group` and `clone-group` call its snapshot deleted, and `delete-group` says that a group of only that volume does not exist.
