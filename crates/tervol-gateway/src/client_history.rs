@@ -7,7 +7,7 @@ use tervol_protocol::{ExportIds, ExportMode, ExportName, LineageId, Revision, Vo
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct WriterStamp(#[n(0)] pub Option<Revision>);
 
-/// A connection to the same export name that the client has not closed itself.
+/// A connection that the client has not closed itself: one to the same export name, or a writable one to another name of the volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LostConnection {
     pub ids: ExportIds,

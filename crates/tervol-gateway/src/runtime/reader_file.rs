@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 
 use super::processes::{has_process_exited, is_in_own_namespace, list_intermediate_processes};
 use super::state_file::{SaveError, StateFile, run_blocking};
-use crate::{ClientId, ClientPeer, ControlError, GatewayCore, LostConnection, WriterStamp};
+use crate::{ClientHistory, ClientId, ClientPeer, ControlError, GatewayCore, LostConnection, WriterStamp};
 
 /// Beyond it, the oldest lost connection is forgotten, a read-only one if possible.
 const MAX_LOST_COUNT: usize = 8192;
@@ -159,6 +159,11 @@ impl ReaderEntry {
         self.iter_writing_processes().any(|own_id| processes.iter().any(|id| own_id.is_same_process(*id)))
     }
 
+    /// Whether the connection has written to the volume called `volume_name`, under its plain name or with any lock token.
+    fn is_writer_of_volume(&self, volume_name: &str) -> bool {
+        self.writer_stamp.is_some() && self.name.parse::<ExportName>().is_ok_and(|name| name.volume == volume_name)
+    }
+
     fn is_remote(&self) -> bool {
         matches!(self.reader_id, ReaderId::Tls { .. })
     }
@@ -272,7 +277,9 @@ impl ReaderFile {
         state
             .iter_predecessors(ReaderId::from_peer(peer))
             .chain(state.lost_entries.iter().filter(|entry| entry.shares_write_access(processes)))
-            .filter(|entry| entry.name == text)
+            .filter(|entry| {
+                entry.name == text || ClientHistory::is_enforced_for(name) && entry.is_writer_of_volume(&name.volume)
+            })
             .map(describe_entry)
             .collect()
     }
@@ -515,6 +522,24 @@ mod tests {
         assert_eq!(list_stamps(ClientProcess { parent_id: None, ..build_worker(1) }), []);
         record_worker(1, 6).await;
         assert_eq!(list_stamps(build_worker(2)), [Revision(6)]);
+    }
+
+    #[test]
+    fn list_lost_writer_under_each_writable_name_of_its_volume() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = ReaderFile::load(&directory.path().join("nbd.sock"), None, Vec::new());
+        let (peer, _) = identify_peer(Some(std::process::id() as i32)).unwrap();
+        for (name, writer_stamp) in [("db+7", Some(WriterStamp(None))), ("other+read-only", None)] {
+            let reader_id = ReaderId::from_peer(peer);
+            file.insert_client(
+                ClientId(1),
+                ReaderEntry { reader_id, name: name.into(), writer_stamp, ..build_entry(0) },
+            );
+            file.mark_connection_lost(ClientId(1));
+        }
+        let connection_counts = ["db+7", "db+8", "db", "db+read-only", "db+force", "other"]
+            .map(|name| file.list_lost_connections(&name.parse().unwrap(), peer, &[]).len());
+        assert_eq!(connection_counts, [1, 1, 1, 0, 0, 0]);
     }
 
     #[test]

@@ -99,11 +99,17 @@ fn refuse_superseded_process_with_lock_token() -> Result<()> {
     cluster.start_node("gateway-1")?;
     wait_until(TIMEOUT, || write_from_other_process(&uri))?;
     wait_until_detached(&cluster, "db")?;
-    assert_error(cluster.connect_export("db+7").map(drop), "may resend writes");
+    for name in ["db+7", "db+8"] {
+        assert_error(cluster.connect_export(name).map(drop), "may resend writes");
+        wait_until_detached(&cluster, "db")?;
+    }
+    assert!(cluster.connect_export("db")?.write_at(0, &[2; 4096]).is_err(), "the plain name is writable");
     wait_until_detached(&cluster, "db")?;
     ["volume detach db", "volume delete db"].into_iter().try_for_each(|line| run_line(&cluster, line).map(drop))?;
     cluster.create_volume("db", MIB)?;
-    assert_error(cluster.connect_export("db+7").map(drop), "was replaced");
+    for name in ["db+7", "db"] {
+        assert_error(cluster.connect_export(name).map(drop), "was replaced");
+    }
     cluster.close();
     Ok(())
 }
