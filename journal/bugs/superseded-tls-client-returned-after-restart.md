@@ -7,10 +7,16 @@
 **Fix.** The durable file of TLS readers now has each TLS connection with a token too. A client that opens the token marks the open and lost connections of all other credentials names, and gets its export only after that is flushed.
 A marked name is refused before it can end its successor. The check is repeated with the marking, because two handshakes can overlap. A clean close removes the entry, so clients that take turns still work. `multi-writer` volumes are exempt.
 
-**Open: one credentials name.** The gateway receives the same bytes from both clients, and from one that reconnects twice. The source address does not identify a client behind NAT or a proxy.
+**One credentials name.** The gateway receives the same bytes from both clients, and from one that reconnects twice. The source address does not identify a client behind NAT or a proxy.
 Refusing both when a superseded connection still answers keepalives would take the disk from a sole guest whose proxy keeps a dead connection open. Neither was built.
 A later review tried two more rules on paper. Refusing a name that returns to an earlier source address stops a sole guest behind two proxies or a NAT pool, and misses two guests on one host. Refusing the name after any
 lost connection ends every TLS guest at each restart of its gateway. Each takes the disk from a guest that follows the manual, to protect one whose token was given out twice.
+
+**Second fix.** The gateway cannot tell the two clients apart, but it knows when there may be two: a client that reconnects has closed its earlier connection, which TCP reports within the keepalive's 30 s.
+So a connection is marked, durably, when a later one with its name replaces it. The mark ends if the peer closes or resets that connection, or stops answering. If the gateway ends it instead, by a crash, a restart, a reload or
+a revocation, the name is refused the token. That stops both clients until `volume attach`. The test therefore no longer expects the successor with the same name to write, and it checks the new token.
+
+The mark is not kept after a reset or a timeout, because every reconnection after a network fault looks like that. Two such clients then remain one writer, as the guarantees state.
 
 **Log.** A model tester could not tell from the gateway's log why a token was refused. The gateway now logs each refusal of a token over TLS with its reason.
 
@@ -19,6 +25,7 @@ So a power loss just after a client has connected can lose its entry; a crash of
 
 **Cost.** One flushed file replacement in the background for each TLS connection with a token, and one at its close. A guest that moves back to a host on which it has lost a connection needs a new token.
 The file keeps 8,192 lost connections.
+A reconnection beside its own open connection waits for one flush. A sole guest needs a new token if its gateway restarts before it has noticed the end of the guest's earlier connection: for up to 30 s, or as long as a proxy keeps that open.
 
 **Tests.** `refuse_superseded_client_after_gateway_restart`, `refuse_superseded_tls_client_without_ending_its_successor`, `refuse_superseded_token_after_reboot_unless_its_client_has_closed`,
-and `refuse_superseded_client_with_same_credentials_after_gateway_restart` as an expected failure.
+`refuse_superseded_client_with_same_credentials_after_gateway_restart` and `refuse_credentials_name_only_if_gateway_has_ended_its_replaced_connection`.

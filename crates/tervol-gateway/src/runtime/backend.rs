@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::driver::{Mailbox, OpenStep, SharedCore};
 use super::export_filter::ExportFilter;
 use super::processes::{identify_peer, select_exited_processes};
-use super::reader_file::{ReaderEntry, ReaderFile};
+use super::reader_file::{LossCause, ReaderEntry, ReaderFile};
 use super::shards::Shards;
 use super::upgrade_file::{ClientStart, UpgradeFile};
 use crate::{
@@ -107,9 +107,9 @@ impl VolumeBackend {
         }
     }
 
-    pub fn mark_connection_lost(&self) {
+    pub fn mark_connection_lost(&self, cause: LossCause) {
         if let Some(client) = self.tls_client.get() {
-            client.mark_connection_lost();
+            client.mark_connection_lost(cause);
         }
     }
 
@@ -393,9 +393,9 @@ struct ClientGuard {
 }
 
 impl ClientGuard {
-    fn mark_connection_lost(&self) {
+    fn mark_connection_lost(&self, cause: LossCause) {
         self.shared.lock_state().core.mark_connection_lost(self.client_id);
-        self.reader_file.mark_connection_lost(self.client_id);
+        self.reader_file.mark_connection_lost(self.client_id, cause);
     }
 }
 
@@ -465,7 +465,7 @@ impl Export for VolumeExport {
     }
 
     fn mark_client_unreachable(&self) {
-        self.guard.mark_connection_lost();
+        self.guard.mark_connection_lost(LossCause::Gateway);
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {

@@ -87,6 +87,24 @@ struct TokenUse {
     /// Whether another client has opened `token` later.
     #[n(1)]
     is_superseded: bool,
+    /// Whether a later connection with the same credentials name has replaced this one, which its client has not closed. That may
+    /// be another client, so it counts as `is_superseded` once the gateway has ended this connection.
+    #[cbor(n(2), default, skip_if = "tervol_protocol::encoding::is_default")]
+    is_replaced: bool,
+}
+
+impl TokenUse {
+    fn new(token: AttachmentToken) -> Self {
+        Self { token, is_superseded: false, is_replaced: false }
+    }
+}
+
+/// Who has ended a lost connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LossCause {
+    /// A client that has reconnected resets its earlier connection, or no longer answers on it.
+    Peer,
+    Gateway,
 }
 
 fn format_name_without_ids(name: &ExportName) -> String {
@@ -118,7 +136,7 @@ impl ReaderEntry {
                 None
             },
             intermediate_ids: if writer_stamp.is_some() { intermediate_ids.to_vec() } else { Vec::new() },
-            token_use: name.find_token().map(|token| TokenUse { token, is_superseded: false }),
+            token_use: name.find_token().map(TokenUse::new),
         })
     }
 
@@ -177,7 +195,10 @@ struct ReaderState {
 }
 
 impl ReaderState {
-    fn add_lost_entry(&mut self, entry: ReaderEntry) {
+    fn add_lost_entry(&mut self, mut entry: ReaderEntry, cause: LossCause) {
+        if let Some(token_use) = &mut entry.token_use {
+            token_use.is_superseded |= std::mem::take(&mut token_use.is_replaced) && cause == LossCause::Gateway;
+        }
         if !self.lost_entries.contains(&entry) {
             self.lost_entries.push_back(entry);
         }
@@ -194,7 +215,8 @@ impl ReaderState {
     }
 
     fn is_token_superseded(&self, token: AttachmentToken, reader_id: ReaderId) -> bool {
-        self.iter_predecessors(reader_id).any(|entry| entry.token_use == Some(TokenUse { token, is_superseded: true }))
+        let mut uses = self.iter_predecessors(reader_id).filter_map(|entry| entry.token_use);
+        uses.any(|token_use| token_use.token == token && token_use.is_superseded)
     }
 
     /// Marks the connections of all clients but `reader_id` that have `token`. Returns whether any exists.
@@ -204,6 +226,16 @@ impl ReaderState {
         let mut has_match = false;
         for token_use in uses.filter(|token_use| token_use.token == token) {
             (token_use.is_superseded, has_match) = (true, true);
+        }
+        has_match
+    }
+
+    /// Marks the open connections of `reader_id` that have `token`. Returns whether any exists.
+    fn replace_open_connections(&mut self, token: AttachmentToken, reader_id: ReaderId) -> bool {
+        let entries = self.open_entries.values_mut().filter(|entry| entry.reader_id == reader_id && entry.is_remote());
+        let mut has_match = false;
+        for token_use in entries.filter_map(|entry| entry.token_use.as_mut()).filter(|other| other.token == token) {
+            (token_use.is_replaced, has_match) = (true, true);
         }
         has_match
     }
@@ -237,7 +269,7 @@ impl ReaderFile {
         for entry in remote_entries.into_iter().chain(local_entries).flatten() {
             match inherited_entries.iter().position(|inherited| *inherited == entry) {
                 Some(index) => _ = inherited_entries.swap_remove(index),
-                None => state.add_lost_entry(entry),
+                None => state.add_lost_entry(entry, LossCause::Gateway),
             }
         }
         Arc::new(Self {
@@ -326,7 +358,9 @@ impl ReaderFile {
                 lost.ids == entry.ids && lost.token_use.is_some_and(|other| other.token.revision < token.revision)
             };
             state.lost_entries.retain(|lost| !has_ended_token(lost));
-            let has_superseded_client = !is_multi_writer && state.supersede_other_clients(token, entry.reader_id);
+            let has_superseded_client = !is_multi_writer
+                && (state.supersede_other_clients(token, entry.reader_id)
+                    | state.replace_open_connections(token, entry.reader_id));
             state.open_entries.extend(is_remote.then_some((client_id, entry)));
             has_superseded_client
         };
@@ -372,10 +406,13 @@ impl ReaderFile {
         self.lock_state().open_entries.get(&client_id).cloned()
     }
 
-    pub fn mark_connection_lost(&self, client_id: ClientId) {
+    pub fn mark_connection_lost(&self, client_id: ClientId, cause: LossCause) {
         let mut state = self.lock_state();
         if let Some(entry) = state.open_entries.remove(&client_id) {
-            state.add_lost_entry(entry);
+            if entry.token_use.is_some_and(|token_use| token_use.is_replaced) {
+                self.removals.notify_one();
+            }
+            state.add_lost_entry(entry, cause);
         }
     }
 
@@ -447,13 +484,22 @@ mod tests {
 
     /// Opens the token with `revision` as the client over TLS with `credentials_id`, and with that number as its `ClientId`.
     async fn open_token(file: &Arc<ReaderFile>, credentials_id: u64, revision: u64) -> Result<(), ControlError> {
+        open_token_as_client(file, ClientId(credentials_id), credentials_id, revision).await
+    }
+
+    async fn open_token_as_client(
+        file: &Arc<ReaderFile>,
+        client_id: ClientId,
+        credentials_id: u64,
+        revision: u64,
+    ) -> Result<(), ControlError> {
         let token = AttachmentToken { cluster_id: ClusterId(2), volume_id: VolumeId(3), revision: Revision(revision) };
         let entry = ReaderEntry {
             reader_id: ReaderId::Tls { credentials_id },
-            token_use: Some(TokenUse { token, is_superseded: false }),
+            token_use: Some(TokenUse::new(token)),
             ..build_entry(0)
         };
-        file.record_token_client(ClientId(credentials_id), entry, token, "db", false).await
+        file.record_token_client(client_id, entry, token, "db", false).await
     }
 
     #[tokio::test]
@@ -473,6 +519,33 @@ mod tests {
             open_token(&file, credentials_id, revision).await.unwrap();
         }
         assert!(file.lock_state().lost_entries.is_empty());
+    }
+
+    #[tokio::test]
+    async fn refuse_credentials_name_only_if_gateway_has_ended_its_replaced_connection() {
+        type EndConnection = fn(&ReaderFile);
+        let cases: [(&str, EndConnection, bool); _] = [
+            ("crash", |_| {}, true),
+            ("revocation", |file| file.mark_connection_lost(ClientId(1), LossCause::Gateway), true),
+            ("reset", |file| file.mark_connection_lost(ClientId(1), LossCause::Peer), false),
+            ("close", |file| file.remove_client(ClientId(1)), false),
+        ];
+        for (case, end_connection, is_refused) in cases {
+            let directory = tempfile::tempdir().unwrap();
+            let load_file = |socket_name| {
+                ReaderFile::load(&directory.path().join(socket_name), Some(directory.path().join("remote")), Vec::new())
+            };
+            let file = load_file("first.sock");
+            for client_id in [1, 2, 3] {
+                open_token_as_client(&file, ClientId(client_id), 1, 5).await.unwrap();
+            }
+            file.mark_connection_lost(ClientId(2), LossCause::Peer);
+            end_connection(&file);
+            file.save_files(true).unwrap();
+            let file = load_file("second.sock");
+            assert_eq!(open_token(&file, 1, 5).await.is_err(), is_refused, "case={case}");
+            open_token(&file, 1, 6).await.unwrap();
+        }
     }
 
     #[tokio::test]
@@ -513,7 +586,7 @@ mod tests {
             Vec::from_iter(connections.into_iter().filter_map(|lost| lost.writer_stamp?.0))
         };
         record_worker(0, 5).await;
-        file.mark_connection_lost(ClientId(0));
+        file.mark_connection_lost(ClientId(0), LossCause::Gateway);
         file.save_files(false).unwrap();
         let child_of_worker = ClientProcess { parent_id: Some(build_worker(0).id), ..build_worker(3) };
         for process in [ClientProcess { id: parent_id, parent_id: None }, build_worker(1), child_of_worker] {
@@ -535,7 +608,7 @@ mod tests {
                 ClientId(1),
                 ReaderEntry { reader_id, name: name.into(), writer_stamp, ..build_entry(0) },
             );
-            file.mark_connection_lost(ClientId(1));
+            file.mark_connection_lost(ClientId(1), LossCause::Gateway);
         }
         let connection_counts = ["db+7", "db+8", "db", "db+read-only", "db+force", "other"]
             .map(|name| file.list_lost_connections(&name.parse().unwrap(), peer, &[]).len());
@@ -579,7 +652,7 @@ mod tests {
         assert!(!file.is_export_replaced(&build_entry(2)));
         file.insert_client(ClientId(2), build_entry(2));
         assert!(file.is_export_replaced(&build_entry(3)));
-        file.mark_connection_lost(ClientId(2));
+        file.mark_connection_lost(ClientId(2), LossCause::Peer);
         file.insert_client(ClientId(3), build_entry(2));
         [2, 3].into_iter().for_each(|id| file.remove_client(ClientId(id)));
         assert!(file.is_export_replaced(&build_entry(3)));

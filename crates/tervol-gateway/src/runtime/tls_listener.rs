@@ -21,6 +21,7 @@ use tokio_rustls::server::TlsStream;
 use super::RuntimeError;
 use super::backend::{VolumeBackend, VolumeExport};
 use super::export_filter::ExportFilter;
+use super::reader_file::LossCause;
 use super::tcp_liveness::{ClientTcpSocket, wait_for_acknowledgment_timeout};
 use super::upgrade_file::ClientStart;
 use crate::TlsConnection;
@@ -130,15 +131,15 @@ async fn serve_socket(
     drop(monitored_socket);
     // Only NBD_CMD_DISC or a close_notify proves that the client has left. A firewall or proxy can send a reset or a FIN.
     // Also after a revocation, the client may return with later credentials.
+    let is_revoked = || config.credentials.is_revoked(&peer);
     if result.is_err() {
-        backend.mark_connection_lost();
+        backend.mark_connection_lost(if is_revoked() { LossCause::Gateway } else { LossCause::Peer });
     }
     let close_stream = async {
         // The client may have closed its end already.
         let _ = timeout(CLOSE_TIMEOUT, result?.shutdown()).await;
         Ok(())
     };
-    let is_revoked = || config.credentials.is_revoked(&peer);
     tokio::join!(biased; backend.finish_tls_client(is_revoked), close_stream).1
 }
 

@@ -254,9 +254,9 @@ fn fail_earlier_connection_with_same_token_and_credentials() -> Result<()> {
     Ok(())
 }
 
-/// The client `nbd-client` has the token of `db`, then `successor` writes with it, and the gateway crashes. Returns the result of a
-/// write of the first client after that.
-fn write_as_superseded_client_after_restart(successor: &str) -> Result<Result<String>> {
+/// The client `nbd-client` has the token of `db`, then `successor` writes with it, and the gateway crashes. Checks that the first
+/// client is refused after that, until a new token.
+fn check_superseded_client_after_restart(successor: &str) -> Result<()> {
     let cluster = start_cluster()?;
     cluster.set_config_value("gateway-1", "tls_clients", toml::toml! { nbd-client = ["*"] other = ["*"] })?;
     cluster.restart_node("gateway-1")?;
@@ -266,8 +266,8 @@ fn write_as_superseded_client_after_restart(successor: &str) -> Result<Result<St
     // It stays paused. A later command with its credentials stands for its reconnection.
     let first_client = wait_until(TIMEOUT, || start_qemu_writer(&cluster, "--tls --qemu"))?;
     rustix::process::kill_process(rustix::process::Pid::from_child(&first_client), Signal::STOP)?;
-    let arguments = run_line(&cluster, "volume uri db --with-token --tls --qemu")?;
     let write_as = |name: &str| {
+        let arguments = run_line(&cluster, "volume uri db --with-token --tls --qemu")?;
         let arguments = arguments.replace("credentials/nbd-client", &format!("credentials/{name}"));
         run_command(
             cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 0 4k"]),
@@ -276,31 +276,30 @@ fn write_as_superseded_client_after_restart(successor: &str) -> Result<Result<St
     write_as(successor)?;
     cluster.kill_node("gateway-1")?;
     cluster.start_node("gateway-1")?;
-    wait_until(TIMEOUT, || write_as(successor))?;
-    let result = write_as("nbd-client");
-    if result.is_err() {
-        wait_for_log(&cluster, "gateway-1", "another client has used this token")?;
-    }
-    write_as(successor)?;
+    // A successor with the same credentials name is refused too, because the gateway receives the same bytes from both.
+    let write_as_other_successor = || if successor == "nbd-client" { Ok(()) } else { write_as(successor).map(drop) };
+    wait_until(TIMEOUT, write_as_other_successor)?;
+    wait_until(TIMEOUT, || {
+        let error = write_as("nbd-client").expect_err("the superseded client has written");
+        if format!("{error:#}").contains("get a new token") { Ok(()) } else { Err(error) }
+    })?;
+    wait_for_log(&cluster, "gateway-1", "another client has used this token")?;
+    write_as_other_successor()?;
+    run_line(&cluster, "volume attach db --gateway gateway-1 --force")?;
+    write_as("nbd-client")?;
     drop(first_client);
     cluster.close();
-    Ok(result)
+    Ok(())
 }
 
 #[test]
 fn refuse_superseded_client_after_gateway_restart() -> Result<()> {
-    assert_error(write_as_superseded_client_after_restart("other")?, "get a new token");
-    Ok(())
+    check_superseded_client_after_restart("other")
 }
 
-/// The gateway receives the same bytes from the superseded client as from its successor.
 #[test]
 fn refuse_superseded_client_with_same_credentials_after_gateway_restart() -> Result<()> {
-    let result = write_as_superseded_client_after_restart("nbd-client")?;
-    tervol_harness::known_issue::expect_known_failure("the superseded client has written", || {
-        anyhow::ensure!(result.is_err(), "the superseded client has written");
-        Ok(())
-    })
+    check_superseded_client_after_restart("nbd-client")
 }
 
 fn wait_for_write_requests(cluster: &LocalCluster, expected_count: u64) -> Result<()> {
