@@ -29,7 +29,6 @@ Model testers and model fixers noted these. None has a test.
 
 - The plan of a forced recovery names only the damaged snapshots that its survivor has. In one random run, the survivor's rebuild had not started, and two snapshots were lost that the plan had not named.
   It had announced an arbitrary loss of writes. An earlier run had the same symptom.
-- If the replacement of an unused token has timed out, a controller recovery without a directory gives EIO to the volume's plain-name guest. A reconnection works. The gateway gives up the whole attachment when it sees the older token.
 - While a volume is unconfirmed after a controller recovery, `rollback-group` and `clone-group` call its snapshot deleted, and `delete-group` says that a group of only that volume does not exist.
 - Over 500 opens per second of other volumes delayed a token's detach by up to 8.2 s of its 10 s, because a server counts as synchronized only when all its configs match.
 - A controller recovery that left out one server left a volume with two intact replicas `unconfirmed`, in 3 of 8 runs. The cause is unknown.

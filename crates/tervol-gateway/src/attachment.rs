@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Attachment, AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, Lsn,
-    Message, NetworkOutput, NodeId, OperationOutput, PeerMonitor, Position, StreamId, Timestamp, VolumeConfig,
-    VolumeSummary, WriterUpdate,
+    Attachment, AttachmentGeneration, AttachmentToken, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody,
+    Lane, Lsn, Message, NetworkOutput, NodeId, OperationOutput, PeerMonitor, Position, StreamId, Timestamp,
+    VolumeConfig, VolumeSummary, WriterUpdate,
 };
 
 use self::admission::ProbeState;
@@ -47,6 +47,8 @@ pub(crate) struct AttachedVolume {
     /// That of all its clients.
     pub lock_token: Option<u64>,
     pub write_access: WriteAccess,
+    /// An unused token that a controller recovery has restored, and that this gateway has seen replaced.
+    replaced_token: Option<AttachmentToken>,
     /// They count in `client_count`. At most one for each connection in its handshake.
     waiting_clients: Vec<(WaitingClient, ProbeState)>,
     timeouts: Timeouts,
@@ -92,6 +94,7 @@ impl AttachedVolume {
             size_queries: VecDeque::new(),
             client_count: 0,
             lock_token: None,
+            replaced_token: None,
             waiting_clients: Vec::new(),
             timeouts,
             queue: RequestQueue::default(),
@@ -201,13 +204,16 @@ impl AttachedVolume {
         if !has_taken_over && !config.has_attachment(own) {
             return false;
         }
-        // A controller recovery has restored a token that this gateway has seen replaced, so its writer has no right.
-        let restored = config.writer.token.filter(|issued| issued.is_unconfirmed);
-        if restored
-            .zip(self.config.writer.token)
-            .is_some_and(|(restored, known)| restored.token.revision < known.token.revision)
+        // A controller recovery has restored a token that this gateway has seen replaced.
+        if let Some((restored, known)) = config.writer.token.zip(self.config.writer.token)
+            && restored.is_unconfirmed
+            && restored.token.revision < known.token.revision
         {
-            return false;
+            // The writer of either token has no right. A writer under the plain name has never lost its own.
+            if restored.is_required || known.is_required {
+                return false;
+            }
+            self.replaced_token = Some(restored.token);
         }
         let previous = std::mem::replace(&mut self.config, config);
         // The primary may have reported the size of a later config.
@@ -225,7 +231,8 @@ impl AttachedVolume {
 
     /// Tells recovered controllers that this gateway has never released the attachment that they have restored.
     fn confirm_token(&self, outputs: &mut Outputs) {
-        if self.is_holder() && self.config.writer.is_token_unconfirmed() {
+        let is_replaced = self.replaced_token.is_some_and(|token| self.config.writer.has_token(token));
+        if self.is_holder() && self.config.writer.is_token_unconfirmed() && !is_replaced {
             let (volume_id, generation) = (self.config.volume_id, self.get_generation());
             let update = WriterUpdate { confirms_token: true, ..WriterUpdate::default() };
             outputs.send_control(ControlRequest::UpdateWriter { volume_id, generation, update });

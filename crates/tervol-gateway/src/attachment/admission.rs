@@ -95,6 +95,9 @@ impl AttachedVolume {
         if token.is_some_and(|token| is_of_other_volume(token) || config.has_token_ended(token)) {
             return Err(AttachError::TokenEndConfirmed { name }.into());
         }
+        if token.is_some() && token == self.replaced_token {
+            return Err(AttachError::TokenEnded { name }.into());
+        }
         if !request.name.matches_ids(config, token.map_or(self.get_generation().0, |token| token.revision.0)) {
             return Err(ControlError::OtherIds { name: request.name.clone() });
         }

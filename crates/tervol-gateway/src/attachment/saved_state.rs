@@ -1,7 +1,7 @@
 //! The part of an attachment that survives a restart of the gateway.
 
 use minicbor::{Decode, Encode};
-use tervol_protocol::{AttachmentGeneration, Position, Timestamp, VolumeConfig};
+use tervol_protocol::{AttachmentGeneration, AttachmentToken, Position, Timestamp, VolumeConfig};
 
 use super::{AttachedVolume, WriteAccess};
 use crate::ClientId;
@@ -24,6 +24,8 @@ pub(crate) struct SavedAttachment {
     lock_token: Option<u64>,
     #[n(5)]
     write_access: WriteAccess,
+    #[n(6)]
+    replaced_token: Option<AttachmentToken>,
 }
 
 impl AttachedVolume {
@@ -35,6 +37,7 @@ impl AttachedVolume {
             last_saved: self.last_saved,
             lock_token: self.lock_token,
             write_access: self.write_access.clone(),
+            replaced_token: self.replaced_token,
         }
     }
 
@@ -47,6 +50,7 @@ impl AttachedVolume {
         volume.has_reply_as_holder = volume.is_holder() && !has_taken_over && saved.last_saved > Position::default();
         volume.lock_token = saved.lock_token;
         volume.write_access = saved.write_access;
+        volume.replaced_token = saved.replaced_token;
         volume
     }
 

@@ -93,6 +93,34 @@ fn confirm_no_restored_token_that_was_replaced() {
 }
 
 #[test]
+fn keep_plain_writer_after_restore_of_replaced_unused_token() {
+    let mut scenario = Scenario::new();
+    let replaced_name = issue_token(&mut scenario);
+    let replaced = scenario.cluster.config.writer.token.unwrap();
+    let lost_name = issue_token(&mut scenario);
+    let (writer_id, _) = open_export(&mut scenario, "db", build_peer(1, None)).unwrap();
+    let (reader_id, _) = open_export(&mut scenario, "db+read-only", build_peer(2, None)).unwrap();
+    scenario.cluster.config.revision.0 += 1;
+    scenario.cluster.config.writer.token = Some(IssuedToken { is_unconfirmed: true, ..replaced });
+    scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
+    assert_eq!(scenario.execute_request(writer_id, build_write(0, 1, 1)), Ok(IoOutput::Done));
+
+    // The reader keeps the attachment, and no process excludes a token's client.
+    scenario.gateway.release_client(writer_id);
+    reload_gateway(&mut scenario, &[reader_id]);
+    scenario.run_for(FAILURE_TIMEOUT * 2);
+    assert!(scenario.cluster.config.writer.is_token_unconfirmed());
+    for name in [replaced_name, lost_name] {
+        let result = open_export(&mut scenario, &name, build_peer(3, None));
+        let has_ended = matches!(
+            result,
+            Err(ControlError::Refused(AttachError::TokenEnded { .. } | AttachError::TokenEndConfirmed { .. }))
+        );
+        assert!(has_ended, "name={name} result={result:?}");
+    }
+}
+
+#[test]
 fn refuse_writes_of_clients_without_identity_or_token() {
     let mut scenario = Scenario::new();
     for peer in [ClientPeer::Unidentified, build_tls_peer(1, 1)] {
