@@ -15,11 +15,19 @@ The earlier releases' own files cannot replace either: they are not converted.
 **Third fix.** A volume that was replaced before that listing looked like the original. The leader now marks each volume that lacks the migrated lineage and has the name of a deleted one, and an earlier client waits for the listing.
 Either condition alone would refuse too much: a new name, or a running guest whose name was reused long before the upgrade.
 
-**Open.** A clone of a migrated volume has that lineage too, and the migration records no revision or time that would date it. Refusing every clone with a reused name would stop the running guests of recreated virtual machines.
-`refuse_clone_that_has_replaced_a_volume_before_first_start_of_upgraded_gateway` is an expected failure.
+**Fourth fix.** A clone of a migrated volume has that lineage too, and the migration records no revision or time that would date it. Refusing every clone with a reused name would stop the running guests of recreated virtual machines.
+The replicated state cannot get a field for that at cluster version 5. But each leader chooses the random ID of its timeline, and the state keeps each timeline's first revision. So the first leader after the migration now
+puts a tag of 24 bits into that ID, and a volume whose ID has a later revision follows the migration. No entry changes its effect. If 0.3.0 has migrated the cluster, only the clones since the first leader of 0.3.1 are dated.
+
+**Fifth fix.** A model fixer noted that a gateway learned of the upgrade only from cluster version 5, which it misses if it first starts after the finalization. A reader file in the format of ca7fcc2 now proves the upgrade too,
+and the leader marks replacements at every version.
+
+**Open.** 5c46859 leaves no file, and detaches its volumes when it stops, so the finalization does not wait for it. Its first start then equals that of a new gateway. Treating every new gateway of a migrated cluster as upgraded
+would restrict all credentials from before its start, for good. `refuse_replaced_volume_on_gateway_of_5c46859_that_starts_after_finalization` is an expected failure.
 The rules compare the gateway's clock with those of the leader and the issuer.
 
-**Cost.** Such a client is also refused a snapshot whose name is new. One listing for each file at the upgrade.
+**Cost.** Such a client is also refused a snapshot whose name is new. One listing for each file at the upgrade. The tagged timeline has 40 random bits instead of 64.
 
-**Tests.** `restrict_only_processes_that_precede_an_upgrade`, `restrict_only_credentials_that_precede_an_upgrade`, `refuse_replaced_exports_to_clients_from_before_upgrade` and
-`refuse_volume_that_was_replaced_before_first_start_of_upgraded_gateway`.
+**Tests.** `restrict_only_processes_that_precede_an_upgrade`, `restrict_only_credentials_that_precede_an_upgrade`, `refuse_replaced_exports_to_clients_from_before_upgrade`,
+`refuse_volume_that_was_replaced_before_first_start_of_upgraded_gateway`, `refuse_clone_that_has_replaced_a_volume_before_first_start_of_upgraded_gateway` and
+`refuse_replaced_volume_on_gateway_of_ca7fcc2_that_starts_after_finalization`.

@@ -46,7 +46,6 @@ The simulator still [accepts three kinds of failure](simulator-excuses.md).
 
 Model testers and fixers noted these, from reading unless stated.
 
-- A gateway of ca7fcc2 or 5c46859 whose first start with this release follows the finalization does not know that it was upgraded, so it [restricts no earlier client](reader-crossed-snapshots-after-upgrade.md).
 - A rejoin [ends a move](rejoin-discarded-copy-of-move.md) of the balancer or of the rack separation, which discards its copy.
 - With reads of 60 ms on a learner, 18 sessions ended with `RetentionExceeded` in one run of 0.3.0.
 - On Linux 6.12, a request can still [enter a growing device](growth-deadlocked-devices.md) between its drain and its new size. A gateway's crash before the answer would deadlock the machine's devices.

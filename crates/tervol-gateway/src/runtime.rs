@@ -93,13 +93,14 @@ pub async fn run(
     let inherited_entries = restarter.as_ref().map(Restarter::list_reader_entries).unwrap_or_default();
     let reader_file = ReaderFile::load(&config.socket_path, locate_remote_file("readers"), inherited_entries);
     let start_ticks = processes::find_own_start_ticks().filter(|_| !reader_file.has_predecessor);
-    let upgrade_file = UpgradeFile::load(&config.socket_path, start_ticks, network.watch_cluster_info());
+    let is_upgrade = reader_file.has_earlier_format;
+    let upgrade_file = UpgradeFile::load(&config.socket_path, start_ticks, is_upgrade, network.watch_cluster_info());
     let present_ticks = processes::find_present_ticks().filter(|_| reader_file.has_predecessor);
     let rolling_upgrade_file =
         UpgradeFile::load_rolling(&config.socket_path, present_ticks, network.watch_cluster_info());
     let has_predecessor = reader_file.has_predecessor || reader_file.has_remote_predecessor;
     let remote_upgrade_file = locate_remote_file("upgrade")
-        .map(|path| UpgradeFile::load_durable(path, has_predecessor, network.watch_cluster_info()));
+        .map(|path| UpgradeFile::load_durable(path, has_predecessor, is_upgrade, network.watch_cluster_info()));
     let backend = Arc::new(VolumeBackend::new(
         shards.clone(),
         reader_file.clone(),

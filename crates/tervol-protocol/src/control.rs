@@ -770,8 +770,8 @@ pub struct VolumeSummary {
     /// That of the volume's config.
     #[n(3)]
     pub revision: Option<Revision>,
-    /// Whether it follows a migration from before release 0.3.0, and a deleted volume has had its name. Only a leader at cluster
-    /// version 5 sets it.
+    /// Whether it follows a migration from before release 0.3.0, and a deleted volume has had its name. Only a listing of all
+    /// volumes has it.
     #[cbor(n(4), default, skip_if = "crate::encoding::is_default")]
     pub is_replacement_since_migration: bool,
 }

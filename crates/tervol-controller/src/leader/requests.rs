@@ -358,8 +358,11 @@ impl Leader {
                 send_snapshot_list(&mut self.outbox, state, gateway_id, request_id, &name)
             }
             ControlRequest::ListVolumes { request_id, name } => {
+                let replacement_ids = name.is_none().then(|| state.list_replacements_since_migration());
                 let summarize = |record: &VolumeRecord| VolumeSummary {
-                    is_replacement_since_migration: state.is_replacement_since_migration(record),
+                    is_replacement_since_migration: replacement_ids
+                        .as_ref()
+                        .is_some_and(|ids| ids.contains(&record.config.volume_id)),
                     ..VolumeSummary::from(&record.config)
                 };
                 let is_granted = |record: &&VolumeRecord| state.is_granted(gateway_id, &record.config.name);

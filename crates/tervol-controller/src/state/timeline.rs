@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{Revision, TimelineId, TimelinePosition};
+use tervol_protocol::{ClusterVersion, Revision, TimelineId, TimelinePosition};
 
 use super::{ClusterState, Transaction};
 
@@ -12,6 +12,10 @@ use super::{ClusterState, Transaction};
 const MAX_TIMELINE_COUNT: usize = 1 << 16;
 /// A gap skips at most this part of a generation's spare revisions: at first, at least 2^23.
 const GAP_DIVISOR: u64 = 2048;
+/// The high bits of the ID of the first timeline after a migration. The leader chooses that ID, so it dates the migration without
+/// a change of the state's format or transitions.
+const MIGRATION_TAG: u64 = 0x6d_6967;
+const TAG_SHIFT: u32 = 40;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct Timelines {
@@ -30,6 +34,22 @@ impl ClusterState {
     pub(super) fn iter_timeline_ends(&self) -> impl Iterator<Item = (TimelineId, Revision)> {
         let last_revisions = self.timelines.ids_by_first_revision.keys().skip(1).map(|first| Revision(first.0 - 1));
         self.iter_timeline_ids().zip(last_revisions.chain([self.revision]))
+    }
+
+    /// Returns the ID of a new leader's timeline. The state may not be applied yet, so a later timeline can have the tag too.
+    pub(crate) fn build_timeline_id(&self, random_bits: u64) -> TimelineId {
+        let is_tagged = self.cluster_version == ClusterVersion::FIRST && self.find_revision_after_migration().is_none();
+        TimelineId(if is_tagged {
+            MIGRATION_TAG << TAG_SHIFT | random_bits >> (u64::BITS - TAG_SHIFT)
+        } else {
+            random_bits
+        })
+    }
+
+    /// Returns the first revision that is known to follow a migration from before release 0.3.0.
+    pub(super) fn find_revision_after_migration(&self) -> Option<Revision> {
+        let mut timelines = self.timelines.ids_by_first_revision.iter();
+        timelines.find(|(_, timeline_id)| timeline_id.0 >> TAG_SHIFT == MIGRATION_TAG).map(|(revision, _)| *revision)
     }
 
     /// Returns `None` if `revision` precedes the oldest recorded timeline.

@@ -193,12 +193,16 @@ impl ClusterState {
         self.retention.purged_volumes.iter()
     }
 
-    /// Whether a client from before release 0.3.0 may know another volume under the name of `record`. A clone has the lineage of its
-    /// source, so one of a migrated volume looks migrated too.
-    pub(crate) fn is_replacement_since_migration(&self, record: &VolumeRecord) -> bool {
-        self.cluster_version == tervol_protocol::ClusterVersion::FIRST
-            && record.config.lineage_id != tervol_protocol::LineageId::MIGRATED
-            && self.retention.deleted_creations.iter().any(|(name, _)| record.config.name == *name)
+    /// Returns the volumes under whose names a client from before release 0.3.0 may know others. A clone has the lineage of its
+    /// source, so only its ID dates one of a migrated volume.
+    pub(crate) fn list_replacements_since_migration(&self) -> std::collections::BTreeSet<VolumeId> {
+        let first_revision = self.find_revision_after_migration();
+        let is_later_volume = |config: &&VolumeConfig| {
+            config.lineage_id != tervol_protocol::LineageId::MIGRATED
+                || first_revision.is_some_and(|revision| config.volume_id.get_revision() >= revision)
+        };
+        let records = self.retention.deleted_creations.iter().filter_map(|(name, _)| self.find_volume(name));
+        records.map(|record| &record.config).filter(is_later_volume).map(|config| config.volume_id).collect()
     }
 
     pub(crate) fn is_creation_deleted(&self, name: &str, token: u64) -> bool {

@@ -251,6 +251,8 @@ pub(super) struct ReaderFile {
     pub has_predecessor: bool,
     /// Whether an earlier process has left a valid `remote_file`.
     pub has_remote_predecessor: bool,
+    /// Whether a release before 0.3.0 has left either file.
+    pub has_earlier_format: bool,
 }
 
 impl ReaderFile {
@@ -266,6 +268,7 @@ impl ReaderFile {
         let local_entries = file.load_state::<Vec<ReaderEntry>>();
         let remote_entries = remote_file.as_ref().and_then(StateFile::load_state);
         let (has_predecessor, has_remote_predecessor) = (local_entries.is_some(), remote_entries.is_some());
+        let has_earlier_format = remote_file.iter().chain([&file]).any(StateFile::has_earlier_format);
         for entry in remote_entries.into_iter().chain(local_entries).flatten() {
             match inherited_entries.iter().position(|inherited| *inherited == entry) {
                 Some(index) => _ = inherited_entries.swap_remove(index),
@@ -279,6 +282,7 @@ impl ReaderFile {
             removals: Notify::new(),
             has_predecessor,
             has_remote_predecessor,
+            has_earlier_format,
         })
     }
 

@@ -32,7 +32,7 @@ struct FirstStart {
     start_ticks: u64,
     #[n(1)]
     unix_milliseconds: u64,
-    /// Whether the gateway has seen the cluster version that only such an upgrade leaves.
+    /// Whether the gateway has seen the files or the cluster version that only such an upgrade leaves.
     #[n(2)]
     is_upgrade: bool,
     /// The earlier processes that have become a volume's writer since, oldest first.
@@ -44,9 +44,9 @@ struct FirstStart {
 }
 
 impl FirstStart {
-    fn new(start_ticks: u64) -> Self {
+    fn new(start_ticks: u64, is_upgrade: bool) -> Self {
         let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Self { start_ticks, unix_milliseconds, is_upgrade: false, writers: Vec::new(), volumes: None }
+        Self { start_ticks, unix_milliseconds, is_upgrade, writers: Vec::new(), volumes: None }
     }
 }
 
@@ -58,14 +58,24 @@ pub(super) struct UpgradeFile {
 
 impl UpgradeFile {
     /// `start_ticks` is that of this process, unless its predecessor has left a record of its clients. Must precede the first
-    /// save of that record.
-    pub fn load(socket_path: &Path, start_ticks: Option<u64>, cluster_info: watch::Receiver<ClusterInfo>) -> Arc<Self> {
-        Self::load_file(StateFile::new(socket_path, "upgrade"), start_ticks, cluster_info)
+    /// save of that record. Without `is_upgrade`, the cluster version decides.
+    pub fn load(
+        socket_path: &Path,
+        start_ticks: Option<u64>,
+        is_upgrade: bool,
+        cluster_info: watch::Receiver<ClusterInfo>,
+    ) -> Arc<Self> {
+        Self::load_file(StateFile::new(socket_path, "upgrade"), start_ticks, is_upgrade, cluster_info)
     }
 
     /// Like [`Self::load`] for the clients over TLS, which outlive a reboot of this machine.
-    pub fn load_durable(path: PathBuf, has_predecessor: bool, cluster_info: watch::Receiver<ClusterInfo>) -> Arc<Self> {
-        Self::load_file(StateFile::create_durable(path), (!has_predecessor).then_some(0), cluster_info)
+    pub fn load_durable(
+        path: PathBuf,
+        has_predecessor: bool,
+        is_upgrade: bool,
+        cluster_info: watch::Receiver<ClusterInfo>,
+    ) -> Arc<Self> {
+        Self::load_file(StateFile::create_durable(path), (!has_predecessor).then_some(0), is_upgrade, cluster_info)
     }
 
     /// Returns the file for an upgrade from 0.3.0, which has recorded no writer's connection. It is used only for
@@ -80,13 +90,19 @@ impl UpgradeFile {
         // Until the finalization, the gateway may have returned to 0.3.0 since the file was saved.
         let is_finalized =
             cluster_info.borrow().version.is_none_or(|version| version >= ClusterVersion::CORRECTED_TRANSITIONS);
-        let build_start = |start_ticks| FirstStart { is_upgrade: true, ..FirstStart::new(start_ticks) };
+        let build_start = |start_ticks| FirstStart::new(start_ticks, true);
         let first_start = file.load_state().filter(|_| is_finalized).unwrap_or_else(|| present_ticks.map(build_start));
         Self::create_file(file, first_start, cluster_info)
     }
 
-    fn load_file(file: StateFile, start_ticks: Option<u64>, cluster_info: watch::Receiver<ClusterInfo>) -> Arc<Self> {
-        let first_start = file.load_state().unwrap_or_else(|| start_ticks.map(FirstStart::new));
+    fn load_file(
+        file: StateFile,
+        start_ticks: Option<u64>,
+        is_upgrade: bool,
+        cluster_info: watch::Receiver<ClusterInfo>,
+    ) -> Arc<Self> {
+        let first_start =
+            file.load_state().unwrap_or_else(|| start_ticks.map(|ticks| FirstStart::new(ticks, is_upgrade)));
         Self::create_file(file, first_start, cluster_info)
     }
 
@@ -227,7 +243,7 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             let load_file = |start_ticks, version| {
                 let cluster_info = watch::channel(ClusterInfo { version: Some(version), ..ClusterInfo::default() }).1;
-                UpgradeFile::load(&directory.path().join("nbd.sock"), start_ticks, cluster_info)
+                UpgradeFile::load(&directory.path().join("nbd.sock"), start_ticks, false, cluster_info)
             };
             load_file(Some(10), first_version).record_writer(build_process(9), VolumeId(1)).await;
             let file = load_file(None, ClusterVersion::CORRECTED_TRANSITIONS);
@@ -264,7 +280,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let load_file = |has_predecessor, version| {
             let cluster_info = watch::channel(ClusterInfo { version: Some(version), ..ClusterInfo::default() }).1;
-            UpgradeFile::load_durable(directory.path().join("upgrade"), has_predecessor, cluster_info)
+            UpgradeFile::load_durable(directory.path().join("upgrade"), has_predecessor, false, cluster_info)
         };
         let ids = ExportIds { cluster_id: Default::default(), volume_id: VolumeId(1), instance_id: None };
         let volume = VolumeSummary {

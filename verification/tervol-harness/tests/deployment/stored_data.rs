@@ -523,6 +523,36 @@ fn refuse_clone_that_has_replaced_a_volume_before_first_start_of_upgraded_gatewa
             .into_iter()
             .try_for_each(|line| wait_until(TIMEOUT, || run_line(cluster, line)).map(drop))
     })?;
+    assert_error(result, "was replaced");
+    Ok(())
+}
+
+/// `has_reader_file` is true for a gateway of ca7fcc2. One of 5c46859 leaves no file.
+fn open_replaced_volume_after_finalization(has_reader_file: bool) -> Result<Result<()>> {
+    open_volume_after_early_replacement(|cluster| {
+        replace_empty_volume(cluster)?;
+        if has_reader_file {
+            let uri = run_line(cluster, "volume uri empty")?;
+            let (_, socket_path) = uri.split_once("?socket=").context("the URI has no socket")?;
+            // Format 1, an unknown boot ID, and no reader.
+            let state = [1, 0, 0];
+            let bytes = [state.as_slice(), &tervol_protocol::compute_checksum(&state).to_le_bytes()].concat();
+            fs::create_dir_all(Path::new(socket_path).parent().context("the socket has no directory")?)?;
+            fs::write(format!("{socket_path}.readers"), bytes)?;
+        }
+        wait_until(TIMEOUT, || run_line(cluster, "upgrade finalize --ignore-offline")).map(drop)
+    })
+}
+
+#[test]
+fn refuse_replaced_volume_on_gateway_of_ca7fcc2_that_starts_after_finalization() -> Result<()> {
+    assert_error(open_replaced_volume_after_finalization(true)?, "was replaced");
+    Ok(())
+}
+
+#[test]
+fn refuse_replaced_volume_on_gateway_of_5c46859_that_starts_after_finalization() -> Result<()> {
+    let result = open_replaced_volume_after_finalization(false)?;
     tervol_harness::known_issue::expect_known_failure("the reader has reached the later volume", || {
         ensure!(result.is_err(), "the reader has reached the later volume");
         Ok(())
