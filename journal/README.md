@@ -159,6 +159,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Concurrent resizes exceeded the limit on over-commit](bugs/concurrent-resizes-overcommitted.md)
 - [A conditional detach of a handoff's source ended the destination's token](bugs/conditional-detach-ended-token-of-handoff.md)
 - [A container's boot ID or clock counted as the exit of a running writer](bugs/container-restart-counted-as-reboot.md)
+- [`NBD_OPT_LIST_META_CONTEXT` succeeded for an unknown volume](bugs/context-listing-succeeded-for-unknown-volume.md)
 - [A controller that was killed in its first start never started again](bugs/controller-killed-at-first-start.md)
 - [`recovery accept` changed a snapshot under its `content_id`](bugs/controller-recovery-changed-base-snapshot.md)
 - [A controller recovery ended the token of a disconnected guest, and admitted plain names](bugs/controller-recovery-ended-idle-token.md)

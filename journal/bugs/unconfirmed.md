@@ -55,7 +55,6 @@ Model testers and fixers noted these, from reading unless stated.
 - Placing a fourth learner may remove the former member that a sole member needs during a conversion.
 - `volume verify` joins a running verification, so it can miss damage from before its own start. A replacement certificate is recorded before the handshake has proved its key.
 - The resize in a CSI unpublish names the volume without its ID, so it could grow a later volume of that name. At a shutdown, two threads can race for nested mounts.
-- `NBD_OPT_LIST_META_CONTEXT` succeeds for an unknown volume.
 - `PUT /imports/T` with a larger size timed out once, on a volume that was created with the same `import_token`.
 - Not tried at a shutdown: btrfs and Kubernetes pods. The device tests reach the gateway through a relay, so the kernel never holds the gateway's own socket in them.
 

@@ -22,12 +22,13 @@ use self::admission::Admission;
 use self::eviction::{Eviction, REREAD_TAG};
 use self::payload_timer::PayloadTimer;
 use self::peer_check::{PeerCheck, PeerSocket};
+use crate::context::ContextQuery;
 use crate::handshake::{Handshake, Step};
 use crate::memory::{MAX_PAYLOAD_BYTES, Reservation};
 use crate::reply::ReplyQueue;
 use crate::request::{Header, Request, RequestParser};
 use crate::wire::{Negotiated, ProtocolError};
-use crate::{Backend, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError};
+use crate::{Backend, Bitmap, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError};
 
 /// The time that a client has to read one option's replies and send the next option.
 const OPTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -145,11 +146,7 @@ async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
             }
             Step::List => handshake.answer_list(backend.list_exports().await),
             Step::FindContexts(query) => {
-                let bitmaps = if query.can_match_bitmap() {
-                    backend.list_bitmaps(&query.export_name).await
-                } else {
-                    Ok(Vec::new())
-                };
+                let bitmaps = list_bitmaps(backend, &query).await;
                 handshake.answer_contexts(query, bitmaps);
             }
             Step::Describe(query) => match backend.describe_export(&query.name).await {
@@ -171,6 +168,14 @@ async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
             },
         }
     }
+}
+
+async fn list_bitmaps(backend: &impl Backend, query: &ContextQuery) -> Result<Vec<Bitmap>, ExportError> {
+    // A selection applies only if its export is opened, which reports the same errors.
+    if query.is_listing {
+        backend.describe_export(&query.export_name).await?;
+    }
+    if query.can_match_bitmap() { backend.list_bitmaps(&query.export_name).await } else { Ok(Vec::new()) }
 }
 
 async fn apply_timeout<T>(future: impl Future<Output = Result<T, ConnectionError>>) -> Result<T, ConnectionError> {

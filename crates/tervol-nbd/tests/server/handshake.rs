@@ -56,6 +56,7 @@ fn negotiation_continues_after_each_refused_option() {
         (OPT_GO, vec![0xff; 8], REP_ERR_INVALID),
         (OPT_INFO, b"\0\0\0\x02db\0\x02\0\x01".to_vec(), REP_ERR_INVALID),
         (OPT_LIST_META_CONTEXT, b"\0\0\0\x02db\xff\xff\xff\xff".to_vec(), REP_ERR_INVALID),
+        (OPT_LIST_META_CONTEXT, encode_context_query("missing", "base:"), REP_ERR_UNKNOWN),
         (OPT_SET_META_CONTEXT, encode_context_query("db", "base:allocation"), REP_ERR_INVALID),
         (OPT_INFO, encode_export_query("missing"), REP_ERR_UNKNOWN),
         (OPT_GO, encode_export_query(""), REP_ERR_UNKNOWN),
