@@ -74,14 +74,20 @@ fn admit_certificate(trust: &Trust, certificate: &CertificateDer<'_>) -> Result<
         // Its alert is `AccessDenied`. That of `Revoked` also reaches a gateway that keeps its volumes for its replacement.
         return Err(CertificateError::ApplicationVerificationFailure.into());
     }
-    trust.check_revocation(&certificate).map_err(|_| CertificateError::Revoked)?;
-    trust.record_certificate(&certificate);
-    Ok(())
+    Ok(trust.check_revocation(&certificate).map_err(|_| CertificateError::Revoked)?)
+}
+
+/// A certificate is public, so it counts as in use only once the peer has signed the handshake with its key.
+/// rustls verifies that signature after the certificate.
+fn record_proved_certificate(trust: &Trust, certificate: &CertificateDer<'_>) {
+    if let Some(certificate) = CertificateInfo::parse(certificate) {
+        trust.record_certificate(&certificate);
+    }
 }
 
 /// The methods that both verifier traits have in common.
 macro_rules! delegate_signature_checks {
-    () => {
+    ($get_trust:expr) => {
         fn verify_tls12_signature(
             &self,
             message: &[u8],
@@ -89,6 +95,7 @@ macro_rules! delegate_signature_checks {
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, rustls::Error> {
             verify_tls12_signature(message, certificate, signature, &PROVIDER.signature_verification_algorithms)
+                .inspect(|_| record_proved_certificate($get_trust(self), certificate))
         }
 
         fn verify_tls13_signature(
@@ -98,6 +105,7 @@ macro_rules! delegate_signature_checks {
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, rustls::Error> {
             verify_tls13_signature(message, certificate, signature, &PROVIDER.signature_verification_algorithms)
+                .inspect(|_| record_proved_certificate($get_trust(self), certificate))
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -122,7 +130,7 @@ impl ClientCertVerifier for Trust {
         admit_certificate(self, certificate).map(|()| verified)
     }
 
-    delegate_signature_checks!();
+    delegate_signature_checks!(std::convert::identity);
 }
 
 impl ResolvesServerCert for Trust {
@@ -149,6 +157,12 @@ struct RoleVerifier {
     role_name: ServerName<'static>,
 }
 
+impl RoleVerifier {
+    fn get_trust(&self) -> &Trust {
+        &self.trust
+    }
+}
+
 impl ServerCertVerifier for RoleVerifier {
     fn verify_server_cert(
         &self,
@@ -163,5 +177,59 @@ impl ServerCertVerifier for RoleVerifier {
         admit_certificate(&self.trust, certificate).map(|()| verified)
     }
 
-    delegate_signature_checks!();
+    delegate_signature_checks!(RoleVerifier::get_trust);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::{ClientConnection, Connection, ServerConnection};
+
+    use super::*;
+    use crate::pki::material::TlsMaterial;
+    use crate::{CertificateAuthority, Credentials, Identity};
+
+    fn run_handshake(client: ClientConfig, server: ServerConfig) -> Result<(), rustls::Error> {
+        let client = ClientConnection::new(client.into(), get_server_name(Role::Controller))?;
+        let mut connections = [Connection::from(client), ServerConnection::new(server.into())?.into()];
+        while connections.iter().any(|connection| connection.is_handshaking()) {
+            let [sender, receiver] = &mut connections;
+            let mut bytes = Vec::new();
+            sender.write_tls(&mut bytes).unwrap();
+            receiver.read_tls(&mut bytes.as_slice()).unwrap();
+            receiver.process_new_packets()?;
+            connections.reverse();
+        }
+        Ok(())
+    }
+
+    /// Returns a process that presents the certificate of `credentials`, and signs with the key of `key_owner`.
+    fn build_trust(credentials: &Credentials, key_owner: &Credentials) -> Arc<Trust> {
+        let certificates = credentials.trust.get_material().key.cert.clone();
+        let key_pem = credentials.encode_parts().key;
+        let key = rustls::pki_types::pem::PemObject::from_pem_slice(key_pem.as_bytes()).unwrap();
+        let mut material =
+            TlsMaterial::new((key, key_pem), certificates[0].clone(), credentials.list_authorities()).unwrap();
+        material.key = CertifiedKey::new(certificates, key_owner.trust.get_material().key.key.clone()).into();
+        Trust::new(material).into()
+    }
+
+    #[test]
+    fn record_replacement_only_once_the_peer_has_proved_its_key() {
+        let authority = CertificateAuthority::generate().unwrap();
+        let issue_credentials =
+            |name| authority.issue_credentials(&Identity::new(name, Role::Controller), &[]).unwrap();
+        let previous = issue_credentials("peer");
+        let replacement = authority.rotate_credentials(&previous, Duration::from_secs(3600)).unwrap();
+        for (key_owner, has_key) in [(&previous, false), (&replacement, true)] {
+            for is_peer_client in [false, true] {
+                let (peer, own) = (build_trust(&replacement, key_owner), issue_credentials("own").trust);
+                let (client, server) = if is_peer_client { (&peer, &own) } else { (&own, &peer) };
+                let result = run_handshake(build_client_config(client, Role::Controller), build_server_config(server));
+                let is_recorded = !own.list_replacements().is_empty();
+                assert_eq!([result.is_ok(), is_recorded], [has_key; 2], "is_peer_client={is_peer_client}");
+            }
+        }
+    }
 }
