@@ -1,6 +1,7 @@
 //! The steps of requests for snapshot groups, their listing, and the timeout of a creation.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use tervol_protocol::{ClusterVersion, Timestamp};
 
@@ -68,10 +69,16 @@ fn validate_volume_names<'a>(names: impl ExactSizeIterator<Item = &'a String>) -
     Ok(())
 }
 
+fn get_volume<'a>(state: &'a ClusterState, name: &str) -> Result<&'a VolumeRecord, ApiError> {
+    let build_error = || state.validate_absence(name).err().unwrap_or(ApiError::UnknownVolume { name: name.into() });
+    state.find_volume(name).ok_or_else(build_error)
+}
+
 fn list_complete_members(
     state: &ClusterState,
     group_id: u64,
 ) -> Result<Vec<(&VolumeRecord, &SnapshotRecord)>, ApiError> {
+    state.validate_group_resolved(group_id)?;
     let members = state.list_group_members(group_id);
     let (_, snapshot) = members.first().ok_or(ApiError::UnknownSnapshotGroup { group_id })?;
     let missing_count = snapshot.group.map_or(0, |group| group.volume_count - members.len());
@@ -103,7 +110,7 @@ impl GroupGoal {
             GroupRequest::Create { name, volumes, first_content_id } => {
                 validate_volume_names(volumes.iter())?;
                 let goals = volumes.into_iter().zip(first_content_id..).map(|(volume, content_id)| {
-                    let record = state.find_volume(&volume).ok_or(ApiError::UnknownVolume { name: volume })?;
+                    let record = get_volume(state, &volume)?;
                     Ok(build_goal(record, SnapshotCommandKind::Create, &name, Some(content_id % EXACT_INTEGER_LIMIT)))
                 });
                 Ok((Self::Snapshots(goals.collect::<Result<_, _>>()?), name))
@@ -220,7 +227,7 @@ fn choose_snapshot_step(cluster: ClusterView, goals: &[(String, SnapshotGoal)]) 
     Ok(if is_waiting {
         Step::Wait
     } else if members.is_empty() {
-        let status = group.and_then(|group| describe_group(cluster, group.group_id));
+        let status = group.and_then(|group| describe_group(cluster, group.group_id, &[]));
         Step::Finish(status.map_or(AdminReply::Done, AdminReply::SnapshotGroup))
     } else {
         Step::Propose(Command::StartGroupOperation(members), Vec::new())
@@ -275,12 +282,20 @@ fn validate_provisioning(cluster: ClusterView, commands: &[CloneCommand]) -> Res
     Ok(())
 }
 
-fn describe_group(cluster: ClusterView, group_id: u64) -> Option<SnapshotGroupStatus> {
-    let members = cluster.state.list_group_members(group_id);
+/// `unresolved_members` are those whose volumes a controller recovery has not reconstructed yet.
+fn describe_group(
+    cluster: ClusterView,
+    group_id: u64,
+    unresolved_members: &[(&VolumeRecord, &SnapshotRecord)],
+) -> Option<SnapshotGroupStatus> {
+    let mut members = cluster.state.list_group_members(group_id);
+    members.extend(unresolved_members);
+    members.sort_by_key(|(record, _)| record.config.name.get_base_name());
+    let find_space = |volume_id| cluster.build_view(cluster.state.get_volumes().get(&volume_id)?).find_space();
     let describe_member = |&(record, snapshot): &(&VolumeRecord, _)| GroupMemberStatus {
         volume: record.config.name.to_string(),
         volume_id: record.config.volume_id,
-        snapshot: describe_snapshot(snapshot, cluster.build_view(record).find_space()),
+        snapshot: describe_snapshot(snapshot, find_space(record.config.volume_id)),
     };
     let (_, snapshot) = members.first()?;
     Some(SnapshotGroupStatus {
@@ -295,19 +310,29 @@ fn describe_group(cluster: ClusterView, group_id: u64) -> Option<SnapshotGroupSt
 impl StatusReader<'_> {
     pub fn list_snapshot_groups(&self, query: &SnapshotGroupQuery) -> Result<Vec<SnapshotGroupStatus>, ApiError> {
         let state = self.state;
-        let find_volume = |name: &String| state.find_volume(name).ok_or(ApiError::UnknownVolume { name: name.clone() });
-        let record = query.volume.as_ref().map(find_volume).transpose()?;
+        let record = query.volume.as_ref().map(|name| get_volume(state, name)).transpose()?;
+        let mut unresolved_groups = BTreeMap::<_, Vec<_>>::new();
+        for (group_id, member) in state.iter_unresolved_group_members().filter(|(_, (record, _))| !record.is_deleted())
+        {
+            unresolved_groups.entry(group_id).or_default().push(member);
+        }
         let find_next_id = |previous_id: &u64| match record {
             Some(record) => {
                 let groups = record.registry.snapshots.iter().filter_map(|snapshot| snapshot.group);
                 groups.map(|group| group.group_id).filter(|group_id| group_id > previous_id).min()
             }
-            None => state.find_next_group_id(*previous_id),
+            None => {
+                let unresolved_id =
+                    unresolved_groups.range((Excluded(previous_id), Unbounded)).next().map(|(id, _)| *id);
+                state.find_next_group_id(*previous_id).into_iter().chain(unresolved_id).min()
+            }
         };
         let group_ids = std::iter::successors(find_next_id(&query.after), find_next_id)
             .filter(|group_id| self.tenant.is_none_or(|tenant| state.is_group_owned_by(*group_id, tenant)));
-        let groups =
-            group_ids.filter_map(|group_id| describe_group(self.leader.observe_cluster(self.now, state), group_id));
+        let groups = group_ids.filter_map(|group_id| {
+            let unresolved_members = unresolved_groups.get(&group_id).map_or(&[][..], Vec::as_slice);
+            describe_group(self.leader.observe_cluster(self.now, state), group_id, unresolved_members)
+        });
         Ok(groups.take(MAX_GROUP_PAGE_SIZE).collect())
     }
 }

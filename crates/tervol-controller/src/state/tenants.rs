@@ -60,7 +60,9 @@ impl ClusterState {
 
     /// Returns whether the group has a member, and `tenant` owns all of them.
     pub(crate) fn is_group_owned_by(&self, group_id: u64, tenant: &str) -> bool {
-        let members = self.list_group_members(group_id);
+        let mut members = self.list_group_members(group_id);
+        members
+            .extend(self.iter_unresolved_group_members().filter(|(id, _)| *id == group_id).map(|(_, member)| member));
         !members.is_empty() && members.iter().all(|(record, _)| record.is_owned_by(tenant))
     }
 

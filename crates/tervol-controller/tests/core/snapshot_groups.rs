@@ -4,7 +4,9 @@ mod quotas;
 mod retries;
 
 use tervol_api::*;
-use tervol_controller::{AdminReply, AdminRequest, Command, GroupRequest, SnapshotCommandKind as Kind, VolumeRecord};
+use tervol_controller::{
+    AdminReply, AdminRequest, Command, GroupRequest, RecoveryCommand, SnapshotCommandKind as Kind, VolumeRecord,
+};
 use tervol_protocol::*;
 
 use crate::fixture::*;
@@ -249,4 +251,28 @@ fn delete_no_group_with_snapshot_of_unresolved_volume() {
         state.apply(&Command::Recover(command));
     }
     assert_eq!([group_id, group_id + 1].map(|id| state.validate_group_resolved(id).is_ok()), [false, true]);
+}
+
+#[test]
+fn list_group_of_unresolved_volumes_and_refuse_its_use() {
+    let mut lost = create_fixture(3);
+    let group_id = create_group(&mut lost);
+    let mut fixture = Fixture::new(3);
+    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
+    let cluster_id = fixture.core.get_state().get_cluster_id();
+    let start = RecoveryCommand::Start { cluster_id, generation: 2, server_count: 0, proved_revision: None };
+    for command in lost.core.get_state().list_import_commands().into_iter().chain([start]) {
+        fixture.commit(Command::Recover(command));
+    }
+    let list_groups = |fixture: &Fixture, volume: Option<&str>| {
+        let query = SnapshotGroupQuery { volume: volume.map(String::from), after: 0 };
+        fixture.core.read_status(fixture.now).unwrap().list_snapshot_groups(&query)
+    };
+    assert_eq!(list_groups(&fixture, None), list_groups(&lost, None));
+    let mut errors = vec![list_groups(&fixture, Some(VOLUMES[0])).unwrap_err()];
+    let rollback = GroupRequest::Rollback { group_id, is_purged: false };
+    for request in [rollback, build_group_clone(group_id), build_group_creation(&VOLUMES)] {
+        errors.push(fixture.execute(AdminRequest::ChangeSnapshotGroup { request, token: None }).unwrap_err());
+    }
+    assert!(errors.iter().all(|error| error.to_string().contains("not reconstructed yet")), "errors={errors:?}");
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{TimelinePosition, VolumeId};
 
-use crate::state::{ClusterState, Transaction, VolumeRecord, validate_name};
+use crate::state::{ClusterState, SnapshotRecord, Transaction, VolumeRecord, validate_name};
 use tervol_api::{ApiError, EventKind};
 
 /// The unresolved volumes that may have been the last to have each name.
@@ -55,16 +55,21 @@ impl ClusterState {
         if is_recovered { Ok(()) } else { self.validate_new_name(name) }
     }
 
+    /// Iterates over the snapshots of unresolved volumes that the surviving controller has in a group, each with that group's ID.
+    pub(crate) fn iter_unresolved_group_members(
+        &self,
+    ) -> impl Iterator<Item = (u64, (&VolumeRecord, &SnapshotRecord))> {
+        self.reconstruction.surviving_volumes.values().flat_map(|record| {
+            let snapshots = record.registry.snapshots.iter();
+            snapshots.filter_map(move |snapshot| Some((snapshot.group?.group_id, (record, snapshot))))
+        })
+    }
+
     /// Fails if an unresolved volume has a snapshot of the group, which would return with it.
     pub fn validate_group_resolved(&self, group_id: u64) -> Result<(), ApiError> {
-        let is_member = |record: &&VolumeRecord| {
-            record
-                .registry
-                .snapshots
-                .iter()
-                .any(|snapshot| snapshot.group.is_some_and(|group| group.group_id == group_id))
+        let Some((_, (record, _))) = self.iter_unresolved_group_members().find(|(id, _)| *id == group_id) else {
+            return Ok(());
         };
-        let Some(record) = self.reconstruction.surviving_volumes.values().find(is_member) else { return Ok(()) };
         let reason = format!(
             "group_id={group_id} has a snapshot of volume_id={}, which is not reconstructed yet: see `tervol recovery status`",
             record.config.volume_id
