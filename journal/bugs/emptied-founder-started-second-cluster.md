@@ -16,13 +16,15 @@ commits entries, and a second cluster without servers, so a directory from befor
 **Second fix.** While it is cut off from all other controllers, such a founder cannot differ from a new cluster's. But a client can: it stores the addresses of added controllers, and now says so
 in a header. A sole founder without servers answers it `not_leader`, so it goes on to the others. The routes of a controller recovery are exempt.
 
-**Limit.** A client that has had no response since the cluster grew still gets the founder's answers. The founder's directory, its configuration, the client's state and all messages then equal
-those of a new cluster, which release 0.3.0 documents as answering. Only a separate command for founding could tell them apart. `give_new_client_no_answer_of_second_cluster` is an expected failure.
+**Third fix.** A client that had had no response since the cluster grew still got the founder's answers. The founder and that client cannot differ from those of a new cluster, but the servers can: those of
+the first cluster refuse the founder. So a sole founder now answers no client until three servers have registered, before which no volume can exist. One server would not do, because the founder's machine may have
+had servers too. If servers refuse the founder, it answers as any emptied controller does: it refuses changes and queries for volumes, and `status` gives the reason.
 
-Treating every client with several configured addresses like one that knows added controllers was considered, and not built. A new cluster that starts with one controller has such clients too, and could then
-get no grant before its first server. A client with only the founder's address would still be answered.
+**Rejected.** An explicit step for founding: an option would stay in the configuration that the replacement reuses, and a one-time step would stop every existing script for one controller, also those that start the servers first.
 
-**Cost.** The first start of a cluster with one controller takes 2 s longer. A client that has known a grown cluster at the same addresses waits for its first server.
+**Limit.** An empty controller that lists only itself, with three empty servers and no message from any other node, is a new cluster: that is how one is created.
+
+**Cost.** The first start of a cluster with one controller takes 2 s longer, and it takes no command before its third server, not even `controller add`. `cluster up --controllers 1` refuses fewer servers.
 
 **Tests.** `let_emptied_founder_join_the_controllers_that_were_added`, `stop_second_cluster_for_good_once_the_first_one_returns`,
-`give_client_that_knows_added_controllers_no_answer_of_second_cluster`.
+`give_client_that_knows_added_controllers_no_answer_of_second_cluster`, `give_new_client_no_answer_of_second_cluster`, `give_no_answer_of_second_cluster_that_emptied_servers_have_joined`.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use openraft::errors::{InitializeError, RaftError};
+use tervol_protocol::REPLICA_COUNT;
 
 use super::config::RuntimeError;
 use super::context::{Context, Raft};
@@ -64,6 +65,9 @@ pub(super) async fn enroll_member(context: &Context, database: &Database) -> Res
             let founder = peers.iter().find(|peer| peer.phase == phase);
             let group_id = founder.map_or(new_group_id, |founder| founder.group_id);
             enter_phase(context, database, group_id, phase, None).await?;
+            if context.members.is_sole_configured_member() {
+                tracing::info!("a sole founder answers no client until server_count={REPLICA_COUNT} have registered");
+            }
             // A controller of an earlier founding may have sent its membership meanwhile.
             context.members.set_membership(enrollment.build_membership());
             return Ok(founder.is_some());

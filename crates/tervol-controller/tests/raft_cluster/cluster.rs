@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use tempfile::TempDir;
 use tervol_api::client::{ApiClient, ClientError};
 use tervol_api::{ApiError, ControllerStatus, RebuildLimits};
@@ -14,6 +15,7 @@ use tervol_controller::ControllerOptions;
 use tervol_controller::runtime::{self, RuntimeConfig};
 use tervol_transport::{CertificateAuthority, Credentials, Identity, Network, NetworkOptions, Role};
 use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
 
 use crate::mock_server::run_mock_server;
 
@@ -140,11 +142,14 @@ impl Cluster {
         Network::start(options).await.unwrap()
     }
 
-    pub async fn start_servers(&self, client: &ApiClient) {
-        for name in ["server-1", "server-2", "server-3"] {
-            tokio::spawn(run_mock_server(name, self.start_network(name, Role::Server).await));
-        }
+    pub async fn start_server(&self, name: &'static str) -> AbortHandle {
+        tokio::spawn(run_mock_server(name, self.start_network(name, Role::Server).await)).abort_handle()
+    }
+
+    pub async fn start_servers(&self, client: &ApiClient) -> Vec<AbortHandle> {
+        let servers = join_all(["server-1", "server-2", "server-3"].map(|name| self.start_server(name))).await;
         wait_until(async || client.get_status().await.unwrap().online_server_count == 3).await;
+        servers
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rustix::process::Signal;
+use tervol_protocol::REPLICA_COUNT;
 use tervol_transport::Role;
 
 use super::addresses::{get_socket_directory, reserve_subnet};
@@ -66,6 +67,10 @@ impl LocalCluster {
             state.iter_nodes(Role::Server).count(),
             state.iter_nodes(Role::Gateway).count(),
             state.iter_nodes(Role::Controller).count()
+        );
+        ensure!(
+            settings.controller_count != Some(1) || usize::from(settings.server_count.unwrap_or(0)) >= REPLICA_COUNT,
+            "a sole controller answers no client until it has {REPLICA_COUNT} servers: raise --servers or --controllers"
         );
         let is_stale = !settings.has_same_node_options(previous) || state.directory != directory;
         if is_stale && state.nodes.iter().any(|node| node.find_running_process().is_some()) {

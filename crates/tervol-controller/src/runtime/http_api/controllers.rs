@@ -12,6 +12,7 @@ use utoipa_axum::routes;
 
 use super::{ApiResult, Routes, SharedContext, confirm_leadership};
 use crate::runtime::membership::{add_member, remove_member};
+use crate::runtime::second_cluster::is_cluster_unused;
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(add_controller, remove_controller))
@@ -52,17 +53,21 @@ pub(super) async fn add_controllers_header(State(context): SharedContext, reques
     response
 }
 
-/// An emptied sole founder that hears no other controller founds a second cluster. A client that knows the added controllers
-/// must look for their leader instead, unless it recovers the controllers.
+/// The clients of a possible second cluster must look for the first one's leader, unless they recover the controllers.
+/// If servers refuse this controller, its errors say so. Only a client that knows added controllers has others to try then.
 pub(super) async fn refuse_client_of_grown_cluster(
     State(context): SharedContext,
     request: Request,
     next: Next,
 ) -> ApiResult {
-    let may_be_second_cluster = request.headers().contains_key(GROWN_CLUSTER_HEADER)
-        && !request.uri().path().starts_with("/v1/controller-recovery")
+    let is_recovery_required = || {
+        let (locked, now) = context.shared.lock();
+        matches!(locked.core.validate_authority(now), Err(ApiError::ControllerRecoveryRequired { .. }))
+    };
+    let may_be_second_cluster = context.members.is_sole_configured_member()
         && context.members.list_nodes().len() == 1
-        && context.members.is_sole_configured_member()
-        && context.shared.lock().0.core.get_state().get_servers().is_empty();
+        && !request.uri().path().starts_with("/v1/controller-recovery")
+        && is_cluster_unused(&context)
+        && (request.headers().contains_key(GROWN_CLUSTER_HEADER) || !is_recovery_required());
     if may_be_second_cluster { Err(ApiError::NotLeader) } else { Ok(next.run(request).await) }
 }
