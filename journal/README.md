@@ -220,6 +220,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [After 3 s, an election trusted a restarted replica that had lost saved writes](bugs/election-trusted-a-restarted-replica.md)
 - [The status did not say how to end an election's wait](bugs/election-wait-not-explained.md)
 - [An emptied founder started a second cluster](bugs/emptied-founder-started-second-cluster.md)
+- [The group of an unconfirmed volume was called deleted](bugs/group-of-unconfirmed-volume-was-called-deleted.md)
+- [Two intact backups stayed unconfirmed beside a server without replicas (no bug)](bugs/intact-backups-stayed-unconfirmed.md)
 - [A volume stayed attached after a controller recovery](bugs/empty-controllers-answered-a-detach.md)
 - [Kubernetes never published a volume again after its token had ended](bugs/ended-token-was-never-published-again.md)
 - [Writes failed with ENOSPC although retained items could be purged](bugs/enospc-before-purge.md)
@@ -483,6 +485,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Unforced revocations took the last replicas of a volume, or the quorum](bugs/revocations-took-replicas-or-quorum.md)
 - [A revoked TLS client's writes took effect after the revocation had succeeded](bugs/revoked-client-wrote-after-revocation.md)
 - [Controllers accepted revoked credentials](bugs/revoked-credentials-accepted.md)
+- [A replacement certificate counted as in use without its key](bugs/replacement-recorded-without-key.md)
 - [A revocation succeeded while the gateway still read snapshots](bugs/revoked-gateway-reads-snapshots.md)
 - [A gateway that was revoked under 0.3.0 failed every revocation of an NBD client](bugs/revoked-reader-outlasted-finalization.md)
 - [A running rollback counted its hidden snapshot twice](bugs/rollback-counted-its-snapshot-twice.md)

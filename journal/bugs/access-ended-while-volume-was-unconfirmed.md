@@ -12,8 +12,15 @@ known config, so the command needs `--force`. Its absent servers may serve any g
 
 **Cost.** While a volume is unresolved, the removal of a grant that covers it and the revocation of a gateway are stored, but time out.
 
-**Still open.** A second model tester left all three servers of the volume out of a recovery without a directory. No record of it exists then, so the commands succeed, and the guest writes until its servers report.
-Waiting until `recovery finish` was rejected: that command can itself need a grant's removal, and a server may report later still. A confirmation by the gateway was not built, because the gateway
-may be the reason for the removal. `wait_for_unreported_volume_before_acknowledging_grant_removal` is an expected failure.
+**Second find.** Another model tester left all three servers of the volume out of a recovery without a directory. No record of it exists then, so the commands succeeded, and the guest wrote until its servers reported.
+Such servers also miss the revocation of a server or a controller, and their gateways that of an NBD client.
 
-**Test.** `restore_no_holder_that_has_lost_its_access_while_the_volume_was_unconfirmed`.
+**Second fix.** While a recovery without a current directory is open, the controllers already deny the absence of any name. Now they also confirm no grant removal, and no revocation of a node or an NBD client:
+the change is stored, and the request times out. `recovery finish` is the operator's statement that no further volume is expected, and that the guests of unreported ones are stopped.
+
+**Wrong guess.** This wait was first rejected, because `recovery finish` can need a grant's removal. It needs only the stored removal, not the command's success.
+A confirmation by the gateway was not built, because the gateway may be the reason for the removal.
+
+**Second cost.** The commands time out during such a recovery even if every server has reported, because nothing proves that.
+
+**Tests.** `restore_no_holder_that_has_lost_its_access_while_the_volume_was_unconfirmed`, and `wait_for_unreported_volume_before_acknowledging_grant_removal` on real processes.

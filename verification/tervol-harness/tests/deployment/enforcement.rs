@@ -390,3 +390,33 @@ fn refuse_guest_of_volume_that_is_accepted_after_admission() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+/// The recovery has no directory, and leaves out the gateway and all servers of `db`.
+#[test]
+fn wait_for_unreported_volume_before_acknowledging_grant_removal() -> Result<()> {
+    let cluster = start_with_nodes(6, 1)?;
+    let mut guest = cluster.create_volume("db", MIB)?.connect()?;
+    guest.write_at(0, &[1; 4096])?;
+    let (controllers, spare_servers) = (cluster.list_node_names("controller")?, cluster.list_spare_servers("db")?);
+    let mut omitted_nodes = [cluster.list_node_names("server")?, cluster.list_node_names("gateway")?].concat();
+    omitted_nodes.retain(|name| !spare_servers.contains(name));
+    controllers.iter().try_for_each(|name| cluster.kill_node(name))?;
+    controllers.iter().try_for_each(|name| cluster.wipe_node(name))?;
+    cluster.partition_nodes(&omitted_nodes, &controllers)?;
+    controllers.iter().try_for_each(|name| cluster.start_node(name))?;
+    run_line(&cluster, &format!("recovery start --server-count {}", spare_servers.len()))?;
+    run_line(&cluster, "grant add gateway-1 *")?;
+    let revocation = "credentials revoke gateway-1 --role gateway --force";
+    map_in_parallel(&["grant remove gateway-1 * --force", revocation, NBD_CLIENT_REVOCATION], |line| {
+        assert_error(run_line(&cluster, line), "that the controller recovery has left out");
+        Ok(())
+    })?;
+
+    cluster.heal_partitions()?;
+    wait_until(TIMEOUT, || run_line(&cluster, "volume show db"))?;
+    run_line(&cluster, "recovery finish")?;
+    wait_until(TIMEOUT, || run_line(&cluster, revocation))?;
+    ensure!(guest.write_at(0, &[2; 4096]).is_err(), "the revoked gateway has written");
+    cluster.close();
+    Ok(())
+}

@@ -10,6 +10,9 @@ use crate::leader::{AccessKind, EndedAccess};
 use crate::{ClusterState, VolumeRecord};
 use tervol_api::ApiError;
 
+const UNREPORTED_SERVERS: &str =
+    "any server that the controller recovery has left out (repeat the request after `tervol recovery finish`)";
+
 /// The access that a request removes. It waits for every end of such access, whichever command has caused that.
 pub(super) enum AccessScope {
     /// The attachments of a volume.
@@ -58,6 +61,8 @@ pub(super) struct AffectedVolumes {
     pub revocation_version: u64,
     /// Whether the request has changed nothing, and waits only because an earlier one may have.
     pub is_change_unknown: bool,
+    /// Whether the state may lack affected volumes and nodes. None of those can confirm the change, so the request times out.
+    pub is_incomplete: bool,
 }
 
 pub(super) struct DeletedVolume {
@@ -143,7 +148,8 @@ impl AffectedVolumes {
                 self.node_ids.retain(|node_id| lacks_revocation(*node_id));
                 let nodes = self.describe_pending_nodes(context, locked.core.get_state());
                 let describe_replicas = |access| describe_enforcing_replicas(locked.core.get_state(), access);
-                let Some(nodes) = nodes.or_else(|| ended_access.first().map(describe_replicas)) else {
+                let nodes = nodes.or_else(|| ended_access.first().map(describe_replicas));
+                let Some(nodes) = nodes.or_else(|| self.is_incomplete.then(|| UNREPORTED_SERVERS.into())) else {
                     return Ok(());
                 };
                 if !locked.core.is_leading() {

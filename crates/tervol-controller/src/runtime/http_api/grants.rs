@@ -136,6 +136,7 @@ async fn remove_grant(
             scope: Some(AccessScope::Grant { gateway_id, pattern: pattern.clone() }),
             with_snapshot_reader: list_volume_names(state, |record| has_lost_grant(record) && may_be_reader(record)),
             is_change_unknown: !has_grant,
+            is_incomplete: state.may_lack_volumes(),
             ..AffectedVolumes::default()
         }
     };

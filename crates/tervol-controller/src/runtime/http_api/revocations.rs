@@ -244,9 +244,9 @@ fn list_accessible_volumes(context: &Context, state: &ClusterState, identity: &I
                 }
             }
         }
-        _ => {}
+        _ => return volumes,
     }
-    volumes
+    AffectedVolumes { is_incomplete: state.may_lack_volumes(), ..volumes }
 }
 
 fn validate_min_serial(min_serial: u64, highest_serial: u64) -> Result<(), ApiError> {

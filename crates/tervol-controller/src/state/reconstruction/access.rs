@@ -5,6 +5,11 @@ use tervol_protocol::{GatewayId, VolumeId, WriterRecord};
 use crate::state::{ClusterState, Transaction, VolumeRecord};
 
 impl ClusterState {
+    /// Returns whether servers that have not reported may serve volumes of which this state has no record.
+    pub(crate) fn may_lack_volumes(&self) -> bool {
+        self.is_recovery_open() && self.reconstruction.proved_revision.is_none()
+    }
+
     /// Returns each name that an unresolved volume may have, unless the surviving controller has purged it.
     pub(crate) fn list_unresolved_names(&self) -> Vec<(VolumeId, String)> {
         let mut names = Vec::new();

@@ -138,3 +138,26 @@ fn keep_holder_of_accepted_volume_without_lost_write() {
     };
     tervol_harness::known_issue::expect_known_failure("has ended the attachment", check_attachment).unwrap();
 }
+
+/// An absent primary may have replaced both backups by a learner, whose server has started without its disk.
+#[test]
+fn wait_beside_server_without_replicas_only_for_absent_primary() {
+    for (member_ids, has_empty_server, is_confirmed) in
+        [([9, 10, 11], true, false), ([9, 10, 11], false, true), ([10, 9, 11], true, true)]
+    {
+        let mut fixture = Fixture::new(3);
+        fixture.commit(FINALIZATION);
+        fixture.commit(Command::Recover(build_start(3)));
+        let backup_entry = add_membership(build_entry(1, 5), 30, &member_ids, &[]);
+        let entries = [Some(backup_entry.clone()), Some(backup_entry), (!has_empty_server).then(build_other_entry)];
+        for ((server_id, entry), id) in
+            Vec::from_iter(fixture.servers.keys().copied()).into_iter().zip(entries).zip(10..)
+        {
+            let replicas = Vec::from_iter(entry.map(|entry| InventoryEntry { replica_id: ReplicaId(id), ..entry }));
+            let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas, revocations: Vec::new() };
+            fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
+        }
+        let has_volume = fixture.core.get_state().find_volume("db").is_some();
+        assert_eq!(has_volume, is_confirmed, "member_ids={member_ids:?} has_empty_server={has_empty_server}");
+    }
+}

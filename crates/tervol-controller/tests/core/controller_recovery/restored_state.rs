@@ -629,18 +629,3 @@ fn restore_no_token_from_record_that_an_earlier_recovery_has_left_unresolved() {
     }
     assert!(!second.get_config().writer.has_token(ended.token), "the ended token has returned");
 }
-
-/// A known issue: the servers that the recovery has left out may serve any gateway.
-#[test]
-#[should_panic(expected = "no request would wait")]
-fn wait_for_unreported_volume_before_acknowledging_grant_removal() {
-    let lost = create_cluster();
-    let entries = list_entries(&lost);
-    let mut fixture = start_recovery(&lost, None, &entries[..1]);
-    let inventory =
-        Inventory { boot_id: BootId(1), generation: GENERATION, replicas: Vec::new(), revocations: Vec::new() };
-    fixture.send(entries[0].0, ControlRequest::Inventory(inventory));
-    fixture.commit(Command::RemoveGrant { gateway_id: GatewayId(1), pattern: "*".into() });
-    let accesses = fixture.core.read_status(fixture.now).unwrap().list_unenforced_access(None);
-    assert!(!accesses.is_empty(), "no request would wait");
-}
