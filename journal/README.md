@@ -197,6 +197,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A deleted volume waited for an absent server, and no command showed it](bugs/deleted-volume-waited-invisibly.md)
 - [A purge made servers ignore other volumes' configs](bugs/deletion-made-servers-ignore-configs.md)
 - [`volume delete` and `volume detach` were refused just after the guest had exited](bugs/deletion-overtook-release.md)
+- [Changes of other volumes delayed a detach](bugs/detach-waited-for-other-volumes.md)
+- [The CSI driver could grow a later volume of the same name](bugs/csi-resized-later-volume.md)
+- [The repeated start of an import with a larger size timed out](bugs/repeated-import-start-timed-out.md)
+- [At a shutdown, two threads raced for a nested mount](bugs/threads-raced-for-nested-mount.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
 - [A node of the old release kept working after the finalization](bugs/finalization-kept-old-node-connected.md)
 - [A gateway's crash during a growth deadlocked all devices](bugs/growth-deadlocked-devices.md)

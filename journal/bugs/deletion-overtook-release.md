@@ -13,7 +13,8 @@ guest exited. The wait now ends after 5 s at most.
 
 **Cost.** A true refusal takes 1 to 3 s, and 5 s if the gateway has just stopped reporting. A release that takes longer than that is still refused.
 
-**Still open.** A model tester found that a group's rollback, `multi-writer off`, `grant remove` and an attach on another gateway have no such wait. No fix was attempted.
-`wait_for_release_before_refusing_end_of_multi_writer` is an expected failure.
+**Third fix.** A model tester found that a group's rollback, `multi-writer off`, `grant remove` and an attach on another gateway had no such wait. Neither had a token-only attach beside a killed writer, or a gateway's revocation.
+The wait now takes a list of volumes, and an update waits whenever its own validation names an attachment. A conditional detach does not wait, because the CSI driver takes its refusal for a success.
 
 **Tests.** `wait_for_release_before_refusing_deletion_or_detach`, `wait_for_release_only_seconds_with_longest_failure_timeout`, `wait_for_release_until_the_holder_has_reported_again`.
+`wait_for_release_before_refusing_end_of_multi_writer` first inspected a private function for one command, and now runs all six on real processes.

@@ -17,8 +17,14 @@ Refusing an unknown token only while it has a connection was rejected, because i
 **Third fix.** The record of the first fix was lost in a controller recovery. From cluster version 7, the mark is part of the token in the config, which a recovery restores
 (`keep_restored_token_only_if_its_holder_confirms_it_before_the_release`).
 
-**Still open.** An unpublish ends an operator's token from before the finalization, because it may be that of a pod of 0.3.0. That release stores the same entry for both, and the call names only the volume and the node.
+**Fourth fix.** An unpublish still ended an operator's token from before the finalization, because it might be that of a pod of 0.3.0. The earlier fixes assumed that this release stores the same for both. Its record is the same, but
+its event is not, and that event has the token's revision. The leader now reads it, at any cluster version. The finalization copies the result into the volume's record, because events expire.
+If a pod of 0.3.0 shares an operator's token, its unpublish now leaves that token, and the volume moves only after a `volume detach`.
+
+**Still open.** The origin is unknown if over 10,000 administrative events separate the token from the finalization, or if a controller recovery without a directory does. An unpublish then ends the token. Leaving every such token would
+keep the volumes of all long-running pods of 0.3.0 on their nodes.
 Taking a refused publish for the proof that no pod has the token was considered. But the token may be the driver's own, from a publish whose response was lost, and it would then reserve the volume for good.
 
 **Tests.** `neither_share_nor_end_token_of_operator`, `publish_no_token_of_operator_from_before_finalization_or_recovery`, `keep_origin_of_restored_token_and_replace_only_a_substitute`, `skip_device_of_fenced_pod_in_volume_map`.
-`end_no_token_of_operator_from_before_finalization` is an expected failure.
+`end_no_token_of_operator_from_before_finalization` first inspected only the driver's predicate, and now issues both kinds of token.
+`end_no_token_of_operator_whose_event_has_expired_before_finalization` is an expected failure.

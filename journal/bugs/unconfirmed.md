@@ -29,7 +29,6 @@ Model testers and model fixers noted these. None has a test.
 
 - The plan of a forced recovery names only the damaged snapshots that its survivor has. In one random run, the survivor's rebuild had not started, and two snapshots were lost that the plan had not named.
   It had announced an arbitrary loss of writes. An earlier run had the same symptom.
-- Over 500 opens per second of other volumes delayed a token's detach by up to 8.2 s of its 10 s, because a server counts as synchronized only when all its configs match.
 
 ## By reading
 
@@ -52,8 +51,6 @@ Model testers and fixers noted these, from reading unless stated.
 - The purge for a blocked rebuild counts a rollback without a census as 0 bytes. The purge of a deleted source of live clones frees its space only through a merge, and was not tried with a slow one.
 - Placing a fourth learner may remove the former member that a sole member needs during a conversion.
 - `volume verify` joins a running verification, so it can miss damage from before its own start.
-- The resize in a CSI unpublish names the volume without its ID, so it could grow a later volume of that name. At a shutdown, two threads can race for nested mounts.
-- `PUT /imports/T` with a larger size timed out once, on a volume that was created with the same `import_token`.
 - Not tried at a shutdown: btrfs and Kubernetes pods. The device tests reach the gateway through a relay, so the kernel never holds the gateway's own socket in them.
 
 A model's review found these gaps in the checks:

@@ -157,7 +157,8 @@ pub struct TokenStatus {
     pub gateway: Option<String>,
     /// Whether all other export names of the volume are read-only. The token's first connection sets it.
     pub is_required: bool,
-    /// Whether a request without `keeps_token` has issued it. False for a token from before cluster version 7.
+    /// Whether a request without `keeps_token` has issued it. False also if a token precedes cluster version 7, and its event had
+    /// expired at the finalization.
     #[serde(default)]
     pub is_exclusive: bool,
     /// `None` if the leader has release 0.3.0.

@@ -32,7 +32,14 @@ impl ApiClient {
 
     /// Returns when the new size is saved.
     pub async fn resize_volume(&self, name: &str, size_bytes: u64) -> UpdateResult {
-        self.put_volume_resource(name, "/size", ResizeRequest { size_bytes }).await
+        self.resize_known_volume(&self.get_volume(name).await?, size_bytes).await
+    }
+
+    /// Like [`Self::resize_volume`], but a later volume of the same name counts as unknown.
+    pub async fn resize_known_volume(&self, volume: &VolumeStatus, size_bytes: u64) -> UpdateResult {
+        let (query, body) = ([("volume_id", volume.volume_id.0)], ResizeRequest { size_bytes });
+        let path = format_volume_path(&volume.name, "/size")?;
+        self.send_with_token(Method::PUT, &path, |request| request.json(&body).query(&query)).await
     }
 
     /// `limits` has any of the fields of [`tervol_protocol::IoLimits`]. The others keep their values.

@@ -14,7 +14,8 @@ const MIN_PRUNING_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum AccessKind {
-    /// An attachment whose gateway may still have clients, or that has had a token.
+    /// An attachment whose gateway may still have clients, or that has had a token before cluster version 7. Or one
+    /// that continues with a new token.
     Attachment,
     /// An attachment that its gateway has given up. Only misused credentials can still use it.
     DetachedAttachment,
@@ -45,13 +46,21 @@ impl EndedAccessTable {
     pub fn record_change(&mut self, now: Timestamp, state: &ClusterState, command: &Command, change: &VolumeChange) {
         let Some(previous) = &change.previous_config else { return };
         let config = state.get_volumes().get(&change.volume_id).map(|record| &record.config);
-        // A controller recovery would restore the attachment and its token from a primary that has missed the release, so the
-        // token's end must wait.
-        let is_detach = matches!(command.strip_wrappers(), Command::Detach { .. }) && previous.writer.token.is_none();
+        // A controller recovery would restore the attachment and its token from a primary that has missed the release. Before
+        // cluster version 7, the token's end must therefore wait. Since then, the token needs its gateway's confirmation.
+        let is_detach = matches!(command.strip_wrappers(), Command::Detach { .. })
+            && (previous.writer.token.is_none() || state.has_corrected_transitions());
         let attachment_kind = if is_detach { AccessKind::DetachedAttachment } else { AccessKind::Attachment };
         let attachments = (previous.iter_attachments())
             .filter(|attachment| config.is_none_or(|config| !config.has_attachment(*attachment)))
             .map(|attachment| (attachment.gateway_id, attachment_kind));
+        // A new token can leave the attachment in place, and a controller recovery then takes the token from the primary.
+        let has_new_token = (config.and_then(|config| config.writer.token))
+            .is_some_and(|issued| !previous.writer.has_token(issued.token));
+        let holder = previous
+            .attachment
+            .filter(|holder| has_new_token && config.is_some_and(|config| config.has_attachment(*holder)));
+        let attachments = attachments.chain(holder.map(|holder| (holder.gateway_id, AccessKind::Attachment)));
         let readers = (previous.readers.iter())
             .filter(|gateway_id| config.is_none_or(|config| !config.readers.contains(gateway_id)))
             .map(|gateway_id| (*gateway_id, AccessKind::SnapshotReader));

@@ -1,6 +1,6 @@
 //! What the leader has heard from each gateway.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tervol_protocol::{BootId, ControlCommand, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, Timestamp};
@@ -27,9 +27,19 @@ struct GatewayObservation {
 pub(super) struct GatewayTable {
     observations: BTreeMap<GatewayId, GatewayObservation>,
     next_record_at: Timestamp,
+    /// Includes every gateway whose token a controller recovery has restored, and that has neither confirmed nor released it.
+    unconfirmed_ids: BTreeSet<GatewayId>,
+}
+
+fn find_unconfirmed_gateway(record: &VolumeRecord) -> Option<GatewayId> {
+    record.config.writer.token.filter(|issued| issued.is_unconfirmed).map(|issued| issued.gateway_id)
 }
 
 impl GatewayTable {
+    pub fn record_unconfirmed_tokens<'a>(&mut self, records: impl Iterator<Item = &'a VolumeRecord>) {
+        self.unconfirmed_ids.extend(records.filter_map(find_unconfirmed_gateway));
+    }
+
     pub fn iter_online_ids(&self, now: Timestamp) -> impl Iterator<Item = GatewayId> {
         let entries = self.observations.iter();
         entries.filter(move |(_, gateway)| now - gateway.report_time < SILENCE_TIMEOUT).map(|(id, _)| *id)
@@ -72,7 +82,8 @@ impl GatewayTable {
         (gateway_ids != state.get_offline_gateway_ids()).then_some(Command::RecordOfflineGateways(gateway_ids))
     }
 
-    /// Returns the `AttachmentList` if it is requested, unless the attachments may be those of a second running process.
+    /// Returns the `AttachmentList` if it is requested, unless the attachments may be those of a second running process. A gateway
+    /// with an unconfirmed token gets it without a request, because it may have released that attachment before the recovery.
     pub fn handle_report(
         &mut self,
         now: Timestamp,
@@ -85,10 +96,16 @@ impl GatewayTable {
         let exclusive_since = previous.map_or(now, |previous| previous.exclusive_since);
         self.observations
             .insert(gateway_id, GatewayObservation { name, boot_id, client_count, report_time: now, exclusive_since });
-        if !needs_attachment_list || now - exclusive_since < SILENCE_TIMEOUT {
+        if now - exclusive_since < SILENCE_TIMEOUT {
             return None;
         }
         let records = state.get_volumes().values();
+        if self.unconfirmed_ids.remove(&gateway_id) {
+            self.record_unconfirmed_tokens(records.clone());
+        }
+        if !needs_attachment_list && !self.unconfirmed_ids.contains(&gateway_id) {
+            return None;
+        }
         // The process may still be waiting for the result of its own attach, which it would take for a leftover.
         let find_leftover = |record: &VolumeRecord| {
             let attachment = record.find_releasable_attachment(gateway_id, instance)?;

@@ -133,6 +133,7 @@ impl Leader {
             throttle_log: ThrottleLog::default(),
         };
         leader.volumes.mark_volumes_dirty(state.get_unsettled_volumes().iter().copied());
+        leader.gateways.record_unconfirmed_tokens(state.get_volumes().values());
         leader
     }
 
@@ -189,6 +190,7 @@ impl Leader {
     pub fn handle_applied(&mut self, now: Timestamp, state: &ClusterState, command: &Command, applied: Applied) {
         self.gate.record_state_change(state);
         self.witnesses.record_command(command);
+        self.servers.record_config_changes(now, state, &applied.changes);
         applied.changes.iter().for_each(|change| self.servers.images.update_volume(now, state, change.volume_id));
         self.volumes.mark_volumes_dirty(images::find_next_spreading_clone(state, &self.servers, command));
         if applied.is_resumed {
@@ -238,6 +240,7 @@ impl Leader {
             self.outbox.publish_change(state, change);
             self.volumes.record_change(change);
             self.ended_access.record_change(now, state, command, change);
+            self.gateways.record_unconfirmed_tokens(state.get_volumes().get(&change.volume_id).into_iter());
         }
         self.prune_ended_access(now, state);
     }

@@ -1,6 +1,6 @@
 //! What the leader has heard from each server.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use indexmap::IndexMap;
@@ -14,7 +14,7 @@ use super::image_index::ImageIndex;
 use super::ledger::SpaceAccount;
 use super::outbox::Outbox;
 use super::performance::PerformanceTable;
-use crate::{ClusterState, Command, Timeouts};
+use crate::{ClusterState, Command, Timeouts, VolumeChange};
 use tervol_api::ServerMode;
 
 /// More lost servers than both of these, in several racks, are a partition or a power failure, not a set of dead disks.
@@ -22,6 +22,8 @@ const MASS_OUTAGE_FRACTION: f64 = 0.1;
 const MASS_OUTAGE_SERVER_COUNT: usize = 8;
 /// Bounds the exceptions of one server's WAL revision. One command has fewer than twice as many, which is about 70 KB.
 const MAX_UNCONFIRMED_VOLUME_COUNT: usize = 4096;
+/// Per server. One that is behind by more commands counts as synchronized only once it has caught up.
+const SUPERSEDED_FINGERPRINT_CAPACITY: usize = 1024;
 
 /// A resource that a proposed command takes once it is applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,8 +71,10 @@ pub(super) struct ServerObservation {
     pub host_server_count: u32,
     /// The reported and the committed fingerprint at the last heartbeat, and since when they have differed.
     mismatch: Option<((u64, u64), Timestamp)>,
-    /// When those fingerprints were last equal.
+    /// The server has reported configs that include every change from before this time.
     pub synchronized_at: Timestamp,
+    /// The committed fingerprints that the server may yet report, each with the time at which a command replaced it. Oldest first.
+    superseded_fingerprints: VecDeque<(u64, Timestamp)>,
     reserved_counts: [u64; 4],
 }
 
@@ -309,6 +313,28 @@ impl ServerTable {
         was_online != server.is_online()
     }
 
+    /// `state` already includes `changes`, which are all those of one command.
+    pub fn record_config_changes(&mut self, now: Timestamp, state: &ClusterState, changes: &[VolumeChange]) {
+        let mut differences = BTreeMap::<ServerId, u64>::new();
+        for change in changes {
+            let config = state.get_volumes().get(&change.volume_id).map(|record| &record.config);
+            for config in config.into_iter().chain(&change.previous_config) {
+                let fingerprint = config.compute_fingerprint();
+                for location in config.iter_locations() {
+                    *differences.entry(location.server_id).or_default() ^= fingerprint;
+                }
+            }
+        }
+        for (server_id, difference) in differences {
+            let Some(server) = self.observations.get_mut(&server_id) else { continue };
+            if server.superseded_fingerprints.len() == SUPERSEDED_FINGERPRINT_CAPACITY {
+                server.superseded_fingerprints.pop_front();
+            }
+            let fingerprint = state.get_servers()[&server_id].load.config_fingerprint ^ difference;
+            server.superseded_fingerprints.push_back((fingerprint, now));
+        }
+    }
+
     /// Returns whether the server needs all its configs. `fingerprints` are the reported and the committed one.
     ///
     /// A heartbeat often crosses an update, and nearly always while the leader is behind. So on an unbroken connection,
@@ -319,7 +345,13 @@ impl ServerTable {
         let previous = server.mismatch.take();
         if fingerprints.0 == fingerprints.1 {
             server.synchronized_at = now;
+            server.superseded_fingerprints.clear();
             return false;
+        }
+        // While configs change continuously, every heartbeat crosses an update.
+        if let Some(index) = server.superseded_fingerprints.iter().rposition(|entry| entry.0 == fingerprints.0) {
+            server.synchronized_at = server.superseded_fingerprints[index].1;
+            server.superseded_fingerprints.drain(..=index);
         }
         let is_missed = !server.is_online()
             || previous.is_some_and(|(previous, since)| previous == fingerprints || now - since >= timeout);

@@ -266,7 +266,7 @@ impl<'a> StatusReader<'a> {
             export_name: tervol_protocol::ExportName::from_token(&config.name, issued.token).to_string(),
             gateway: self.state.find_gateway_name(issued.gateway_id).map(str::to_owned),
             is_required: issued.is_required,
-            is_exclusive: record.is_token_exclusive(issued.token),
+            is_exclusive: self.state.is_token_exclusive(record, issued),
             origin: Some(crate::state::get_token_origin(issued)),
         })
     }

@@ -6,6 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use tervol_api::{ApiError, Event, EventQuery, MAX_EVENT_PAGE_SIZE};
+use tervol_protocol::Revision;
 
 /// Of each of the two queues.
 const EVENT_CAPACITY: usize = 10_000;
@@ -46,6 +47,14 @@ impl EventLog {
 
     pub(super) fn iter_mut_from(&mut self, first_sequence: u64) -> impl Iterator<Item = &mut Event> {
         self.recent_events.iter_mut().rev().take_while(move |event| event.sequence >= first_sequence)
+    }
+
+    /// Returns the remaining events that were logged at `revision`.
+    pub(super) fn iter_events_at(&self, revision: Revision) -> impl Iterator<Item = &Event> {
+        [&self.archived_events, &self.recent_events].into_iter().flat_map(move |events| {
+            let first_index = events.partition_point(|event| event.revision < revision);
+            events.range(first_index..).take_while(move |event| event.revision == revision)
+        })
     }
 
     /// Returns one page, oldest first.

@@ -186,6 +186,15 @@ impl ClusterState {
         let has_completed = |token| record.registry.has_completed(token);
         let is_current = match &command.step {
             ImportStep::Start(request) if is_holder => {
+                // Only the first start grows the volume, and a creation with `import_token` counts as that.
+                let target_bytes = config.get_target_size_bytes();
+                if request.size_bytes > target_bytes {
+                    let reason = format!(
+                        "the import of volume {name:?} has started with size_bytes={target_bytes}, and cannot grow to size_bytes={}",
+                        request.size_bytes
+                    );
+                    return Err(ApiError::MalformedRequest { reason });
+                }
                 let is_done = !is_busy && config.size_bytes >= request.size_bytes;
                 let has_rollback = request.should_roll_back && request.base_snapshot_id.is_some();
                 if is_done && has_rollback && !has_completed(tokens.start) {

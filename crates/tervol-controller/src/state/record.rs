@@ -183,7 +183,7 @@ pub struct VolumeRecord {
     /// The operator has allowed the election of this epoch to end without the absent members.
     #[n(32)]
     pub(crate) resumed_epoch: Option<Epoch>,
-    /// No token from this revision on is from `VolumeUpdate::EnsureToken`. Set only in states that predate `IssuedToken::is_exclusive`.
+    /// No token from this revision on is from `VolumeUpdate::EnsureToken`. Set only for tokens that predate `IssuedToken::is_exclusive`.
     #[n(35)]
     pub(crate) first_exclusive_token: Option<Revision>,
 }

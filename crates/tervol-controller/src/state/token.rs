@@ -1,9 +1,9 @@
 //! Issues attachment tokens.
 
-use tervol_api::TokenOrigin;
+use tervol_api::{EventKind, TokenOrigin};
 use tervol_protocol::{AttachmentToken, GatewayId, IssuedToken, Revision};
 
-use super::{Transaction, VolumeRecord};
+use super::{ClusterState, Transaction, VolumeRecord};
 
 /// The high bits of the update token of a `VolumeUpdate::EnsureToken`. `IssuedToken::update_token` is the only field that can
 /// record a token's origin at every cluster version and across a controller recovery.
@@ -31,17 +31,40 @@ impl VolumeRecord {
         let token = self.config.writer.token;
         token.is_some_and(|issued| issued.is_required && get_token_origin(issued) != TokenOrigin::Recovery)
     }
+}
 
-    /// Whether a request without `keeps_token` is known to have issued `token`, so that it belongs to one particular client.
-    pub(crate) fn is_token_exclusive(&self, token: AttachmentToken) -> bool {
-        let mut tokens =
-            [&self.config.writer, &self.config.standby_writer].into_iter().filter_map(|writer| writer.token);
-        tokens.any(|issued| issued.token == token && issued.is_exclusive)
-            || self.first_exclusive_token.is_some_and(|revision| revision <= token.revision)
+impl ClusterState {
+    /// Whether a request without `keeps_token` is known to have issued a token of `record`, so that it belongs to one particular
+    /// client.
+    pub(crate) fn is_token_exclusive(&self, record: &VolumeRecord, issued: IssuedToken) -> bool {
+        issued.is_exclusive
+            || record.first_exclusive_token.is_some_and(|revision| revision <= issued.token.revision)
+            || self.has_exclusive_token_event(issued)
+    }
+
+    /// Before cluster version 7, only the event at a token's revision records which request has issued it. The texts are those of
+    /// release 0.3.0 for `VolumeUpdate::Attach` and `VolumeUpdate::SetHandoff`.
+    fn has_exclusive_token_event(&self, issued: IssuedToken) -> bool {
+        self.event_log.iter_events_at(issued.token.revision).any(|event| match event.kind {
+            EventKind::Attached => event.detail.contains(" is_token_only="),
+            EventKind::Handoff => event.detail.ends_with(" may take over"),
+            _ => false,
+        })
     }
 }
 
 impl Transaction<'_> {
+    /// Keeps the origin of each holder's token beyond the expiry of its event. It changes no config and no revision.
+    pub(super) fn record_exclusive_tokens(&mut self) {
+        let find_first_revision = |record: &VolumeRecord| {
+            let issued = record.config.writer.token.filter(|issued| self.state.has_exclusive_token_event(*issued))?;
+            Some((record.config.volume_id, issued.token.revision))
+        };
+        for (volume_id, revision) in Vec::from_iter(self.state.volumes.values().filter_map(find_first_revision)) {
+            self.state.volumes.entry(volume_id).and_modify(|record| record.first_exclusive_token = Some(revision));
+        }
+    }
+
     fn issue_token(&mut self, record: &mut VolumeRecord, gateway_id: GatewayId, is_required: bool) -> IssuedToken {
         let (cluster_id, volume_id) = (record.config.cluster_id, record.config.volume_id);
         let token = AttachmentToken { cluster_id, volume_id, revision: Revision(self.allocate_global_id()) };

@@ -31,6 +31,7 @@ impl Transaction<'_> {
         self.state.cluster_version = version;
         if previous_version < ClusterVersion::CORRECTED_TRANSITIONS && self.state.has_corrected_transitions() {
             self.remove_revoked_readers();
+            self.record_exclusive_tokens();
         }
         self.state.cluster_id?;
         let detail = format!("cluster_version={version} previous_version={previous_version}");

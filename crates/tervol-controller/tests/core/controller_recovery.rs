@@ -16,7 +16,7 @@ use crate::fixture::*;
 const GENERATION: u64 = 2;
 
 /// Empty controllers start at the newest version.
-const FINALIZATION: Command = Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS };
+pub const FINALIZATION: Command = Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS };
 
 fn build_start(server_count: usize) -> RecoveryCommand {
     RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count, proved_revision: None }

@@ -135,3 +135,12 @@ fn purge_no_retained_rollback_with_an_incomplete_volume() {
         assert!(matches!(fixture.core.poll_admin_reply().unwrap().1, Err(ApiError::VolumeHasSnapshots { .. })));
     }
 }
+
+#[test]
+fn refuse_larger_size_in_repeated_start_of_import() {
+    let (mut fixture, start, _) = prepare_import();
+    execute_step(&mut fixture, 1, &ImportStep::Start(start.clone())).unwrap();
+    let larger = ImportStep::Start(StartImportRequest { size_bytes: 2 * VOLUME_BYTES, ..start.clone() });
+    assert!(matches!(execute_step(&mut fixture, 1, &larger), Err(ApiError::MalformedRequest { .. })));
+    execute_step(&mut fixture, 1, &ImportStep::Start(start)).unwrap();
+}

@@ -25,4 +25,5 @@ mod shards;
 mod shared_hosts;
 mod snapshot_groups;
 mod space;
+mod tokens;
 mod witnesses;

@@ -352,6 +352,20 @@ async fn confirm_refused_acceptance_only_of_a_volume_that_was_unconfirmed() {
 }
 
 #[tokio::test]
+async fn resize_no_later_volume_of_the_same_name() -> anyhow::Result<()> {
+    let cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    cluster.start_servers(&client).await;
+    let deleted_volume = client.create_volume("db", 2 << 20).await?;
+    client.delete_volume("db", false, true).await?;
+    client.create_volume("db", 1 << 20).await?;
+    let result = client.resize_known_volume(&deleted_volume, deleted_volume.size_bytes).await;
+    assert!(matches!(unwrap_api_error(result), ApiError::UnknownVolume { .. }));
+    assert_eq!(client.get_volume("db").await?.pending_size_bytes, None);
+    Ok(())
+}
+
+#[tokio::test]
 async fn wait_for_release_before_refusing_deletion_or_detach() {
     let cluster = Cluster::start();
     let client = cluster.build_admin_client();

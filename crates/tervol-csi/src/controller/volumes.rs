@@ -210,7 +210,7 @@ async fn grow_volume(service: &ControllerService, volume: &VolumeStatus, sizes: 
         )));
     }
     if size_bytes > volume.size_bytes || is_unfinished_clone(volume) {
-        service.api.resize_volume(&volume.name, size_bytes).await.map_err(convert_error)?;
+        service.api.resize_known_volume(volume, size_bytes).await.map_err(convert_error)?;
     }
     Ok(size_bytes as i64)
 }
@@ -231,7 +231,9 @@ pub async fn expand_volume(
 
 pub async fn delete_volume(service: ControllerService, request: DeleteVolumeRequest) -> Result<DeleteVolumeResponse> {
     let deletion = async {
-        let name = service.get_volume(&request.volume_id).await?.name;
+        let volume = service.get_volume(&request.volume_id).await?;
+        super::publication::end_substitute_token(&service, &volume).await?;
+        let name = volume.name;
         let snapshots = service.api.list_snapshots(&name).await.map_err(convert_error)?;
         // An abandoned `CreateVolume` leaves its snapshot, which the orchestrator does not know.
         if snapshots.iter().all(|snapshot| is_clone_snapshot(&snapshot.name)) {

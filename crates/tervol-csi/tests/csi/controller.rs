@@ -474,3 +474,31 @@ async fn neither_share_nor_end_token_of_operator() -> Result<()> {
     assert_eq!(open_volume(&mut fixture, "csi.db").await?.read_at(0, 4)?, b"kept");
     fixture.cluster.close()
 }
+
+/// The recovery cannot tell these volumes from those whose unpublish the servers have missed, and which Kubernetes never repeats.
+#[tokio::test]
+async fn move_and_delete_volumes_whose_token_a_recovery_has_substituted() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    for name in ["moved", "deleted", "reserved"] {
+        fixture.create_volume(build_create_request(name, MIB, "none", None)).await?;
+    }
+    fixture.cluster.run_tervol(&["volume", "attach", "csi.reserved", "--gateway", "gateway-1", "--token-only"])?;
+    for volume_id in ["csi.moved", "csi.deleted"] {
+        fixture.publish_volume(volume_id, "gateway-1").await?;
+    }
+    let cluster = &fixture.cluster;
+    let controllers = cluster.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| cluster.kill_node(name).and_then(|()| cluster.wipe_node(name)))?;
+    controllers.iter().try_for_each(|name| cluster.start_node(name))?;
+    let start = format!("recovery start --server-count {}", cluster.list_node_names("server")?.len());
+    let grants = ["grant add gateway-1 *", "grant add gateway-2 *"];
+    let admissions = ["recovery admit gateway-1", "recovery admit gateway-2"];
+    for line in [&[&*start][..], &grants, &admissions, &["tenant set csi", "recovery finish"]].concat() {
+        cluster.run_tervol(&Vec::from_iter(line.split(' ')))?;
+    }
+    assert_eq!(cluster.show_volume("csi.moved")?["token"]["origin"], "recovery");
+    NbdClient::connect(&publish_export(&mut fixture, "csi.moved", "gateway-2").await?)?.write_at(0, b"moved")?;
+    fixture.delete_volume("csi.deleted").await?;
+    assert_status(fixture.publish_volume("csi.reserved", "gateway-2").await, Code::FailedPrecondition, "is published");
+    fixture.cluster.close()
+}

@@ -1,9 +1,13 @@
 //! Reservations, forced takeovers and handoffs between two gateways.
 
-use anyhow::Result;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
 use tervol_harness::CheckedVolume;
-use tervol_harness::faults::FaultOptions;
+use tervol_harness::faults::{FaultCluster, FaultOptions};
 use tervol_nbd::client::{ClientError, NbdClient};
+use tervol_protocol::DEFAULT_FAILURE_TIMEOUT;
 
 use crate::scenario::*;
 
@@ -60,6 +64,39 @@ fn reserve_volume_and_take_it_by_force() -> Result<()> {
     scenario.volume = first_volume;
     scenario.start_load()?;
     scenario.finish()
+}
+
+/// Only a report that the gateway has prepared after the request shows that the guest has not been killed. That takes half of the
+/// failure timeout, and the commit of a release may take the other half.
+#[test]
+fn wait_for_release_before_refusing_end_of_multi_writer() -> Result<()> {
+    let _permit = ClusterPermit::acquire();
+    let cluster = FaultCluster::start(&FaultOptions { gateway_count: 2, ..FaultOptions::default() })?;
+    let volume = cluster.create_volume(VOLUME, MIB)?;
+    cluster.run_tervol(&["snapshot", "create-group", "cut", VOLUME])?;
+    cluster.run_tervol(&["volume", "multi-writer", VOLUME, "on"])?;
+    let mut guest = volume.connect()?;
+    guest.write_at(0, &[1; 4096])?;
+    let check_refusal = |line: &str, expected_text| {
+        let start_time = Instant::now();
+        cluster.check_refusal(&Vec::from_iter(line.split(' ')), expected_text)?;
+        ensure!(start_time.elapsed() >= DEFAULT_FAILURE_TIMEOUT, "command={line:?} is refused without a wait");
+        Ok(())
+    };
+    let refusals = [
+        ("volume multi-writer db off", "disconnect its clients"),
+        ("snapshot rollback-group cut", "is attached"),
+        ("volume attach db --gateway gateway-2", "another gateway"),
+        ("volume attach db --gateway gateway-1 --token-only", "disconnect its clients"),
+        ("grant remove gateway-1 *", "--force"),
+        ("credentials revoke gateway-1 --role gateway", "--force"),
+    ];
+    thread::scope(|scope| {
+        let checks = refusals.map(|(line, expected_text)| scope.spawn(move || check_refusal(line, expected_text)));
+        checks.into_iter().try_for_each(|check| check.join().expect("the thread does not panic"))
+    })?;
+    guest.write_at(0, &[2; 4096])?;
+    cluster.close()
 }
 
 #[test]

@@ -8,7 +8,8 @@ use utoipa_axum::routes;
 
 use super::enforcement::{AccessScope, AffectedVolumes, list_volume_names};
 use super::idempotency::{bind_token, commit_once, refuse_expired_token};
-use super::{ApiResult, Context, Routes, SharedContext, check_volume_id, read_state};
+use super::release::wait_for_release;
+use super::{ApiResult, Context, Routes, SharedContext, check_volume_id, confirm_leadership, read_state};
 use crate::runtime::commit::commit_commands;
 use crate::state::validate_grant;
 use crate::{ClusterState, Command, VolumeRecord};
@@ -98,6 +99,11 @@ async fn remove_grant(
     let gateway_id = GatewayId::from_name(&gateway);
     let is_reader = |record: &VolumeRecord| record.config.readers.contains(&gateway_id);
     let token = bind_token(query.idempotency_token, ("remove_grant", &gateway, &pattern));
+    if !query.is_forced {
+        // A follower's state may be outdated.
+        confirm_leadership(&context).await?;
+        wait_for_release(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await;
+    }
     let inspect_state = |state: &ClusterState| {
         let is_repeated = state.is_request_completed(token);
         (is_repeated, !is_repeated && state.iter_grants().any(is_match), list_volume_names(state, is_reader))

@@ -172,7 +172,7 @@ async fn execute_checked_request(
     check_state: impl FnOnce(&crate::ClusterState) -> Result<(), ApiError>,
 ) -> ApiResult {
     confirm_leadership(context).await?;
-    release::wait_for_release(context, &request).await;
+    release::wait_for_release(context, |state| release::list_blocking_volumes(state, &request)).await;
     // Only a token that the leader has chosen is recent at this point.
     let has_client_token = request.find_token_age() == Some(TokenAge::Unknown);
     let request = match idempotency::get_token_age() {

@@ -2,24 +2,39 @@
 
 use std::time::Duration;
 
-use tervol_protocol::Timestamp;
+use tervol_api::ApiError;
+use tervol_protocol::{Attachment, Timestamp};
 
 use super::Context;
 use crate::timeouts::MAX_CLIENT_RELEASE;
-use crate::{AdminRequest, SnapshotCommandKind, VolumeUpdate};
+use crate::{AdminRequest, ClusterState, GroupRequest, SnapshotCommandKind, VolumeUpdate};
 
-/// Returns the volume if an attachment refuses `request`.
-fn find_volume_name(request: &AdminRequest) -> Option<&str> {
+/// Returns the names of the volumes whose attachments, if they have any, refuse `request`.
+pub(super) fn list_blocking_volumes(state: &ClusterState, request: &AdminRequest) -> Vec<String> {
     match request {
-        AdminRequest::ExecuteOnce { request, .. } | AdminRequest::WithRecentToken(request) => find_volume_name(request),
-        AdminRequest::DeleteVolume { name, .. } => Some(name),
+        AdminRequest::ExecuteOnce { request, .. }
+        | AdminRequest::ExecuteAfterUpdate { request, .. }
+        | AdminRequest::WithRecentToken(request) => list_blocking_volumes(state, request),
+        AdminRequest::DeleteVolume { name, .. }
+        | AdminRequest::ChangeSnapshots {
+            name,
+            kind: SnapshotCommandKind::Rollback | SnapshotCommandKind::ReversibleRollback,
+            ..
+        } => vec![name.clone()],
         AdminRequest::UpdateVolume { name, update } | AdminRequest::UpdateVolumeOnce { name, update, .. } => {
-            matches!(update, VolumeUpdate::Detach { is_forced: false }).then_some(name)
+            // The CSI driver takes the refusal of a conditional detach for a success, so it needs no wait.
+            let is_refused = !matches!(update, VolumeUpdate::DetachGateway { .. })
+                && matches!(
+                    (state.find_volume(name))
+                        .map(|record| record.validate_update(update, state.has_corrected_transitions())),
+                    Some(Err(ApiError::VolumeInUse { .. } | ApiError::AttachedElsewhere { .. }))
+                );
+            Vec::from_iter(is_refused.then(|| name.clone()))
         }
-        AdminRequest::ChangeSnapshots { name, kind, .. } => {
-            matches!(kind, SnapshotCommandKind::Rollback | SnapshotCommandKind::ReversibleRollback).then_some(name)
+        AdminRequest::ChangeSnapshotGroup { request: GroupRequest::Rollback { group_id, .. }, .. } => {
+            state.list_group_members(*group_id).iter().map(|(record, _)| record.config.name.to_string()).collect()
         }
-        _ => None,
+        _ => Vec::new(),
     }
 }
 
@@ -36,7 +51,7 @@ impl ReleaseWait {
         Self { start_time, commit_delay, deadline: start_time + MAX_CLIENT_RELEASE }
     }
 
-    /// `report_time` is that of the holder's last report, or `None` if it is offline. Returns whether the wait has ended.
+    /// `report_time` is the earliest of the holders' last reports, or `None` if all are offline. Returns whether the wait has ended.
     fn poll_deadline(&mut self, now: Timestamp, report_time: Option<Timestamp>) -> bool {
         // An earlier report may have been prepared before the request.
         if report_time.is_none_or(|time| time >= self.start_time + self.commit_delay) {
@@ -46,15 +61,20 @@ impl ReleaseWait {
     }
 }
 
-/// Returns once no attachment refuses `request`, or its gateway has kept it beyond its next report.
-pub(super) async fn wait_for_release(context: &Context, request: &AdminRequest) {
-    let Some(name) = find_volume_name(request) else { return };
-    let mut wait = ReleaseWait::new(context.shared.lock().1, context.timeouts.client_release);
+/// Returns once none of the volumes that `list_names` selects has an attachment, or their gateways have kept them beyond their next
+/// reports.
+pub(super) async fn wait_for_release(context: &Context, list_names: impl FnOnce(&ClusterState) -> Vec<String>) {
+    let (names, mut wait) = {
+        let (locked, now) = context.shared.lock();
+        (list_names(locked.core.get_state()), ReleaseWait::new(now, context.timeouts.client_release))
+    };
     let mut is_release_awaited = || {
         let (locked, now) = context.shared.lock();
-        let holder = locked.core.get_state().find_volume(name).and_then(|record| record.config.attachment);
-        let find_report_time = |gateway_id| locked.core.read_status(now).ok()?.find_report_time(gateway_id);
-        holder.is_some_and(|holder| !wait.poll_deadline(now, find_report_time(holder.gateway_id)))
+        let records = names.iter().filter_map(|name| locked.core.get_state().find_volume(name));
+        let mut holders = records.flat_map(|record| record.config.iter_attachments()).peekable();
+        let find_report_time =
+            |holder: Attachment| locked.core.read_status(now).ok()?.find_report_time(holder.gateway_id);
+        holders.peek().is_some() && !wait.poll_deadline(now, holders.filter_map(find_report_time).min())
     };
     while is_release_awaited() {
         tokio::time::sleep(context.timeouts.report_poll_interval).await;
@@ -71,14 +91,6 @@ mod tests {
         let mut wait = ReleaseWait::new(build_time(1000), Duration::from_millis(500));
         let find_report_time = |now| report_times.iter().copied().rfind(|time| *time <= now).map(build_time);
         (1000..).find(|now| wait.poll_deadline(build_time(*now), find_report_time(*now))).unwrap() - 1000
-    }
-
-    /// A known issue.
-    #[test]
-    #[should_panic(expected = "is refused without a wait")]
-    fn wait_for_release_before_refusing_end_of_multi_writer() {
-        let request = AdminRequest::UpdateVolume { name: "db".into(), update: VolumeUpdate::SetMultiWriter(false) };
-        assert!(find_volume_name(&request).is_some(), "the request is refused without a wait");
     }
 
     #[test]

@@ -13,6 +13,7 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::enforcement::{AccessScope, AffectedVolumes, list_volume_names, may_be_attached};
+use super::release::wait_for_release;
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state};
 use crate::runtime::actor::{find_actor_certificate, find_actor_tenant};
 use crate::runtime::commit::commit_commands;
@@ -303,6 +304,13 @@ async fn revoke_credentials(
     let identity = Identity::new(name, role.parse().map_err(|error| refuse(format!("role={role:?}: {error}")))?);
     identity.validate_name().map_err(|error| refuse(error.to_string()))?;
     confirm_leadership(&context).await?;
+    if !query.is_forced && identity.role == Role::Gateway {
+        let list_names = |state: &ClusterState| match state.has_revocation(&identity.get_holder(), min_serial) {
+            true => Vec::new(),
+            false => state.list_held_volumes(GatewayId::from_name(&identity.name)),
+        };
+        wait_for_release(&context, list_names).await;
+    }
     let guard = REVOCATION_LOCK.lock().await;
     // A request whose client has disconnected may have left an uncommitted revocation.
     commit_commands(&context, Vec::new()).await?;

@@ -109,15 +109,9 @@ async fn update_volume_after(
     };
     let response = execute_checked_request(&context, request, check_state).await?;
     if let Some(change) = enforced_change {
-        let describe_volume =
-            |record: &crate::VolumeRecord| (record.config.volume_id, record.config.attachment.is_some());
-        let (volume_id, is_held) =
-            context.shared.lock().0.core.get_state().find_volume(&name).map(describe_volume).unzip();
-        // A new token can leave the attachment in place, and a controller recovery then takes the token from the primary.
-        let has_new_token = is_held == Some(true) && (is_attach || kept_gateway.is_some());
-        let attached = Vec::from_iter(has_new_token.then(|| name.clone()));
-        let volumes =
-            AffectedVolumes { scope: volume_id.map(AccessScope::Volume), attached, ..AffectedVolumes::default() };
+        let volume_id =
+            context.shared.lock().0.core.get_state().find_volume(&name).map(|record| record.config.volume_id);
+        let volumes = AffectedVolumes { scope: volume_id.map(AccessScope::Volume), ..AffectedVolumes::default() };
         volumes.wait_for_enforcement(&context, change).await?;
     }
     if ends_multi_writer {

@@ -347,9 +347,7 @@ fn keep_restored_token_only_if_its_holder_confirms_it_before_the_release() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the end of the token waits")]
 fn acknowledge_end_of_released_token_while_all_servers_are_down() {
     let mut lost = create_cluster();
     lost.commit(FINALIZATION);
@@ -365,17 +363,46 @@ fn acknowledge_end_of_released_token_while_all_servers_are_down() {
     assert!(!attach_with_token(&mut recover_volume(&lost, None, &entries), ended), "the ended token has returned");
 }
 
-/// A request that ends a token is acknowledged only once its volume has no unenforced `AccessKind::Attachment`.
 #[test]
-fn acknowledge_no_end_of_token_before_the_primary_has_seen_the_release() {
-    [false, true].into_iter().for_each(check_acknowledgment_of_ended_token);
+fn list_attachments_without_a_request_until_the_restored_token_is_resolved() {
+    let mut lost = create_cluster();
+    lost.commit(FINALIZATION);
+    let issued = issue_token(&mut lost, true);
+    let gateway = NodeId::Gateway(issued.gateway_id);
+    lost.attach(gateway, 1, false).unwrap().unwrap();
+    let find_list = |fixture: &mut Fixture| {
+        fixture.sent.clear();
+        for _ in 0..5 {
+            let report = GatewayReport { name: "hypervisor".into(), boot_id: BootId(1), ..GatewayReport::default() };
+            fixture.deliver(gateway, ControlRequest::GatewayReport(report));
+            fixture.run_for(GATEWAY_REPORT_INTERVAL);
+        }
+        fixture.sent.iter().find_map(|(_, command)| match command {
+            ControlCommand::AttachmentList { attachments, .. } => Some(attachments.clone()),
+            _ => None,
+        })
+    };
+    for has_new_leader in [false, true] {
+        let fixture = &mut recover_volume(&lost, None, &list_entries(&lost));
+        fixture.servers.values_mut().for_each(|server| server.is_running = true);
+        if has_new_leader {
+            fixture.replace_leader();
+        }
+        let RecordedAttachment { volume_id, generation, processes } = find_list(fixture).unwrap().remove(0);
+        let release = Release { volume_id, generation, instance: Default::default(), exited_processes: processes };
+        fixture.deliver(gateway, ControlRequest::Release(release));
+        fixture.run_until_idle();
+        let status = fixture.get_status();
+        assert_eq!((status.attachment, status.token.unwrap().origin), (None, Some(tervol_api::TokenOrigin::Recovery)));
+        assert_eq!(find_list(fixture), None);
+    }
 }
 
-fn check_acknowledgment_of_ended_token(is_finalized: bool) {
+/// A request that ends a token is acknowledged only once its volume has no unenforced `AccessKind::Attachment`.
+/// Before the finalization, the gateway may be unable to confirm a restored token.
+#[test]
+fn acknowledge_no_end_of_token_before_the_primary_has_seen_the_release() {
     let mut lost = create_cluster();
-    if is_finalized {
-        lost.commit(FINALIZATION);
-    }
     let ended = issue_token(&mut lost, false);
     let generation = lost.attach(NodeId::Gateway(ended.gateway_id), 1, false).unwrap().unwrap().generation;
     lost.run_for(TIMEOUT);

@@ -1,0 +1,119 @@
+//! Who has issued a token, and which servers a change of it waits for.
+
+use tervol_controller::{AccessKind, AdminRequest, Command, VolumeUpdate};
+use tervol_protocol::*;
+
+use crate::controller_recovery::FINALIZATION;
+use crate::fixture::*;
+
+const GATEWAY_NAME: &str = "hypervisor";
+
+fn update_volume(fixture: &mut Fixture, name: &str, update: VolumeUpdate) {
+    fixture.execute(AdminRequest::UpdateVolume { name: name.into(), update }).unwrap();
+}
+
+fn build_attach() -> VolumeUpdate {
+    VolumeUpdate::Attach { gateway: GATEWAY_NAME.into(), is_forced: false, is_token_only: true }
+}
+
+fn build_publication() -> VolumeUpdate {
+    VolumeUpdate::EnsureToken { gateway: GATEWAY_NAME.into() }
+}
+
+/// Returns a cluster of version 6 in which `update` has issued a token for "db". As in release 0.3.0, its update token has no tag.
+fn start_with_token(update: VolumeUpdate) -> Fixture {
+    let mut fixture = Fixture::new(3);
+    let gateway_id = GatewayId::from_name(GATEWAY_NAME);
+    fixture.commit(Command::AddGrant { gateway_id, gateway: GATEWAY_NAME.into(), pattern: "*".into() });
+    ["db", "other"].into_iter().for_each(|name| drop(fixture.create_volume(name).unwrap()));
+    update_volume(&mut fixture, "db", update);
+    assert!(!fixture.core.get_state().has_corrected_transitions());
+    fixture
+}
+
+/// Logs one event, and changes a config on every server.
+fn change_other_volume(fixture: &mut Fixture) {
+    update_volume(fixture, "other", VolumeUpdate::SetProtection(false));
+}
+
+fn expire_events(fixture: &mut Fixture) {
+    let revision = fixture.core.get_state().get_revision();
+    while fixture.core.get_state().get_events()[0].revision <= revision {
+        change_other_volume(fixture);
+    }
+}
+
+/// A CSI unpublish leaves exactly these tokens.
+fn is_token_exclusive(fixture: &Fixture) -> bool {
+    fixture.get_status().token.unwrap().is_exclusive
+}
+
+fn is_change_acknowledged(fixture: &Fixture) -> bool {
+    let volume_id = fixture.get_config().volume_id;
+    let accesses = fixture.core.read_status(fixture.now).unwrap().list_unenforced_access(Some(volume_id));
+    accesses.iter().all(|access| access.kind != AccessKind::Attachment)
+}
+
+fn connect_gateway(fixture: &mut Fixture) {
+    fixture.attach(NodeId::Gateway(GatewayId::from_name(GATEWAY_NAME)), 1, false).unwrap().unwrap();
+    fixture.run_for(TIMEOUT);
+}
+
+#[test]
+fn end_no_token_of_operator_from_before_finalization() {
+    for (update, expected) in [(build_attach(), true), (build_publication(), false)] {
+        let fixture = &mut start_with_token(update);
+        // The publish of release 0.3.0 returns an existing token.
+        update_volume(fixture, "db", build_publication());
+        assert_eq!(is_token_exclusive(fixture), expected, "before the finalization");
+        fixture.commit(FINALIZATION);
+        expire_events(fixture);
+        assert_eq!(is_token_exclusive(fixture), expected, "after the expiry of its event");
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an unpublish ends the token")]
+fn end_no_token_of_operator_whose_event_has_expired_before_finalization() {
+    let fixture = &mut start_with_token(build_attach());
+    expire_events(fixture);
+    fixture.commit(FINALIZATION);
+    assert!(is_token_exclusive(fixture), "an unpublish ends the token");
+}
+
+#[test]
+fn wait_for_primary_of_held_volume_only_if_its_token_has_changed() {
+    let unused_token = VolumeUpdate::Attach { gateway: GATEWAY_NAME.into(), is_forced: false, is_token_only: false };
+    for (first_update, expected) in [(build_publication(), true), (unused_token, false)] {
+        let fixture = &mut start_with_token(first_update);
+        connect_gateway(fixture);
+        fixture.servers.values_mut().for_each(|server| server.is_running = false);
+        // The second request is the retry of one that has timed out.
+        for _ in 0..2 {
+            update_volume(fixture, "db", build_publication());
+            assert!(fixture.get_config().attachment.is_some());
+            assert_eq!(is_change_acknowledged(fixture), expected);
+        }
+        fixture.servers.values_mut().for_each(|server| server.is_running = true);
+        fixture.run_for(TIMEOUT / 2);
+        assert!(is_change_acknowledged(fixture));
+    }
+}
+
+#[test]
+fn acknowledge_detach_although_every_heartbeat_crosses_a_change_of_another_volume() {
+    let fixture = &mut start_with_token(build_attach());
+    connect_gateway(fixture);
+    let primary_id = fixture.find_primary().unwrap();
+    let earlier_heartbeat = fixture.build_heartbeat(primary_id);
+    fixture.now = fixture.now + TIMEOUT / 10;
+    update_volume(fixture, "db", VolumeUpdate::Detach { is_forced: true });
+    let later_heartbeat = fixture.build_heartbeat(primary_id);
+    for (heartbeat, expected) in [(earlier_heartbeat, false), (later_heartbeat, true)] {
+        fixture.now = fixture.now + TIMEOUT / 10;
+        change_other_volume(fixture);
+        fixture.send(primary_id, ControlRequest::Heartbeat(heartbeat));
+        assert_eq!(is_change_acknowledged(fixture), expected);
+    }
+}
