@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::mount::{UnmountFlags, unmount};
 
-use crate::{Device, Driver, read_mount_table};
+use crate::{Device, Driver, MountEntry, read_mount_table};
 
 const UNIT_NAME: &str = "tervol-devices.service";
 /// The unit's `TimeoutStopSec` exceeds the sum of the timeouts.
@@ -93,9 +93,9 @@ fn wait_for_other_units() {
 fn remove_device(driver: &Driver, device: &Device) -> Result<()> {
     let names = list_stacked_devices(&device.get_name());
     let mounts = read_mount_table()?;
-    let own_mounts = mounts.iter().filter(|mount| mount.device_name.as_ref().is_some_and(|name| names.contains(name)));
-    let own_paths = Vec::from_iter(own_mounts.map(|mount| &mount.path));
-    for mount in mounts.iter().rev().filter(|mount| own_paths.iter().any(|path| mount.path.starts_with(path))) {
+    let all_names =
+        Vec::from_iter(Device::list_devices().iter().flat_map(|other| list_stacked_devices(&other.get_name())));
+    for mount in list_own_mounts(&mounts, &names, &all_names) {
         unmount(&mount.path, UnmountFlags::empty())
             .map_err(|error| anyhow::anyhow!("cannot unmount {:?}: {error}", mount.path))?;
     }
@@ -106,6 +106,19 @@ fn remove_device(driver: &Driver, device: &Device) -> Result<()> {
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     }
     device.unmap_export(driver, false)
+}
+
+/// Returns the mounts of `own_names` and the foreign ones below them, newest first. The mounts of the other `all_names`, and those
+/// below them, are left to the threads of those devices, because an unmount waits while its device is stalled.
+fn list_own_mounts<'a>(mounts: &'a [MountEntry], own_names: &[String], all_names: &[String]) -> Vec<&'a MountEntry> {
+    let is_on =
+        |mount: &MountEntry, names: &[String]| mount.device_name.as_ref().is_some_and(|name| names.contains(name));
+    let is_own = |mount: &&MountEntry| {
+        let parents = mounts.iter().filter(|parent| is_on(parent, all_names) && mount.path.starts_with(&parent.path));
+        let owner = if is_on(mount, all_names) { Some(*mount) } else { parents.max_by_key(|parent| &parent.path) };
+        owner.is_some_and(|owner| is_on(owner, own_names))
+    };
+    mounts.iter().rev().filter(is_own).collect()
 }
 
 fn locate_device(name: &str) -> PathBuf {
@@ -123,4 +136,33 @@ fn list_stacked_devices(name: &str) -> Vec<String> {
     children.retain(|child| directory.join(child).join("partition").exists());
     children.extend(list_entry_names(&directory.join("holders")));
     children.iter().flat_map(|child| list_stacked_devices(child)).chain([name.into()]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn assign_each_nested_mount_to_one_device() {
+        let entries = [
+            ("/", Some("vda")),
+            ("/a", Some("nbd0")),
+            ("/a/tmp", None),
+            ("/a/b", Some("nbd1")),
+            ("/a/b/tmp", None),
+            ("/a/b/bind", Some("nbd0")),
+        ];
+        let mounts = entries.map(|(path, device_name)| MountEntry {
+            path: path.into(),
+            device_name: device_name.map(String::from),
+            file_system_name: String::new(),
+            is_read_only: false,
+        });
+        let names = ["nbd0", "nbd1"].map(String::from);
+        let list_paths = |own_names| {
+            Vec::from_iter(list_own_mounts(&mounts, own_names, &names).into_iter().map(|mount| &mount.path))
+        };
+        assert_eq!(list_paths(&names[..1]), ["/a/b/bind", "/a/tmp", "/a"].map(Path::new));
+        assert_eq!(list_paths(&names[1..]), ["/a/b/tmp", "/a/b"].map(Path::new));
+    }
 }
