@@ -496,6 +496,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A rollback ran while the client of a handoff's token was reconnecting](bugs/rollback-under-token-of-handoff.md)
 - [A running import lost the room for its snapshot](bugs/running-import-lost-its-quota.md)
 - [A restarted gateway gave away the volume of a running writer](bugs/running-writer-released.md)
+- [A server was safe to stop beside a member on a full disk](bugs/safe-stop-counted-full-disk.md)
 - [The scrub started at a random position after each restart](bugs/scrub-position-was-random.md)
 - [The scrub started at the first block after each restart](bugs/scrub-restarted-at-first-block.md)
 - [A second client of 0.1.0 overwrote the first one's write](bugs/second-client-of-first-release.md)
@@ -531,6 +532,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A migrated guest lost its right to write in a gateway restart](bugs/standby-writer-not-recorded.md)
 - [A server panicked if its disk stalled during its start](bugs/start-panicked-on-disk-stall.md)
 - [`tervol status` and the web page made false or incomplete statements](bugs/status-made-false-statements.md)
+- [A SIGTERM during a start destroyed the proof of a clean stop](bugs/stop-during-start-lost-proof.md)
 - [Stopped read-only clients blocked a guest](bugs/stopped-readers-block-guest.md)
 - [Stopped readers of one snapshot blocked the export of another](bugs/stopped-readers-block-other-snapshots.md)
 - [Stopped readers blocked every other reader of their export](bugs/stopped-readers-block-same-export.md)

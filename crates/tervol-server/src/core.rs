@@ -103,10 +103,11 @@ impl ShardCore {
         self.controller_messages.pop_front()
     }
 
-    /// Ends all output, and logs the stop. Returns whether the process may exit.
+    /// Ends all output, and logs the stop. Returns whether the process may exit. A store that is still opening
+    /// logs the stop when it is open, because its new boot ID invalidates the previous stop record.
     pub fn poll_stop(&mut self) -> bool {
         let was_stopping = std::mem::replace(&mut self.is_stopping, true);
-        let Some(running) = &mut self.running else { return true };
+        let Some(running) = &mut self.running else { return false };
         if !was_stopping {
             running.assignments.log_stop(&mut running.set);
         }
@@ -126,6 +127,9 @@ impl ShardCore {
         store.share_disk_quotas(self.resources.disk_quotas.clone());
         let running = self.running.insert(RunningServer::new(&self.options, store, recovery, now));
         running.set.server.share_link_limits(&self.resources.link_limits);
+        if self.is_stopping {
+            running.assignments.log_stop(&mut running.set);
+        }
     }
 
     /// Returns `None` unless the store is open.

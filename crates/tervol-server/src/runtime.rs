@@ -50,7 +50,7 @@ pub enum RuntimeError {
 enum ShardRequest {
     Input(ShardInput),
     Metrics(oneshot::Sender<(Counters, Gauges)>),
-    /// The shard ignores all further input, and drops the sender once its WAL is witnessed.
+    /// The shard ignores all further input, and answers once its WAL is witnessed.
     Stop(oneshot::Sender<()>),
 }
 
@@ -123,7 +123,8 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         if let Some(error) = core.get_fatal_error() {
             return Err(RuntimeError::Fatal(error.format_message(shard)));
         }
-        if stop_sender.take_if(|_| core.poll_stop()).is_some() {
+        if let Some(sender) = stop_sender.take_if(|_| core.poll_stop()) {
+            _ = sender.send(());
             return std::future::pending().await;
         }
         // What has the longer path starts first: a backup's copy before the local WAL write, a read before its probe.

@@ -122,6 +122,18 @@ pub(super) fn find_stop_blocker(
             "volume {name:?} would be left with in_sync_count={remaining_count}, expected at least 2"
         ));
     }
+    let full_ids: Vec<_> = (view.config.members.iter().filter(is_remaining))
+        .filter(|member| view.get_server(&member.location).space.is_replica_full(view.config.volume_id))
+        .map(|member| member.location.server_id)
+        .collect();
+    // A volume that is out of space already loses nothing, and the stop may be needed to add space.
+    if remaining_count - full_ids.len() < 2 && !view.is_out_of_space() {
+        let server = view.state.get_server_name(full_ids[0]);
+        return Some(format!(
+            "the writes of volume {name:?} would fail, because its replica on server {server:?} refuses writes: free \
+             space there, or drain that server"
+        ));
+    }
     // A primary reports an unreachable backup only after a failure timeout and a heartbeat.
     let is_primary_new = elected_at.is_some_and(|time| view.now - time < min_online_duration);
     is_primary_new.then(|| format!("the new primary of volume {name:?} has yet to check its links"))

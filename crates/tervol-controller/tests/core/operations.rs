@@ -105,6 +105,22 @@ fn keep_retiring_member_when_another_is_evicted() {
 }
 
 #[test]
+fn block_stop_that_leaves_writes_to_a_full_disk() {
+    let (mut fixture, [_, second, third]) = Fixture::with_volume(3);
+    set_mode(&mut fixture, second, ServerMode::Maintenance).unwrap();
+    let mut find_blocker = |full_ids: &[_]| {
+        [second, third].into_iter().for_each(|id| fixture.get_server(id).is_disk_full = full_ids.contains(&id));
+        fixture.run_for(TIMEOUT * 3);
+        get_details(&fixture, second).stop_blocker
+    };
+    assert!(find_blocker(&[third]).unwrap().contains("refuses writes"));
+    assert_eq!(find_blocker(&[second]), None);
+    // Writes fail already, and the stop may be needed to add space.
+    assert_eq!(find_blocker(&[second, third]), None);
+    assert_eq!(find_blocker(&[]), None);
+}
+
+#[test]
 fn let_only_the_earlier_of_two_servers_in_maintenance_stop() {
     let (mut fixture, [first, second, third]) = Fixture::with_volume(4);
     assert!(get_details(&fixture, first).stop_blocker.unwrap().contains("not in maintenance"));

@@ -79,6 +79,21 @@ impl ShardThreads {
         }
     }
 
+    /// Succeeds only if the first `shard_count` shards have stored their stop records.
+    async fn stop_shards(&mut self, shard_count: usize) -> Result<(), RuntimeError> {
+        let stop_all = async {
+            let stops = self.request_senders.iter().take(shard_count).map(stop_shard);
+            if futures::future::join_all(stops).await.into_iter().all(|is_stopped| is_stopped) {
+                return Ok(());
+            }
+            // A shard that has ended reports its error as an event.
+            loop {
+                self.receive_event().await?;
+            }
+        };
+        tokio::time::timeout(STOP_TIMEOUT, stop_all).await.map_err(|_| RuntimeError::UncleanStop(STOP_TIMEOUT))?
+    }
+
     /// A shard beyond the configured count gets no new key, so it needs memory only if it has replicas.
     fn check_memory_limit(&self, memory_limit_bytes: u64) -> Result<(), RuntimeError> {
         let surplus_shards = self.contents.iter().skip(self.options.shards.count);
@@ -159,7 +174,10 @@ pub async fn run_server(
     tokio::select! {
         result = open_all_shards => result?,
         Err(error) = admission => return Err(error.into()),
-        () = &mut stop_signal => return Ok(()),
+        () = &mut stop_signal => {
+            // Nothing is written behind a closed gate, and a new shard has no replica.
+            return shards.stop_shards(if write_gate.is_open() { stored_shard_count } else { 0 }).await;
+        }
     }
     shards.check_memory_limit(memory_limit_bytes)?;
     let mut coordinator =
@@ -197,15 +215,14 @@ pub async fn run_server(
             () = &mut stop_signal => break,
         }
     }
-    let stops = futures::future::join_all(shards.request_senders.iter().map(stop_shard));
-    tokio::time::timeout(STOP_TIMEOUT, stops).await.map(drop).map_err(|_| RuntimeError::UncleanStop(STOP_TIMEOUT))
+    shards.stop_shards(shards.request_senders.len()).await
 }
 
-/// Returns when the WAL of `shard` is witnessed, or `shard` has ended.
-async fn stop_shard(shard: &mpsc::Sender<ShardRequest>) {
+/// Returns true when the WAL of `shard` is witnessed, and false if `shard` has failed.
+async fn stop_shard(shard: &mpsc::Sender<ShardRequest>) -> bool {
     let (sender, receiver) = oneshot::channel();
     let _ = shard.send(ShardRequest::Stop(sender)).await;
-    let _ = receiver.await;
+    receiver.await.is_ok()
 }
 
 async fn serve_scrapes(mut metrics: MetricsEndpoint, shards: Vec<mpsc::Sender<ShardRequest>>) {

@@ -17,6 +17,10 @@ pub(super) struct WriteGate {
 }
 
 impl WriteGate {
+    pub fn is_open(&self) -> bool {
+        *self.is_open.borrow()
+    }
+
     /// Runs the recovery of `core` up to its first write. Returns when the gate is open, or the recovery has failed.
     pub async fn load_store(&self, core: &mut ShardCore, disk: &mut FileDisk, queue: &DiskQueue) {
         let now = Timestamp::default();

@@ -8,6 +8,7 @@ use crate::support::*;
 
 define_tests!(
     resume_after_clean_stop,
+    resume_after_clean_stop_during_start,
     resume_after_clean_stop_with_retained_replicas,
     resume_after_clean_stop_beside_waiting_volume,
     keep_vote_after_clean_stop_with_unopenable_file,
@@ -72,6 +73,17 @@ fn resume_after_clean_stop(seed: u64) -> Outcome {
     let (mut simulation, _, members) = start_cluster(SimulationConfig::new(seed))?;
     simulation.crash_gateway(0, CrashKind::PowerLoss);
     restart_backups(&mut simulation, members, Simulation::stop_server)?;
+    check_election(simulation)
+}
+
+fn resume_after_clean_stop_during_start(seed: u64) -> Outcome {
+    let (mut simulation, _, members) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.crash_gateway(0, CrashKind::PowerLoss);
+    restart_backups(&mut simulation, members, |simulation, server| {
+        simulation.stop_server(server)?;
+        simulation.start_server(server);
+        simulation.stop_server(server)
+    })?;
     check_election(simulation)
 }
 
