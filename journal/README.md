@@ -250,6 +250,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [With `force_attach`, `nbdinfo` ended another gateway's token](bugs/forced-connection-ended-token.md)
 - [Before the finalization, a forced recovery changed a snapshot under its `content_id`](bugs/forced-recovery-before-finalization-changed-snapshot.md)
 - [A forced recovery changed the content of a snapshot](bugs/forced-recovery-changed-snapshot.md)
+- [A forced recovery lost snapshots that its plan had not named](bugs/recovery-plan-omitted-missing-snapshots.md)
 - [A forced recovery deleted a snapshot that no primary had replaced](bugs/forced-recovery-deleted-intact-snapshot.md)
 - [A forced recovery ended a hold without saying so](bugs/forced-recovery-released-held-region.md)
 - [A forced recovery served a half-imported volume as complete](bugs/forced-recovery-served-partial-import.md)

@@ -27,8 +27,6 @@ Model testers and model fixers noted these. None has a test.
 
 ## Seen on real processes, but not yet fixed or tested
 
-- The plan of a forced recovery names only the damaged snapshots that its survivor has. In one random run, the survivor's rebuild had not started, and two snapshots were lost that the plan had not named.
-  It had announced an arbitrary loss of writes. An earlier run had the same symptom.
 
 ## By reading
 

@@ -54,7 +54,7 @@ pub struct RecoveryPlan {
     /// Unreadable on that replica. They will read as zeros.
     #[schema(value_type = Vec<ByteRange>)]
     pub damaged_byte_ranges: Vec<Range<u64>>,
-    /// Snapshots that are unreadable on that replica. They will be deleted, as will those that it never received.
+    /// Snapshots that are unreadable on that replica, or that it lacks. They will be deleted.
     pub damaged_snapshots: Vec<String>,
     /// The snapshot of a rollback that has not ended. The volume gets its content if that replica has received it.
     #[serde(default)]

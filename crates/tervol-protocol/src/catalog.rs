@@ -192,6 +192,13 @@ impl SnapshotCatalog {
         self.iter_snapshots().filter(|snapshot| !snapshot.id.is_image())
     }
 
+    /// Returns the named snapshots as the controllers register them.
+    pub fn list_saved_snapshots(&self) -> Vec<crate::SavedSnapshot> {
+        let describe =
+            |Snapshot { id, lsn, size_bytes }| crate::SavedSnapshot { id: id.get_content_id(), lsn, size_bytes };
+        self.iter_named_snapshots().map(describe).collect()
+    }
+
     /// Returns the named snapshots whose records follow `lsn`.
     pub fn list_snapshots_after(&self, lsn: Lsn) -> Vec<SnapshotId> {
         let snapshots = self.iter_named_snapshots().filter(|snapshot| snapshot.lsn > lsn);

@@ -42,6 +42,9 @@ pub struct InspectionReport {
     /// The replica may lack the last writes of an import that has ended.
     #[cbor(n(11), default, skip_if = "crate::encoding::is_default")]
     pub has_partial_import: bool,
+    /// The replica's snapshots at `position`. `None` from a server before release 0.3.1.
+    #[n(12)]
+    pub snapshots: Option<Vec<crate::SavedSnapshot>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]

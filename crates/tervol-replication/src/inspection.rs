@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tervol_protocol::{
     BLOCKS_PER_REGION, ConfigVersion, ControlRequest, Damage, InspectionReport, Lsn, MAX_DAMAGED_RANGE_COUNT,
-    REGION_BYTES, SnapshotId, SnapshotRef, Timestamp,
+    REGION_BYTES, SnapshotRef, Timestamp,
 };
 
 use crate::local_state::LocalState;
@@ -50,10 +50,6 @@ fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotRef> {
         .collect()
 }
 
-fn list_uncommitted_snapshots(local: &LocalState) -> Vec<SnapshotId> {
-    local.log.compute_state(local.log.get_last_lsn()).catalog.list_snapshots_after(local.log.get_commit_lsn())
-}
-
 impl Inspection {
     /// Starts the inspection `id` unless it or a later one exists, and reports its state.
     ///
@@ -86,6 +82,7 @@ impl Inspection {
         inspection.is_awaiting_repair_write = repairer.has_pending_write();
         inspection.start_reads(context);
         let is_finished = inspection.is_finished();
+        let catalog = local.log.compute_state(local.log.get_last_lsn()).catalog;
         context.send_to_controller(ControlRequest::InspectionReport(InspectionReport {
             volume_id: local.header.volume_id,
             replica_id: local.replica_id,
@@ -95,7 +92,8 @@ impl Inspection {
             is_suspect: local.header.is_suspect,
             complete_lsn: compute_complete_lsn(local),
             has_partial_import: local.has_partial_import(),
-            uncommitted_snapshot_ids: list_uncommitted_snapshots(local),
+            uncommitted_snapshot_ids: catalog.list_snapshots_after(local.log.get_commit_lsn()),
+            snapshots: Some(catalog.list_saved_snapshots()),
             completed_bytes: inspection.region_count * REGION_BYTES,
             total_bytes: context.io.count_allocated_regions().max(inspection.region_count) * REGION_BYTES,
             damage: is_finished.then(|| Damage {

@@ -46,6 +46,8 @@ pub(crate) struct Ledger {
     pub damaged_election_epoch: Epoch,
     /// Whether the last recovery plan stated that acknowledged writes may be lost.
     pub is_loss_accepted: bool,
+    /// The snapshots whose loss the plan of the pending recovery has named. It may lose no other.
+    pub announced_snapshot_ids: Vec<tervol_protocol::SnapshotId>,
     /// The last saved write, if the next recovery must keep it and all earlier ones whatever its plan states.
     pub required_position: Option<Position>,
     /// The acknowledgments of earlier epochs promise nothing, because such a plan was executed.

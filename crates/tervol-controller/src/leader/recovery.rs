@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use tervol_protocol::{
     BLOCK_BYTES, ClusterVersion, ControlCommand, InspectionReport, NodeId, ReplicaId, ReplicaLocation, ServerId,
-    Timestamp, VolumeId,
+    SnapshotAction, SnapshotId, Timestamp, VolumeId,
 };
 
 use super::context::{LeaderContext, UniqueIds};
 use super::view::{ClusterView, VolumeView};
 use crate::VolumeRecord;
-use crate::state::{MAX_RETAINED_REPLICA_COUNT, RecoveryOrder, compute_seal_quorum};
+use crate::state::{MAX_RETAINED_REPLICA_COUNT, RecoveryOrder, SnapshotRecord, compute_seal_quorum};
 use tervol_api::{ApiError, DroppedReplica, EventKind, RecoveryOutcome, RecoveryPlan, RecoveryStatus, WriteLoss};
 
 const RECOVERY_CAPACITY: usize = 1024;
@@ -26,6 +26,8 @@ struct PlannedRecovery {
     order: Option<(RecoveryOrder, Vec<ServerId>)>,
     /// Whether the volume served I/O when the plan was finished.
     was_serving: bool,
+    /// The registered snapshots when the plan was finished. The plan cannot name the loss of a later one.
+    snapshot_ids: BTreeSet<SnapshotId>,
     /// Once set, the plan stays outdated, because the content may have changed meanwhile.
     outdated_reason: Option<String>,
     progressed_at: Timestamp,
@@ -153,6 +155,7 @@ impl RecoveryPlanner {
             status: status.clone(),
             order: None,
             was_serving: false,
+            snapshot_ids: BTreeSet::new(),
             outdated_reason: None,
             progressed_at: cluster.now,
             next_poll_at: cluster.now,
@@ -268,6 +271,9 @@ impl PlannedRecovery {
             && plan.pending_rollback.as_ref() != view.record.find_rollback_target()
         {
             return Some("a rollback has started or ended".into());
+        }
+        if view.record.registry.snapshots.iter().any(|snapshot| !self.snapshot_ids.contains(&snapshot.id)) {
+            return Some("a snapshot has been created".into());
         }
         match view.iter_online_locations().find(|location| offline_servers.contains(&location.server_id)) {
             Some(location) => {
@@ -403,8 +409,11 @@ impl PlannedRecovery {
             complete_lsn: self.reports.get(&location.replica_id).map(|report| report.complete_lsn),
             is_ahead: is_ahead(location),
         };
-        let snapshots = view.record.registry.snapshots.iter();
-        let damaged_snapshots = snapshots.filter(|snapshot| damage.snapshot_ids.contains(&snapshot.id.into()));
+        let snapshots = &view.record.registry.snapshots;
+        let damaged_snapshots = snapshots.iter().filter(|snapshot| {
+            damage.snapshot_ids.contains(&snapshot.id.into())
+                || write_loss != WriteLoss::None && is_snapshot_missing(view.record, report, snapshot)
+        });
         let plan = RecoveryPlan {
             server,
             epoch: report.position.epoch,
@@ -435,8 +444,24 @@ impl PlannedRecovery {
         };
         let offline = config.iter_locations().filter(|location| !view.get_server(location).is_online());
         self.was_serving = view.is_serving();
+        self.snapshot_ids = snapshots.iter().map(|snapshot| snapshot.id).collect();
         self.order = Some((order, offline.map(|location| location.server_id).collect()));
         Ok(plan)
+    }
+}
+
+/// Returns whether the inspected replica lacks `snapshot` although no deletion of it was requested. If `report` lists no
+/// snapshots, returns whether it may lack it.
+fn is_snapshot_missing(record: &VolumeRecord, report: &InspectionReport, snapshot: &SnapshotRecord) -> bool {
+    let action = record.config.snapshot_operation.map(|operation| operation.action);
+    match &report.snapshots {
+        _ if action == Some(SnapshotAction::Delete(snapshot.id)) => false,
+        Some(snapshots) => !snapshots.iter().any(|saved| saved.id == snapshot.id && saved.lsn == snapshot.lsn),
+        None => {
+            !report.is_complete
+                || snapshot.lsn > report.position.lsn
+                || record.iter_replaceable_snapshots(report.position).any(|other| other.id == snapshot.id)
+        }
     }
 }
 

@@ -164,7 +164,7 @@ impl VolumeRecord {
     /// Returns the snapshots that a later primary may have taken again, if they are uncommitted in a log that ends at
     /// `position`. It has then used the same IDs, but before or after other writes. A log with a record of `saved_epoch`
     /// has the saved snapshot.
-    pub(super) fn iter_replaceable_snapshots(&self, position: Position) -> impl Iterator<Item = &SnapshotRecord> {
+    pub(crate) fn iter_replaceable_snapshots(&self, position: Position) -> impl Iterator<Item = &SnapshotRecord> {
         let has_later_primary = position.epoch.0 + u64::from(self.config.primary.is_none()) < self.config.epoch.0;
         let snapshots = self.registry.snapshots.iter().filter(move |_| has_later_primary);
         snapshots.filter(move |snapshot| snapshot.saved_epoch.is_none_or(|epoch| position.epoch < epoch))

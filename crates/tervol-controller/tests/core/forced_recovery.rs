@@ -43,12 +43,20 @@ fn inspect_with_report(
         complete_lsn: Lsn(0),
         uncommitted_snapshot_ids: Vec::new(),
         has_partial_import: false,
+        snapshots: Some(list_registered_snapshots(fixture)),
         completed_bytes: 0,
         total_bytes: 0,
         damage: Some(Damage::default()),
     };
     fixture.send(survivor, ControlRequest::InspectionReport(modify_report(report)));
     (status.plan_id, fixture.core.read_status(fixture.now).unwrap().get_recovery_plan(status.plan_id).unwrap().outcome)
+}
+
+fn list_registered_snapshots(fixture: &Fixture) -> Vec<SavedSnapshot> {
+    let snapshots = fixture.core.get_state().find_volume("db").unwrap().registry.snapshots.iter();
+    snapshots
+        .map(|snapshot| SavedSnapshot { id: snapshot.id, lsn: snapshot.lsn, size_bytes: snapshot.size_bytes })
+        .collect()
 }
 
 /// Kills the primary and one backup. Returns their servers, and then the survivor.
@@ -261,6 +269,55 @@ fn keep_uncommitted_snapshot_of_survivor_that_has_its_epoch() {
         let Some(RecoveryOutcome::Planned(plan)) = outcome else { panic!("outcome={outcome:?}") };
         assert_eq!(plan.damaged_snapshots, expected);
     }
+}
+
+#[test]
+fn name_each_snapshot_that_the_survivor_lacks() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    for name in ["first", "second"] {
+        change_snapshots(&mut fixture, Kind::Create, name).unwrap();
+    }
+    let [first, second] = list_registered_snapshots(&fixture)[..] else { panic!("two snapshots exist") };
+    let position = Position { epoch: fixture.get_config().epoch, lsn: second.lsn };
+    let [.., survivor] = kill_two_servers(&mut fixture);
+    let server = fixture.servers[&survivor].registration.name.clone();
+    let other_history = SavedSnapshot { lsn: Lsn(second.lsn.0 + 1), ..second };
+    for (snapshots, is_complete, expected) in [
+        (Some(vec![first, second]), true, &[] as &[&str]),
+        (Some(vec![first]), true, &["second"]),
+        (Some(vec![first, other_history]), true, &["second"]),
+        (Some(Vec::new()), false, &["first", "second"]),
+        (None, true, &[]),
+        (None, false, &["first", "second"]),
+    ] {
+        let modify_report = |report| InspectionReport { position, snapshots, is_complete, ..report };
+        let (_, outcome) = inspect_with_report(&mut fixture, survivor, Some(server.clone()), modify_report);
+        let Some(RecoveryOutcome::Planned(plan)) = outcome else { panic!("outcome={outcome:?}") };
+        assert_eq!(plan.damaged_snapshots, expected);
+    }
+}
+
+/// The lost primary's report commits late.
+#[test]
+fn refuse_plan_that_precedes_a_snapshot() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    submit_change(&mut fixture, Kind::Create, "late");
+    let [.., survivor] = kill_two_servers(&mut fixture);
+    fixture.run_for(TIMEOUT * 21);
+    while fixture.core.poll_admin_reply().is_some() {}
+    let (plan_id, _) = plan_recovery(&mut fixture, survivor);
+    let config = fixture.get_config();
+    let operation_id = config.snapshot_operation.unwrap().id;
+    let report = SnapshotReport {
+        volume_id: config.volume_id,
+        epoch: config.epoch,
+        operation_id,
+        snapshots: vec![SavedSnapshot { id: SnapshotId(operation_id.0), lsn: Lsn(9), size_bytes: VOLUME_BYTES }],
+        is_barrier_intact: false,
+    };
+    fixture.commit(tervol_controller::Command::FinishSnapshotOperation(report));
+    let result = fixture.execute(AdminRequest::Recover { name: "db".into(), plan_id });
+    assert_eq!(result, Err(ApiError::RecoveryPlanOutdated { reason: "a snapshot has been created".into() }));
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    AttachmentGeneration, ControlRequest, Lsn, RecordBody, Revision, SavedSnapshot, Snapshot, SnapshotAction,
-    SnapshotOperation, SnapshotReport, Timestamp,
+    AttachmentGeneration, ControlRequest, Lsn, RecordBody, Revision, SnapshotAction, SnapshotOperation, SnapshotReport,
+    Timestamp,
 };
 
 use super::Primary;
@@ -89,13 +89,11 @@ impl Primary {
         if is_saved && (!sequenced.is_reported || is_heartbeat) {
             sequenced.is_reported = true;
             let catalog = &local.log.get_applied_state().catalog;
-            let describe =
-                |Snapshot { id, lsn, size_bytes }| SavedSnapshot { id: id.get_content_id(), lsn, size_bytes };
             context.send_to_controller(ControlRequest::SnapshotReport(SnapshotReport {
                 volume_id: local.header.volume_id,
                 epoch: local.header.sealed_epoch,
                 operation_id: operation.id,
-                snapshots: catalog.iter_named_snapshots().map(describe).collect(),
+                snapshots: catalog.list_saved_snapshots(),
                 // The record has no effect if an earlier primary has created the snapshot, and writes may lie in between.
                 is_barrier_intact: catalog.iter_snapshots().any(|snapshot| Some(snapshot.lsn) == sequenced.barrier_lsn),
             }));

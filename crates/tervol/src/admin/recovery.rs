@@ -120,10 +120,11 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
     if ranges.len() > MAX_PRINTED_RANGE_COUNT {
         lines.push(format!("\tand {} more ranges, which --json lists", ranges.len() - MAX_PRINTED_RANGE_COUNT));
     }
-    if plan.write_loss != WriteLoss::None {
-        lines.push("Snapshots:\tThose taken after the first lost write are lost with it".into());
-    }
-    lines.extend(plan.damaged_snapshots.iter().map(|name| format!("Snapshot:\t{name} is damaged and will be deleted")));
+    lines.extend(
+        plan.damaged_snapshots
+            .iter()
+            .map(|name| format!("Snapshot:\t{name} is damaged or missing on {server}, and WILL BE DELETED")),
+    );
     if !plan.damaged_snapshots.is_empty() {
         let command = "tervol replica export --salvage --snapshot-id ID";
         lines.push(format!("\tTo keep what is left of a snapshot, first stop {server} and run `{command}` there"));

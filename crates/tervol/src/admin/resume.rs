@@ -210,9 +210,14 @@ async fn recover_volume(client: &Client, name: &str) -> Result<String> {
     let is_member =
         replicas.iter().any(|replica| replica.server == plan.server && replica.state == ReplicaState::InSync);
     ensure!(is_member && plan.write_loss != WriteLoss::Arbitrary, "its replica on {} was not in sync", plan.server);
-    let is_intact = plan.damaged_byte_ranges.is_empty() && plan.damaged_snapshots.is_empty();
     ensure!(
-        is_intact && plan.pending_rollback.is_none(),
+        plan.damaged_snapshots.is_empty(),
+        "its replica on {} lacks or cannot read the snapshots [{}]: see `tervol volume recover {name}`",
+        plan.server,
+        plan.damaged_snapshots.join(" ")
+    );
+    ensure!(
+        plan.damaged_byte_ranges.is_empty() && plan.pending_rollback.is_none(),
         "its replica on {} has damage or a pending rollback",
         plan.server
     );

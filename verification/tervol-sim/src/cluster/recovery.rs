@@ -65,7 +65,11 @@ impl Simulation {
         if !plan.damaged_byte_ranges.is_empty() && !self.servers[survivor.expect("the server exists")].is_corrupted {
             return Err(Violation::FalseDifference { volume_id: config.volume_id, outcome: format!("{plan:?}") });
         }
+        let registry = &self.get_cluster_state().get_volumes()[&config.volume_id].registry;
+        let lost_snapshots = plan.damaged_snapshots.iter().filter_map(|name| registry.find_snapshot(name));
+        let announced_snapshot_ids = lost_snapshots.map(|snapshot| snapshot.id).collect();
         let ledger = self.checker.ledgers.get_mut(&config.volume_id).expect("the volume has a ledger");
+        ledger.announced_snapshot_ids = announced_snapshot_ids;
         ledger.is_loss_accepted = plan.write_loss != WriteLoss::None;
         ledger.is_content_arbitrary = plan.write_loss == WriteLoss::Arbitrary;
         let is_recovered = self.submit_admin_request(AdminRequest::Recover { name: name.into(), plan_id })
@@ -197,17 +201,12 @@ impl Simulation {
             return;
         };
         ledger.recovered_lsn = Some(last.lsn);
-        let is_loss_accepted = ledger.is_loss_accepted;
+        self.checker.snapshots.deleted_ids.extend(ledger.announced_snapshot_ids.drain(..));
         let required =
             ledger.required_position.take().map(|saved| (saved, ledger.compute_unchanged_content(saved, last)));
         if ledger.is_content_arbitrary {
             self.adopt_content(config, last);
         }
-        // With the writes that the survivor never received, the plan gives up the snapshots among them.
-        let snapshots = &self.get_cluster_state().get_volumes()[&config.volume_id].registry.snapshots;
-        let lost_snapshots = snapshots.iter().filter(|snapshot| is_loss_accepted && snapshot.lsn > last.lsn);
-        let lost_ids: Vec<_> = lost_snapshots.map(|snapshot| snapshot.id).collect();
-        self.checker.snapshots.deleted_ids.extend(lost_ids);
         let Some(volume) = parse_volume_name(&config.name) else { return };
         let mut model = self.get_ledger(config.volume_id).compute_model(last, &[]).expect("an elected log is flushed");
         model.head.retain(|block, _| !recovery.damage.blocks.iter().any(|damaged| damaged.contains(block)));
