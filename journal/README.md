@@ -251,6 +251,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Before the finalization, a forced recovery changed a snapshot under its `content_id`](bugs/forced-recovery-before-finalization-changed-snapshot.md)
 - [A forced recovery changed the content of a snapshot](bugs/forced-recovery-changed-snapshot.md)
 - [A forced recovery lost snapshots that its plan had not named](bugs/recovery-plan-omitted-missing-snapshots.md)
+- [A verification returned the result of an earlier one](bugs/verification-joined-earlier-one.md)
 - [A forced recovery deleted a snapshot that no primary had replaced](bugs/forced-recovery-deleted-intact-snapshot.md)
 - [A forced recovery ended a hold without saying so](bugs/forced-recovery-released-held-region.md)
 - [A forced recovery served a half-imported volume as complete](bugs/forced-recovery-served-partial-import.md)

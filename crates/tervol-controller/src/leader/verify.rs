@@ -1,6 +1,6 @@
 //! Polls a primary for the result of comparing its replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
     ControlCommand, Epoch, NodeId, ReplicaDifference, Timestamp, VerifyOutcome, VerifyReport, VolumeId,
@@ -19,6 +19,8 @@ struct Verification {
     status: VerifyStatus,
     reported_at: Timestamp,
     next_poll_at: Timestamp,
+    /// Whether the primary was asked for it. Until then, it has read nothing.
+    is_started: bool,
 }
 
 #[derive(Default)]
@@ -37,7 +39,8 @@ impl VerificationTable {
         running.map(|verification| verification.volume_id)
     }
 
-    /// Returns the running comparison of the volume if there is one.
+    /// A running comparison of the volume may have passed a block that was damaged since, so the new one follows it. All
+    /// requests until then share the new one.
     pub fn start_verification(
         &mut self,
         cluster: ClusterView,
@@ -50,7 +53,10 @@ impl VerificationTable {
             return Err(ApiError::VolumeUnavailable { name: record.config.name.to_string() });
         }
         let mut running = self.verifications.values().filter(|verification| verification.status.outcome.is_none());
-        if let Some(verification) = running.find(|verification| verification.volume_id == volume_id) {
+        let is_shared = |verification: &&Verification| {
+            (verification.volume_id, verification.epoch) == (volume_id, epoch) && !verification.is_started
+        };
+        if let Some(verification) = running.find(is_shared) {
             return Ok(verification.status.clone());
         }
         if self.verifications.len() >= VERIFICATION_CAPACITY {
@@ -70,6 +76,7 @@ impl VerificationTable {
             status: status.clone(),
             reported_at: cluster.now,
             next_poll_at: cluster.now,
+            is_started: false,
         };
         self.verifications.insert(status.verify_id, verification);
         Ok(status)
@@ -99,10 +106,19 @@ impl VerificationTable {
     /// Returns the time of the next poll.
     pub fn poll_verifications(&mut self, context: &mut LeaderContext) -> Option<Timestamp> {
         let timeouts = context.timeouts;
+        let is_busy = |verification: &&Verification| verification.is_started && verification.status.outcome.is_none();
+        let busy_volumes =
+            BTreeSet::from_iter(self.verifications.values().filter(is_busy).map(|verification| verification.volume_id));
         let running = self.verifications.values_mut().filter(|verification| verification.status.outcome.is_none());
         let poll_times = running.filter_map(|verification| {
             let volume_id = verification.volume_id;
             let verify_id = verification.status.verify_id;
+            if !verification.is_started {
+                if busy_volumes.contains(&volume_id) {
+                    return Some(context.now + timeouts.report_poll_interval);
+                }
+                (verification.is_started, verification.reported_at) = (true, context.now);
+            }
             let primary = (context.state.get_volumes().get(&volume_id))
                 .filter(|record| record.config.epoch == verification.epoch)
                 .filter(|_| context.now - verification.reported_at < timeouts.report)

@@ -215,6 +215,31 @@ fn report_verification_outcome_or_interruption() {
     assert_eq!(get_outcome(&fixture, verify_id), Some(VerifyResult::Interrupted));
 }
 
+/// The first verification may have passed a block before its damage.
+#[test]
+fn give_no_verification_the_outcome_of_an_earlier_one() {
+    let (mut fixture, [primary, ..]) = Fixture::with_volume(3);
+    let volume_id = fixture.get_config().volume_id;
+    let [first_id, second_id, third_id] =
+        [(); 3].map(|()| match fixture.execute(AdminRequest::StartVerify { name: "db".into() }) {
+            Ok(AdminReply::Verify(status)) => status.verify_id,
+            other => panic!("expected a verification, got {other:?}"),
+        });
+    assert!(first_id != second_id && second_id == third_id, "verify_ids={:?}", [first_id, second_id, third_id]);
+    let send_report = |fixture: &mut Fixture, outcome| {
+        let report = VerifyReport { volume_id, verify_id: first_id, completed_bytes: 1, total_bytes: 1, outcome };
+        fixture.send(primary, ControlRequest::VerifyReport(report));
+        fixture.run_for(TIMEOUT);
+    };
+    let request = (NodeId::Server(primary), ControlCommand::Verify { volume_id, verify_id: second_id });
+    (0..100).for_each(|_| send_report(&mut fixture, None));
+    assert!(!fixture.sent.contains(&request));
+    let outcome = VerifyOutcome::Identical { replicas: Vec::new(), lsn: Lsn(7), digest: Digest::default() };
+    send_report(&mut fixture, Some(outcome));
+    assert!(fixture.sent.contains(&request));
+    assert_eq!(fixture.core.read_status(fixture.now).unwrap().get_verification(second_id).unwrap().outcome, None);
+}
+
 #[test]
 fn keep_verify_id_exact_in_json_after_a_long_log() {
     let (mut fixture, _) = Fixture::with_volume(3);

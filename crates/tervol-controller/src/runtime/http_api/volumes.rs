@@ -85,7 +85,7 @@ async fn set_primary(
     execute_checked_request(&context, request, |state| check_volume_id(state, &name, query.volume_id)).await
 }
 
-/// Starts a comparison of the replicas, or returns the one that is running.
+/// Starts a comparison of the replicas. It waits for a running one, and all requests until then share it.
 #[utoipa::path(post, path = "/v1/volumes/{name}/verifications", responses((status = OK, body = VerifyStatus)))]
 async fn start_verification(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
     execute_request(&context, AdminRequest::StartVerify { name }).await
