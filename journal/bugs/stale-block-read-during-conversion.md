@@ -44,12 +44,27 @@ The cost is availability: during a conversion, a volume that loses two servers f
 during an outage of two servers, where they now wait. In one of 800 migrated seeds, a volume lost the second replica that it had got after a forced recovery, and so needed another one. The simulator's operator now confirms
 that, if no former member remains.
 
-**Remains.** A former member that was evicted before the upgrade copies the old blocks that it has missed, and then confirms them. Refusing it by its watermarks was rejected without being built: an earlier session
-raises them, and after a crash at the upgrade both backups can lack an unsaved write, so the volume would wait with all its servers online. A second model tester showed the same on real processes for a former
-member that was rolled back, or had damage in that block. Requiring `is_disk_current` would cover the rollback, but the migration clears it for every learner, so each volume that a gradual stop before the upgrade had left with one member would need
-a forced recovery. A fix needs a stored mark on each copied version, or the refusal of that copy. `refuse_stale_block_that_the_former_member_has_missed` is the expected failure.
+**Fourth fix**, by a model fixer. A former member that was evicted before the upgrade copied the old blocks that it had missed, and then confirmed them. A second model tester showed the same on real processes for a former
+member that was rolled back, or had damage in that block. Now no member of a set of one or two gives a former member an old version, by a base lane or a repair, until the primary has compared that set. So a former member's old
+versions are its own, whichever sessions it has had, and nothing has to be stored. Beside two members its copy waits for their comparison. A sole member ends the session and reports that learner. The leader then treats it as unusable
+until its server reconnects, and waits for another former member or a forced recovery. It also no longer removes such a former member to place a fifth learner.
+
+The first version restricted only the members. In the scenario with a damaged block, the former member was then repaired by the new replica that had copied the sole member, so that one is restricted too.
+Migrated seed 323 then showed a session that waited for a repair which only the primary could end, although another former member had restored the block. Such a session now ends, and the next one passes.
+In seeds 451 and 632, the only remaining former member lacked old blocks, so the simulator's operator forces a recovery then too.
+
+| Rejected without being built | Reason |
+|---|---|
+| Refuse a former member by its watermarks | An earlier session raises them. After a crash at the upgrade, both backups can lack an unsaved write, so the volume would wait with all its servers online |
+| Require `is_disk_current` | It covers only the rollback, and the migration clears it for every learner |
+| Store a mark on each copied version | It changes the table format |
+
+The cost is availability again. A sole member whose returning former member lacks one old block needs the other one, or the operator. Until then, the blocks that it has missed have a second copy only if a spare server exists.
+In the phase `Comparing`, a primary that has restarted takes all versions before its restart for old ones. A former member's catch-up in a conversion is sent by the primary alone.
 
 **Tests.** In the simulator, `refuse_stale_block_before_its_conversion`, `refuse_stale_block_that_only_the_primary_has_converted`, `refuse_stale_block_of_snapshot`, `refuse_snapshot_read_whose_region_becomes_held`,
 `refuse_stale_block_of_sole_member`, `restore_three_members_once_a_former_member_confirms_the_sole_member`, `accept_unconfirmed_sole_member_by_forced_recovery`, `promote_copy_of_sole_member_that_was_compared`,
-`hold_stale_block_before_promoting_its_copy`, `keep_session_while_unconverted_members_are_compared` and
+`refuse_stale_block_that_the_former_member_has_missed`, `refuse_stale_block_that_is_damaged_on_the_former_member`, `catch_up_former_member_once_two_members_are_compared`,
+`promote_former_member_whose_damage_another_one_has_restored`, `force_recovery_beside_former_member_that_has_missed_a_block`, `hold_stale_block_before_promoting_its_copy`, `keep_session_while_unconverted_members_are_compared` and
 `keep_drained_member_that_differs_before_its_conversion`. The migrated seeds inject misdirected writes before the conversion again.
+In the controller, `remove_no_former_member_of_unconfirmed_sole_member_for_another_learner`.

@@ -515,6 +515,10 @@ pub struct VolumeReport {
     #[n(21)]
     #[cbor(default)]
     pub requires_former_member: bool,
+    /// The former members that lack one of those blocks, and so cannot confirm it.
+    #[n(22)]
+    #[cbor(default)]
+    pub unconfirming_learners: Vec<ReplicaId>,
 }
 
 #[derive(

@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use tervol_protocol::{
-    BLOCKS_PER_REGION, BlockChecksum, ChecksumPhase, Lane, Lsn, Message, NodeId, Payload, RepairMessage, ServerId,
-    Timestamp,
+    BLOCKS_PER_REGION, BlockChecksum, Lane, Lsn, Message, NodeId, Payload, RepairMessage, ServerId, Timestamp,
 };
 
 use crate::local_state::LocalState;
@@ -98,23 +97,9 @@ fn iter_responsive_peers(local: &LocalState, server: &ServerState) -> impl Itera
 #[derive(Default)]
 pub(crate) struct CrossChecks {
     checks: VecDeque<CrossCheck>,
-    /// An LSN at which the phase was `Comparing`, so that every later version was written with a full checksum.
-    comparing_lsn: Option<Lsn>,
 }
 
 impl CrossChecks {
-    /// Returns the highest stamp of a version that may have had only a CRC32C on some member.
-    fn get_last_checked_stamp(&mut self, local: &LocalState) -> Lsn {
-        let phase = local.log.get_applied_state().checksum_phase;
-        let comparing_lsn = self.comparing_lsn.unwrap_or(local.log.get_applied_lsn());
-        self.comparing_lsn = (phase == ChecksumPhase::Comparing).then_some(comparing_lsn);
-        match phase {
-            // The read has started before the end of the conversion, and a repair may have corrected its blocks since.
-            ChecksumPhase::Native | ChecksumPhase::Converted => Lsn(u64::MAX),
-            _ => self.comparing_lsn.unwrap_or(phase.get_last_crc_lsn()),
-        }
-    }
-
     /// Returns the result of the read if it needs no check. `stamps` has one element per block of `payload`.
     pub fn start_check(
         &mut self,
@@ -123,7 +108,8 @@ impl CrossChecks {
         payload: Payload,
         stamps: Vec<(u64, Lsn)>,
     ) -> Option<(JobTag, JobOutput)> {
-        let checked_stamps = Lsn(1)..=self.get_last_checked_stamp(local);
+        // A read may have started before the end of the conversion, and a repair may have corrected its blocks since.
+        let checked_stamps = Lsn(1)..=local.find_last_unconverted_stamp().unwrap_or(Lsn(u64::MAX));
         // The hold may have started during the read.
         if let Some(block) = find_held_block(local, stamps.iter().map(|(block, _)| *block)) {
             return Some((tag, JobOutput::Damaged(block..block + 1)));

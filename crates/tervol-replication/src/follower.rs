@@ -107,6 +107,11 @@ impl Follower {
         }
     }
 
+    /// Keeps the current session from completing.
+    pub fn abandon_repairs(&mut self) {
+        self.has_unrepaired_damage |= self.learner.is_some();
+    }
+
     pub fn handle_disconnect(&mut self, local: &LocalState, server_id: ServerId) {
         if local.config.find_primary_location().is_some_and(|primary| primary.server_id == server_id)
             && !self.is_primary_disconnected

@@ -3,6 +3,7 @@
 mod forced_recovery;
 mod held_regions;
 mod stored_config;
+pub(crate) mod unconfirmed_versions;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};
@@ -27,6 +28,7 @@ pub(crate) struct LocalState {
     pub damage_deadline: Timestamp,
     /// Since the start of this process, or since a proof last read the whole replica.
     pub has_found_damage: bool,
+    pub unconfirmed_versions: unconfirmed_versions::UnconfirmedVersions,
 }
 
 impl LocalState {

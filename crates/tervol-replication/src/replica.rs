@@ -59,6 +59,7 @@ impl Replica {
             is_confirmed,
             damage_deadline: context.server.now,
             has_found_damage: false,
+            unconfirmed_versions: Default::default(),
         };
         let role = Role::Follower(Box::new(Follower::new(context.server.now)));
         let mut replica = Self {
@@ -214,7 +215,13 @@ impl Replica {
         }
         // The damage may lie in a region that the proof has passed. The primary repeats this message.
         if matches!(message.body, PrimaryMessage::CompleteRebuild) && self.repairer.has_pending_repair() {
-            return;
+            // In a conversion, the primary may withhold those blocks. The next session reads what another peer has restored.
+            let is_refused = self.local.find_last_unconverted_stamp().is_some()
+                && self.repairer.is_unrepairable(&(0..u64::MAX), context.server.timeouts.max_repair_backoff);
+            match &mut self.role {
+                Role::Follower(follower) if is_refused => follower.abandon_repairs(),
+                _ => return,
+            }
         }
         if let Role::Follower(follower) = &mut self.role {
             // An append may apply earlier records.
@@ -426,6 +433,7 @@ impl Replica {
     pub fn run_due_work(&mut self, context: &mut Context) -> bool {
         // The header precedes the commit of a new epoch's records in the WAL.
         self.local.log.store_history(context, &mut self.local.header);
+        self.local.track_checksum_phase();
         self.repairer.track_overwrites(&self.local);
         if self.repairer.has_pending_repair() {
             self.local.damage_deadline = context.server.now + context.server.timeouts.failure;

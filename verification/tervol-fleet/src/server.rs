@@ -259,6 +259,7 @@ impl SimulatedServer {
             (!is_serving || !unreachable_members.is_empty()).then_some(VolumeReport {
                 detached_learners: Vec::new(),
                 requires_former_member: false,
+                unconfirming_learners: Vec::new(),
                 volume_id: config.volume_id,
                 epoch: config.epoch,
                 is_serving,

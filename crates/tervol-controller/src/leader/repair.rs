@@ -203,9 +203,8 @@ impl Repair {
                 .and_then(|learner| build_admission(view, learner, survivor_count));
         }
         if self.unpromoted_learner.is_some() {
-            let former_members = Vec::from_iter(config.learners.iter().filter(|learner| was_member(view, learner)));
-            let learner = self.choose_learner(view, &former_members);
-            self.placement_error = learner.is_none().then(|| describe_former_member_wait(view, &former_members));
+            let learner = self.choose_learner(view, &list_confirming_learners(view));
+            self.placement_error = learner.is_none().then(|| describe_former_member_wait(view));
             return build_admission(view, learner?, survivor_count);
         }
 
@@ -216,18 +215,24 @@ impl Repair {
         retained_servers.extend(retained_learners.iter().map(|learner| learner.location.server_id));
         // A volume rebuilds one replica at a time, so a second target is chosen only when its turn comes.
         let has_usable_learner = retained_learners.iter().any(|learner| is_learner_usable(view, learner));
-        if has_usable_learner || retained_servers.len() >= REPLICA_COUNT {
+        let has_unconfirming_learner = config.learners.iter().any(|learner| is_unconfirming(view, learner));
+        if has_usable_learner || retained_servers.len() >= REPLICA_COUNT && !has_unconfirming_learner {
             self.placement_error = None;
             return build_admission(view, self.choose_learner(view, &retained_learners)?, survivor_count);
         }
         let Some(server_id) = self.choose_target(view, &retained_servers) else {
+            if has_unconfirming_learner {
+                self.placement_error = Some(describe_former_member_wait(view));
+            }
             return build_admission(view, self.choose_learner(view, &expired_learners)?, survivor_count);
         };
         if config.learners.len() >= MAX_LEARNER_COUNT {
-            return expired_learners
-                .iter()
-                .rfind(|learner| !is_kept_for_operator(view, learner))
-                .map(|learner| build_removal(view, learner));
+            let learner = choose_surplus_learner(view, &expired_learners);
+            if learner.is_none() && view.requires_former_member() {
+                self.placement_error = Some(describe_former_member_wait(view));
+                return build_admission(view, self.choose_learner(view, &expired_learners)?, survivor_count);
+            }
+            return learner.map(|learner| build_removal(view, learner));
         }
         let command =
             Command::PlaceLearner { volume_id: config.volume_id, config_version: config.config_version, server_id };
@@ -368,11 +373,37 @@ impl Repair {
     }
 }
 
-fn describe_former_member_wait(view: &VolumeView, former_members: &[&Learner]) -> String {
+/// See [`tervol_protocol::VolumeReport::unconfirming_learners`].
+fn is_unconfirming(view: &VolumeView, learner: &Learner) -> bool {
+    view.requires_former_member()
+        && view.find_report().is_some_and(|report| report.unconfirming_learners.contains(&learner.location.replica_id))
+}
+
+/// Returns the former members that may be able to confirm the unconverted blocks of a sole member.
+fn list_confirming_learners<'a>(view: &VolumeView<'a>) -> Vec<&'a Learner> {
+    view.config.learners.iter().filter(|learner| was_member(view, learner) && !is_unconfirming(view, learner)).collect()
+}
+
+/// A sole member keeps its former members longest, because the report that it requires one follows their eviction.
+fn choose_surplus_learner<'a>(view: &VolumeView, expired_learners: &[&'a Learner]) -> Option<&'a Learner> {
+    let confirming_learners = list_confirming_learners(view);
+    let is_useful = |learner: &Learner| {
+        view.config.members.len() == 1
+            && confirming_learners.contains(&learner)
+            && view.get_mode(&learner.location) != ServerMode::Removed
+    };
+    let candidates = expired_learners.iter().rev().copied().filter(|learner| !is_kept_for_operator(view, learner));
+    candidates
+        .min_by_key(|learner| is_useful(learner))
+        .filter(|learner| !is_useful(learner) || !view.requires_former_member())
+}
+
+fn describe_former_member_wait(view: &VolumeView) -> String {
+    let former_members = list_confirming_learners(view);
     let servers = view.state.list_server_names(former_members.iter().map(|learner| learner.location.server_id));
     let remedy = if servers.is_empty() { String::new() } else { format!("start {}, or ", servers.join(" or ")) };
     format!(
-        "only a former member can confirm the blocks whose checksums are not converted; {remedy}run `tervol volume recover {}`",
+        "only a former member can confirm the blocks whose checksums are not converted, if it has them all; {remedy}run `tervol volume recover {}`",
         view.config.name
     )
 }
@@ -448,6 +479,7 @@ fn is_learner_usable(view: &VolumeView, learner: &Learner) -> bool {
     server.is_online()
         && server.space.has_reservation(view.config.volume_id)
         && view.get_mode(&learner.location) != ServerMode::Removed
+        && !is_unconfirming(view, learner)
 }
 
 /// Ends a session whose remainder no longer fits on its target, and then deletes the partial copy.

@@ -357,6 +357,7 @@ impl Fixture {
         let report = VolumeReport {
             detached_learners: Vec::new(),
             requires_former_member: false,
+            unconfirming_learners: Vec::new(),
             volume_id: config.volume_id,
             epoch: config.epoch,
             is_serving: true,

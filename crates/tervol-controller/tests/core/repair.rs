@@ -63,6 +63,28 @@ fn replace_at_once_when_one_voter_is_reachable() {
     assert_eq!((fixture.get_config().learners.len(), fixture.get_status().health), (1, Health::Unavailable));
 }
 
+/// Each target is lost during its copy.
+#[test]
+fn remove_no_former_member_of_unconfirmed_sole_member_for_another_learner() {
+    let (mut fixture, [primary, backup, first_evicted]) = evict_dead_backup(8);
+    fixture.set_report(&[backup], Vec::new());
+    fixture.kill_server(backup);
+    for index in 0..5 {
+        fixture.run_for(TIMEOUT * 5);
+        let (target, _) = fixture.find_session().unwrap();
+        if index == 1 {
+            fixture.propose_members(&[primary]);
+            fixture.set_report(&[], Vec::new());
+            fixture.get_server(primary).reports[0].requires_former_member = true;
+        }
+        fixture.kill_server(target);
+        fixture.end_session(SessionEndReason::Interrupted);
+    }
+    for server_id in [backup, first_evicted] {
+        assert!(fixture.get_config().iter_locations().any(|location| location.server_id == server_id));
+    }
+}
+
 #[test]
 fn switch_back_to_returning_replica_only_if_it_finishes_sooner() {
     for (completed_bytes, is_switch_expected) in [(1 << 20, true), (VOLUME_BYTES - (1 << 20), false)] {
@@ -177,6 +199,7 @@ fn admit_fewest_survivors_first_within_slots() {
     let report = VolumeReport {
         detached_learners: Vec::new(),
         requires_former_member: false,
+        unconfirming_learners: Vec::new(),
         volume_id: critical.volume_id,
         epoch: critical.epoch,
         is_serving: false,

@@ -90,7 +90,7 @@ impl DivergenceMonitor {
             && local.config.recovery.is_none()
     }
 
-    fn are_members_compared(&self, local: &LocalState) -> bool {
+    pub fn are_members_compared(&self, local: &LocalState) -> bool {
         local.config.members.iter().all(|member| self.compared_ids.contains(&member.location.replica_id))
     }
 

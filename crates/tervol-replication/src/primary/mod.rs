@@ -77,6 +77,8 @@ pub(crate) struct Primary {
     peers: Vec<Peer>,
     /// The learners whose disks were full at the end of their last sessions.
     full_learner_ids: Vec<ReplicaId>,
+    /// See [`VolumeReport::unconfirming_learners`].
+    unconfirming_learners: Vec<tervol_protocol::ReplicaLocation>,
     membership: Membership,
     bypass: Option<bypass::Bypass>,
     isolation_report: Option<isolation::IsolationReport>,
@@ -128,6 +130,7 @@ impl Primary {
                 .map(|member| Peer { link: create_link(&member.location), has_vote: true, rebuild: None })
                 .collect(),
             full_learner_ids: Vec::new(),
+            unconfirming_learners: Vec::new(),
             membership: Membership::new(context.server.now),
             bypass: None,
             isolation_report: None,
@@ -313,7 +316,7 @@ impl Primary {
             }
             JobTag::BaseRead { session, first_block } => {
                 if let Some(rebuild) = self.find_rebuild(session) {
-                    rebuild.handle_read_result(first_block, output);
+                    rebuild.handle_read_result(local, first_block, output);
                 }
             }
             _ => {}
@@ -322,6 +325,8 @@ impl Primary {
 
     /// A backup may be back within the timeout. A learner has lost its session or the messages in flight.
     pub fn handle_disconnect(&mut self, context: &mut Context, server_id: ServerId) {
+        // That server may return with another disk.
+        self.unconfirming_learners.retain(|location| location.server_id != server_id);
         for peer in self.peers.iter_mut().filter(|peer| peer.link.endpoint.server_id == server_id) {
             peer.link.liveness.end_quiescence(context.server);
             if let Some(rebuild) = peer.rebuild.as_mut().filter(|rebuild| rebuild.get_proof().is_none()) {
@@ -355,6 +360,9 @@ impl Primary {
         self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local, context.server);
         self.membership.is_promotion_allowed = self.divergence_monitor.allows_promotion(local);
         self.membership.requires_former_member = self.divergence_monitor.requires_former_member(local);
+        local.unconfirmed_versions.compared_epoch =
+            self.divergence_monitor.are_members_compared(local).then_some(local.header.sealed_epoch);
+        self.end_unconfirming_sessions(local, context);
         self.membership.propose_due_change(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
         self.commit_records(local, context);
         let confirmed_probe_sequence = match self.membership.is_redundant() {
@@ -396,6 +404,25 @@ impl Primary {
             || self.frontend.reads.has_retries()
             || self.standby.reads.has_retries()
             || self.frontend.writes.has_retries()
+    }
+
+    /// A sole member has no peer to compare with, so a withheld copy would never continue.
+    fn end_unconfirming_sessions(&mut self, local: &LocalState, context: &mut Context) {
+        let find_learner = |replica_id| {
+            let learner = local.config.find_learner(replica_id)?;
+            local.find_last_withheld_stamp(learner).filter(|_| local.config.members.len() == 1).map(|_| learner)
+        };
+        self.unconfirming_learners.retain(|location| find_learner(location.replica_id).is_some());
+        for Peer { link, rebuild, .. } in &mut self.peers {
+            if let Some(rebuild) = rebuild.as_mut().filter(|rebuild| rebuild.is_copy_withheld)
+                && let Some(learner) = find_learner(link.endpoint.replica_id)
+            {
+                rebuild.is_copy_withheld = false;
+                rebuild.end_session(context, link, SessionEndReason::Interrupted);
+                self.unconfirming_learners.retain(|location| *location != learner.location);
+                self.unconfirming_learners.push(learner.location.clone());
+            }
+        }
     }
 
     fn commit_records(&mut self, local: &mut LocalState, context: &mut Context) {
@@ -556,6 +583,7 @@ impl Primary {
             unreachable_members: unreachable.map(|peer| peer.link.endpoint.replica_id).collect(),
             detached_learners: self.membership.former_backups.list_detached_ids(),
             requires_former_member: self.divergence_monitor.requires_former_member(local),
+            unconfirming_learners: self.unconfirming_learners.iter().map(|location| location.replica_id).collect(),
             throttle: self.throttle_monitor.get_throttle(),
             checksum_conversion: self.conversion.get_progress(local),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),

@@ -28,6 +28,8 @@ pub(crate) struct SessionProof {
     was_member: bool,
     /// Every region is compared and read, and no earlier unproved copy counts: after a failed proof, and during a divergence.
     is_exhaustive: bool,
+    /// Only the primary knows when it may send the learner all data.
+    has_withheld_versions: bool,
     verified_watermarks: Vec<Watermark>,
     copied_watermarks: Vec<Watermark>,
     repair_wait: RepairWait,
@@ -47,6 +49,7 @@ impl SessionProof {
             learner_id,
             was_member,
             is_exhaustive,
+            has_withheld_versions: local.find_last_withheld_stamp(learner).is_some(),
             verified_watermarks: Vec::new(),
             copied_watermarks: Vec::new(),
             repair_wait: RepairWait::default(),
@@ -56,7 +59,7 @@ impl SessionProof {
 
     /// A copy of a backup that differs from the primary would fail every proof.
     pub(super) fn requires_primary_source(&self) -> bool {
-        self.is_exhaustive
+        self.is_exhaustive || self.has_withheld_versions
     }
 
     pub(super) fn is_waiting_for_repair(&self) -> bool {

@@ -16,6 +16,7 @@ use super::session_proof::{ProofDecision, SessionProof};
 use super::watchdog::Watchdog;
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
+use crate::local_state::unconfirmed_versions::has_withheld_data;
 use crate::{Context, JobOutput};
 
 /// Under an operator's rate limit, a lane may wait for this much of the server's other lanes.
@@ -58,6 +59,8 @@ pub(crate) struct Rebuild {
     pub proof: SessionProof,
     pacer: SessionPacer,
     copy_wait: RepairWait,
+    /// The learner lacks data that [`LocalState::find_last_withheld_stamp`] covers, so its copy waits.
+    pub is_copy_withheld: bool,
     base_progress: BaseProgress,
     peak_retained_bytes: u64,
     /// When a disk quota last delayed the learner or the primary's lane.
@@ -83,6 +86,7 @@ impl Rebuild {
             pacer: SessionPacer::new(proof.prover.total_region_count),
             proof,
             copy_wait: RepairWait::default(),
+            is_copy_withheld: false,
             base_progress: BaseProgress::default(),
             peak_retained_bytes: 0,
             quota_delay_time: Timestamp::default(),
@@ -162,7 +166,7 @@ impl Rebuild {
 
     /// Returns whether the session can make no more progress until records commit.
     pub fn is_commit_required(&self) -> bool {
-        !matches!(self.phase, Phase::Starting(_)) && !self.has_ended() && !self.is_copying()
+        !matches!(self.phase, Phase::Starting(_)) && !self.has_ended() && (!self.is_copying() || self.is_copy_withheld)
     }
 
     /// The lag beyond which the guest is paced.
@@ -236,10 +240,17 @@ impl Rebuild {
         }
     }
 
-    pub fn handle_read_result(&mut self, first_block: u64, output: JobOutput) {
+    pub fn handle_read_result(&mut self, local: &LocalState, first_block: u64, mut output: JobOutput) {
         if let Phase::Copying(copy) = &mut self.phase
             && let Some(lane) = copy.get_local_lane()
         {
+            if let JobOutput::Versions { versions, .. } = &output
+                && !lane.sends_only_trims
+                && has_withheld_data(versions, find_last_withheld_stamp(local, &lane.endpoint))
+            {
+                self.is_copy_withheld = true;
+                output = JobOutput::Unconfirmed;
+            }
             lane.handle_read_result(first_block, output);
         }
     }
@@ -273,7 +284,7 @@ impl Rebuild {
         let is_waiting = self.advance_copy(local, context, link, progress, backups);
         self.advance_proof(local, context, link, progress);
         let is_promotion_delayed = self.get_proof().is_some() && !progress.is_promotion_due;
-        self.check_progress(context, link, progress.can_commit && !is_promotion_delayed);
+        self.check_progress(context, link, progress.can_commit && !is_promotion_delayed && !self.is_copy_withheld);
         let is_repair_pending = self.copy_wait.is_waiting() || self.proof.is_waiting_for_repair();
         is_waiting || is_repair_pending && matches!(self.phase, Phase::Copying(_))
     }
@@ -314,8 +325,11 @@ impl Rebuild {
         if copy.get_local_lane().is_some_and(|lane| lane.is_reading()) && context.io.is_delayed_by_quota() {
             self.quota_delay_time = context.server.now;
         }
-        let is_retry_due = self.copy_wait.poll_retry(context.server.now);
+        let was_withheld = self.is_copy_withheld;
+        self.is_copy_withheld = was_withheld && find_last_withheld_stamp(local, &link.endpoint).is_some();
+        let is_retry_due = self.copy_wait.poll_retry(context.server.now) || was_withheld;
         match copy.get_local_lane() {
+            _ if self.is_copy_withheld => {}
             Some(lane) if is_retry_due => lane.repeat_failed_reads(context),
             Some(lane)
                 if lane
@@ -408,6 +422,10 @@ impl Rebuild {
             },
         })
     }
+}
+
+fn find_last_withheld_stamp(local: &LocalState, learner: &FollowerEndpoint) -> Option<Lsn> {
+    local.find_last_withheld_stamp(local.config.find_learner(learner.replica_id)?)
 }
 
 /// What the primary's log can do at the moment.

@@ -109,7 +109,7 @@ impl Simulation {
     }
 
     /// Recovers the volumes that have not healed, if their sole member has injected damage, or has unconverted blocks and no
-    /// former member. Any other timeout is a violation.
+    /// former member with all of them. Any other timeout is a violation.
     /// Returns whether it recovered any, and lost no write unless a sole member's disk was damaged.
     pub(super) fn recover_damaged_volumes(&mut self) -> Result<bool, Violation> {
         let unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config));
@@ -123,9 +123,17 @@ impl Simulation {
             let last_server = config.iter_locations().last().map(|location| self.find_server(location));
             let report =
                 config.find_primary_location().and_then(|primary| self.inspect_location(primary)?.primary_report);
+            let mut confirming_learners = config.learners.iter().filter(|learner| {
+                let server = &self.servers[self.find_server(&learner.location)];
+                let is_lost = server.is_destroyed || server.replacement_time.is_some() && !learner.was_member;
+                self.checker.member_ids.contains(&learner.location.replica_id) && !is_lost
+            });
             let is_unconfirmable = self.checker.is_migrated
-                && former_member.is_none()
-                && report.is_some_and(|report| report.requires_former_member);
+                && report.is_some_and(|report| {
+                    report.requires_former_member
+                        && confirming_learners
+                            .all(|learner| report.unconfirming_learners.contains(&learner.location.replica_id))
+                });
             if !matches!(&members[..], [member] if is_unconfirmable || self.servers[self.find_server(&member.location)].is_corrupted)
             {
                 continue;

@@ -5,7 +5,8 @@ use tervol_controller::SnapshotCommandKind;
 use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion, REGION_BYTES};
 use tervol_sim::{
-    Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, SnapshotQuery, Violation,
+    Address, Client, CrashKind, MessageKind, OperationId, RuleAction, Simulation, SimulationConfig, SnapshotQuery,
+    Violation,
 };
 use tervol_storage::{DiskOperation, FileName};
 
@@ -36,7 +37,12 @@ define_tests!(
     accept_unconfirmed_sole_member_by_forced_recovery,
     promote_copy_of_sole_member_that_was_compared,
     refuse_stale_block_that_the_former_member_has_missed,
+    refuse_stale_block_that_is_damaged_on_the_former_member,
+    promote_former_member_whose_damage_another_one_has_restored,
+    catch_up_former_member_once_two_members_are_compared,
+    force_recovery_beside_former_member_that_has_missed_a_block,
     read_unconverted_block_beside_slow_backup,
+    refuse_stale_block_that_only_a_slow_backup_contradicts,
     drain_member_before_its_conversion,
     read_unconverted_blocks_after_loss_of_requests_to_peers,
 );
@@ -369,8 +375,8 @@ fn promote_copy_of_sole_member_that_was_compared(seed: u64) -> Outcome {
     simulation.read_block(client, 0).map(drop)
 }
 
-/// A known issue: C was evicted before the write and the migration, so it can only copy A's version.
-fn refuse_stale_block_that_the_former_member_has_missed(seed: u64) -> Outcome {
+/// C was evicted before the last write of block 0 and the migration, so it could only copy that version. It is down.
+fn start_pair_after_missed_write(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
     let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
     config.scrub.conversion_bytes_per_second = 0;
     let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
@@ -380,14 +386,91 @@ fn refuse_stale_block_that_the_former_member_has_missed(seed: u64) -> Outcome {
     [a, b].into_iter().try_for_each(|server| simulation.truncate_checksums(server, 0))?;
     [a, b].into_iter().for_each(|server| simulation.restart_server(server, CrashKind::Process));
     simulation.run_for(TIMEOUT / 10)?;
+    let members = if simulation.find_primary(0) == Some(a) { [a, b, c] } else { [b, a, c] };
+    Ok((simulation, client, members))
+}
+
+/// Returns the pending read of block 0, once no former member that runs has a session any more.
+fn expect_unconfirmed_read(simulation: &mut Simulation, client: Client, member: usize) -> Outcome<OperationId> {
+    let read = simulation.submit_read(client, 0..512);
+    simulation.run_for(2 * TIMEOUT)?;
+    assert_eq!((simulation.get_result(read), simulation.list_members(0)), (None, vec![member]));
+    let session_count = simulation.get_server_counters(member).rebuilds_started;
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(simulation.get_server_counters(member).rebuilds_started, session_count);
+    Ok(read)
+}
+
+/// With an odd seed, C's first session starts while A and B are being compared.
+fn refuse_stale_block_that_the_former_member_has_missed(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_pair_after_missed_write(seed)?;
     simulation.inject_crc_collision(a, 0, 0);
+    if seed % 2 == 1 {
+        let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+            envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::Digest
+        });
+        simulation.start_server(c);
+        simulation.run_for(TIMEOUT / 6)?;
+        simulation.crash_server(b, CrashKind::Process);
+        simulation.disable_rule(rule);
+    } else {
+        simulation.crash_server(b, CrashKind::Process);
+        simulation.start_server(c);
+    }
+    let read = expect_unconfirmed_read(&mut simulation, client, a)?;
+    // The checker would report C's copy of A at its promotion, which follows the hold.
+    hold_digests(&mut simulation, c);
+    simulation.start_server(b);
+    expect_io_error(&mut simulation, read)?;
+    wait_for_held_regions(&mut simulation, 0, &[0])
+}
+
+fn refuse_stale_block_that_is_damaged_on_the_former_member(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = copy_sole_member(seed, true)?;
+    assert!(simulation.corrupt_block(b, 0, 0));
+    simulation.start_server(b);
+    expect_unconfirmed_read(&mut simulation, client, a).map(drop)
+}
+
+/// C has no session, and lacks a later write of that region, so its reply restores B's block without ending the repair.
+fn promote_former_member_whose_damage_another_one_has_restored(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    evict_server(&mut simulation, c)?;
+    simulation.write_block(client, 1)?;
+    simulation.crash_server(6 - a - b - c, CrashKind::Process);
+    simulation.crash_server(b, CrashKind::Process);
+    assert!(simulation.corrupt_block(b, 0, 0));
+    let rule = hold_digests(&mut simulation, c);
+    simulation.start_server(c);
+    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_members(0) == [a])?;
+    simulation.start_server(b);
+    simulation.wait_until(TIMEOUT / 4, "B is a member", |simulation| simulation.list_members(0).contains(&b))?;
+    simulation.disable_rule(rule);
+    simulation.read_block(client, 0).map(drop)
+}
+
+/// With an odd seed, C returns while B is down.
+fn catch_up_former_member_once_two_members_are_compared(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_pair_after_missed_write(seed)?;
+    simulation.start_server(c);
+    if seed % 2 == 1 {
+        simulation.crash_server(b, CrashKind::Process);
+        expect_unconfirmed_read(&mut simulation, client, a)?;
+        simulation.start_server(b);
+    }
+    simulation.wait_until(TIMEOUT, "the set has three members", |simulation| simulation.list_members(0).len() == 3)?;
+    simulation.read_block(client, 0).map(drop)
+}
+
+fn force_recovery_beside_former_member_that_has_missed_a_block(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, c]) = start_pair_after_missed_write(seed)?;
     simulation.destroy_server(b);
     simulation.start_server(c);
-    wait_for_promotion_of_wrong_copy(&mut simulation);
-    let read = simulation.submit_read(client, 0..512);
-    let outcome = expect_io_error(&mut simulation, read).map_err(|violation| anyhow::anyhow!("{violation}"));
-    expect_known_failure("corrupt read", || outcome).unwrap();
-    Ok(())
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(simulation.list_members(0), [a]);
+    let plan = simulation.recover_volume("volume-0")?.expect("no former member can confirm A");
+    assert!(plan.has_unconfirmed_blocks && plan.write_loss == WriteLoss::None, "{plan:?}");
+    simulation.wait_until(TIMEOUT, "the set has two members", |simulation| simulation.list_members(0).len() == 2)
 }
 
 /// A known issue: C has confirmed the block, but the read also waits for B's disk.
@@ -400,6 +483,19 @@ fn read_unconverted_block_beside_slow_backup(seed: u64) -> Outcome {
     let outcome = simulation.wait_for_success(TIMEOUT, read).map_err(|violation| anyhow::anyhow!("{violation}"));
     expect_known_failure("timeout: operation=", || outcome).unwrap();
     Ok(())
+}
+
+/// C has A's stale block, as after a rebuild by an earlier release.
+fn refuse_stale_block_that_only_a_slow_backup_contradicts(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    [a, c].into_iter().for_each(|server| simulation.inject_crc_collision(server, 0, 0));
+    let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::Repair
+    });
+    let read = simulation.submit_read(client, 0..512);
+    simulation.run_for(TIMEOUT / 6)?;
+    simulation.disable_rule(rule);
+    expect_io_error(&mut simulation, read)
 }
 
 fn drain_member_before_its_conversion(seed: u64) -> Outcome {
