@@ -6,10 +6,13 @@
 
 **Cause.** The eviction ends the move, and its learner continues its session as a repair. After the rejoin, only a learner without a session qualified as the move's target, so this one was removed as surplus.
 
-**Fix.** A learner with a session qualifies, and is preferred. A move of the balancer or for the separation of racks still ends, because its cause is not recorded.
+**Fix.** A learner with a session qualifies, and is preferred.
+
+A move of the balancer or for the separation of racks still ended after that fix, because only its planner knew its cause. The leader now remembers such a move, and resumes it if the
+same three members are back and the target's session still runs. After a change of the leader it is planned again, as is the move of a crowded clone.
 
 A removed server whose process has kept running can rejoin too. That is no bug: `server remove` evicts no running member either, and a move then replaces it.
 
 **Cost.** None.
 
-**Test.** `keep_session_of_move_when_another_member_rejoins`.
+**Tests.** `keep_session_of_move_when_another_member_rejoins` and `keep_session_of_planned_move_when_another_member_rejoins`.

@@ -41,7 +41,6 @@ The simulator still [accepts three kinds of failure](simulator-excuses.md).
 
 Model testers and fixers noted these, from reading unless stated.
 
-- A rejoin [ends a move](rejoin-discarded-copy-of-move.md) of the balancer or of the rack separation, which discards its copy.
 - With reads of 60 ms on a learner, 18 sessions ended with `RetentionExceeded` in one run of 0.3.0.
 - On Linux 6.12, a request can still [enter a growing device](growth-deadlocked-devices.md) between its drain and its new size. A gateway's crash before the answer would deadlock the machine's devices.
 - `tervol-devices.service` starts after the local servers, whose start has no timeout, and before `remote-fs-pre.target`. A server that hangs at a boot may therefore delay logins and the kubelet. The shutdown needs that order.

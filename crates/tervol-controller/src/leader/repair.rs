@@ -53,6 +53,7 @@ pub(super) struct Repair {
     failed_targets: Vec<ServerId>,
     /// A learner that has copied a sole member which requires a former member. It needs no further session meanwhile.
     unpromoted_learner: Option<ReplicaId>,
+    planned_move: Option<Box<moves::PlannedMove>>,
 }
 
 /// The consecutive digest mismatches on one server. Unlike `SessionFailures`, they outlast the learner.

@@ -161,6 +161,12 @@ impl VolumeReconciler {
                 repair.record_full_disk_eviction(context.now, context.timeouts, eviction.replica_id);
             }
         }
+        if let Command::StartMove { volume_id, replica_id, server_id, cause, .. } = command
+            && !changes.is_empty()
+        {
+            let config = &context.state.get_volumes()[volume_id].config;
+            self.trackers.entry(*volume_id).or_default().repair.record_move(config, *replica_id, *server_id, *cause);
+        }
         if let Command::Elect { winner, .. } = command
             && !changes.is_empty()
         {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tervol_api::{EventKind, ServerMode};
-use tervol_controller::Command;
+use tervol_controller::{Command, MoveCause};
 use tervol_protocol::*;
 
 use crate::fixture::*;
@@ -93,9 +93,31 @@ fn resume_move_with_the_remaining_learner_after_an_eviction() {
 
 #[test]
 fn keep_session_of_move_when_another_member_rejoins() {
+    rejoin_during_move(|fixture, server_id| _ = set_mode(fixture, server_id, ServerMode::Draining).unwrap());
+}
+
+#[test]
+fn keep_session_of_planned_move_when_another_member_rejoins() {
+    for cause in [MoveCause::Rebalance, MoveCause::SharedRack] {
+        rejoin_during_move(|fixture, source_id| {
+            let config = fixture.get_config();
+            let is_spare = |id: &ServerId| config.iter_locations().all(|location| location.server_id != *id);
+            let command = Command::StartMove {
+                volume_id: config.volume_id,
+                config_version: config.config_version,
+                replica_id: fixture.get_replica(source_id),
+                server_id: fixture.servers.keys().copied().find(is_spare).unwrap(),
+                cause,
+            };
+            fixture.commit(command);
+        });
+    }
+}
+
+fn rejoin_during_move(start_move: impl FnOnce(&mut Fixture, ServerId)) {
     let (mut fixture, [primary, drained, absent]) = Fixture::with_volume(6);
     fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::CORRECTED_TRANSITIONS });
-    set_mode(&mut fixture, drained, ServerMode::Draining).unwrap();
+    start_move(&mut fixture, drained);
     fixture.run_for(TIMEOUT);
     let (session, replica_id) = (fixture.find_session().unwrap(), fixture.get_replica(absent));
     // A pause, because a server whose connection is reset gets no right to rejoin.

@@ -1,6 +1,8 @@
 //! Replaces replicas that work: those of drained servers, of servers that stay slow, of shared hosts, and of crowded clones.
 
-use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaLocation, ServerId, SessionEndReason};
+use std::collections::BTreeSet;
+
+use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaId, ReplicaLocation, ServerId, SessionEndReason, VolumeConfig};
 
 use super::{
     MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, build_session_end,
@@ -14,7 +16,39 @@ use crate::leader::view::VolumeView;
 use crate::{Command, MoveCause};
 use tervol_api::ServerMode;
 
+/// A move of the balancer or for the separation of racks. Their planners skip a volume that has a learner.
+pub(super) struct PlannedMove {
+    member_ids: BTreeSet<ReplicaId>,
+    retiring_id: ReplicaId,
+    target_id: ServerId,
+    cause: MoveCause,
+}
+
+fn collect_member_ids(config: &VolumeConfig) -> BTreeSet<ReplicaId> {
+    config.members.iter().map(|member| member.location.replica_id).collect()
+}
+
 impl Repair {
+    pub fn record_move(
+        &mut self,
+        config: &VolumeConfig,
+        retiring_id: ReplicaId,
+        target_id: ServerId,
+        cause: MoveCause,
+    ) {
+        self.planned_move = matches!(cause, MoveCause::Rebalance | MoveCause::Filling | MoveCause::SharedRack)
+            .then(|| Box::new(PlannedMove { member_ids: collect_member_ids(config), retiring_id, target_id, cause }));
+    }
+
+    /// Returns the planned move that an eviction has ended, if its copy still runs and the evicted member has rejoined.
+    fn find_interrupted_move<'a>(&self, view: &VolumeView<'a>) -> Option<(&'a ReplicaLocation, MoveCause)> {
+        let planned =
+            self.planned_move.as_ref().filter(|planned| planned.member_ids == collect_member_ids(view.config))?;
+        let [learner] = &view.config.learners[..] else { return None };
+        (learner.location.server_id == planned.target_id && learner.session_id.is_some()).then_some(())?;
+        Some((view.iter_voters().find(|voter| voter.replica_id == planned.retiring_id)?, planned.cause))
+    }
+
     /// Decides for a volume that has at least three in-sync replicas.
     pub(super) fn choose_move_step(&mut self, view: &VolumeView) -> Option<RepairStep> {
         let config = view.config;
@@ -39,7 +73,8 @@ impl Repair {
     /// An eviction ends a move. Its target or the evicted member, whichever has not joined the set since, continues it.
     fn resume_move_or_remove_learner(&self, view: &VolumeView) -> Option<RepairStep> {
         let config = view.config;
-        let next_move = find_member_to_move(view).filter(|_| view.record.has_settled_members());
+        let next_move = find_member_to_move(view).or_else(|| self.find_interrupted_move(view));
+        let next_move = next_move.filter(|_| view.record.has_settled_members());
         let target = next_move.and_then(|(member, _)| {
             let candidates = config.learners.iter().filter(|learner| self.can_replace_member(view, learner, member));
             candidates.max_by_key(|learner| learner.session_id)
