@@ -11,6 +11,9 @@
 - A second model fixer considered ignoring the slow member if the two others were never rebuilt, so that their copies are independent. Only the controllers know that, by the absence of a proof. A clone's members and those
   after a controller recovery have none either, so the rule would serve a shared stale block there. It was not built.
 
+**Failed attempt.** A third model fixer built the first one: a read ended 20 ms after its start if one member had confirmed it. With the same stale block on the primary and the fast backup, the guest then read that block.
+It was reverted, and `refuse_stale_block_that_only_a_slow_backup_contradicts` keeps that case.
+
 Stopping the slow server ends the delay.
 
 **Test.** `read_unconverted_block_beside_slow_backup` is an expected failure.

@@ -1,6 +1,6 @@
 # A verification returned the result of an earlier one
 
-**Found by** a model, from reading.
+**Found by** a model, from reading. Two model testers then showed it on real processes.
 
 **Symptom.** `volume verify` said that the replicas were identical, although a block had been damaged before the command. Another verification of that volume was running, for example one
 whose command had been interrupted, and had already passed that block.
