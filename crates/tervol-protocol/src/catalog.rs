@@ -85,6 +85,16 @@ pub struct Snapshot {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct SavedSnapshot {
+    #[n(0)]
+    pub id: SnapshotId,
+    #[n(1)]
+    pub lsn: Lsn,
+    #[n(2)]
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 struct Layer {
     #[n(0)]
     parent: Option<LayerId>,
@@ -193,9 +203,8 @@ impl SnapshotCatalog {
     }
 
     /// Returns the named snapshots as the controllers register them.
-    pub fn list_saved_snapshots(&self) -> Vec<crate::SavedSnapshot> {
-        let describe =
-            |Snapshot { id, lsn, size_bytes }| crate::SavedSnapshot { id: id.get_content_id(), lsn, size_bytes };
+    pub fn list_saved_snapshots(&self) -> Vec<SavedSnapshot> {
+        let describe = |Snapshot { id, lsn, size_bytes }| SavedSnapshot { id: id.get_content_id(), lsn, size_bytes };
         self.iter_named_snapshots().map(describe).collect()
     }
 

@@ -3,7 +3,9 @@
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Lsn, Operation, OperationError, OperationOutput, Revision, SnapshotId, VolumeConfig, VolumeId};
+use crate::{
+    Epoch, Operation, OperationError, OperationOutput, Revision, SavedSnapshot, SnapshotId, VolumeConfig, VolumeId,
+};
 
 /// What a server has found out about its replica of a clone. It repeats a report until the config shows the effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -16,16 +18,6 @@ pub enum CloneReport {
         #[n(0)]
         replica_id: crate::ReplicaId,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
-pub struct SavedSnapshot {
-    #[n(0)]
-    pub id: SnapshotId,
-    #[n(1)]
-    pub lsn: Lsn,
-    #[n(2)]
-    pub size_bytes: u64,
 }
 
 /// From a primary that has saved and applied the operation.
