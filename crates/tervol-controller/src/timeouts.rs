@@ -97,6 +97,8 @@ pub(crate) struct Timeouts {
     pub revocation_poll_interval: Duration,
     pub history_poll_interval: Duration,
     pub raft_rpc: Duration,
+    /// For the vote of a member that has just answered a pre-vote. It flushes that vote behind its other writes.
+    pub raft_vote: Duration,
     /// How long a member holds a request whose only purpose is to fail when its process exits.
     pub exit_watch: Duration,
     /// A repeated seal report reaches the core after one or two of these. Heartbeats show a lost config sooner.
@@ -178,6 +180,7 @@ impl Timeouts {
             revocation_poll_interval: period / 10,
             history_poll_interval: period / 2,
             raft_rpc: failure_timeout * 3,
+            raft_vote: failure_timeout * 15,
             exit_watch: failure_timeout * 2,
             seal_report_period: failure_timeout * 10,
             snapshot_interval: failure_timeout * 600,

@@ -3,6 +3,8 @@
 //! An election flushes a vote at the candidate, at a voter, and at both again once it is won. With slow disks, each timeout
 //! would start a later term before that has ended.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// An election that succeeds saves this many votes at each member.
@@ -10,8 +12,6 @@ const VOTES_PER_ELECTION: u32 = 2;
 /// The flushes of an election that can follow one of this member's.
 const REMAINING_FLUSH_COUNT: u32 = 3;
 const MAX_DOUBLING_COUNT: u32 = 2;
-/// Bounds the delay once the disk has recovered.
-const MAX_TIMEOUT_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct ElectionBackoff {
@@ -19,6 +19,10 @@ pub(super) struct ElectionBackoff {
     vote_count: u32,
     last_vote: Option<SavedVote>,
     last_flush_duration: Duration,
+    /// The members that have answered this member's last pre-vote.
+    answering_ids: BTreeSet<u64>,
+    /// Each request for the vote of one of those holds a clone.
+    vote_requests: Arc<()>,
 }
 
 struct SavedVote {
@@ -36,6 +40,22 @@ impl ElectionBackoff {
         self.last_vote = Some(SavedVote { saved_at, flush_duration, random_factor: rand::random_range(1.0..2.0) });
     }
 
+    /// Takes the duration of any later flush, so that the delay ends once the disk has recovered.
+    pub fn record_flush(&mut self, flush_duration: Duration) {
+        if let Some(vote) = &mut self.last_vote {
+            vote.flush_duration = vote.flush_duration.min(flush_duration);
+        }
+    }
+
+    pub fn set_answering(&mut self, member_id: u64, is_answering: bool) {
+        _ = if is_answering { self.answering_ids.insert(member_id) } else { self.answering_ids.remove(&member_id) };
+    }
+
+    /// No campaign starts until the result is dropped. Returns `None` for a silent member, which must delay none.
+    pub fn start_vote_request(&self, member_id: u64) -> Option<Arc<()>> {
+        self.answering_ids.contains(&member_id).then(|| self.vote_requests.clone())
+    }
+
     /// A commit shows that an election has succeeded.
     pub fn record_commit(&mut self) {
         (self.vote_count, self.last_vote) = (0, None);
@@ -43,12 +63,13 @@ impl ElectionBackoff {
 
     /// Repeated votes also delay a member whose own disk is fast.
     pub fn may_campaign(&self, now: Instant, election_timeout: Duration) -> bool {
-        self.last_vote.as_ref().is_none_or(|vote| {
-            let doubling_count = self.vote_count.checked_sub(VOTES_PER_ELECTION + 1);
-            let backoff = doubling_count.map(|count| election_timeout * (1 << count.min(MAX_DOUBLING_COUNT)));
-            let delay = backoff.unwrap_or_default().max(vote.flush_duration * REMAINING_FLUSH_COUNT);
-            now >= vote.saved_at + delay.min(MAX_TIMEOUT_COUNT * election_timeout).mul_f64(vote.random_factor)
-        })
+        Arc::strong_count(&self.vote_requests) == 1
+            && self.last_vote.as_ref().is_none_or(|vote| {
+                let doubling_count = self.vote_count.checked_sub(VOTES_PER_ELECTION + 1);
+                let backoff = doubling_count.map(|count| election_timeout * (1 << count.min(MAX_DOUBLING_COUNT)));
+                let delay = backoff.unwrap_or_default().max(vote.flush_duration * REMAINING_FLUSH_COUNT);
+                now >= vote.saved_at + delay.mul_f64(vote.random_factor)
+            })
     }
 }
 
@@ -70,12 +91,25 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the campaign supersedes the running election")]
     fn start_no_campaign_during_an_election_with_flushes_of_three_seconds() {
         let (mut backoff, now, flush_duration) = (ElectionBackoff::default(), Instant::now(), Duration::from_secs(3));
         (0..2).for_each(|_| backoff.record_vote(now, flush_duration));
         let may_campaign = backoff.may_campaign(now + flush_duration * 2, TIMEOUT);
         assert!(!may_campaign, "the campaign supersedes the running election");
+        backoff.record_flush(Duration::ZERO);
+        assert!(backoff.may_campaign(now, TIMEOUT), "the delay outlasts the slow flushes");
+    }
+
+    #[test]
+    fn start_no_campaign_while_an_answering_member_saves_its_vote() {
+        let (mut backoff, now) = (ElectionBackoff::default(), Instant::now());
+        for is_answering in [true, false] {
+            backoff.set_answering(1, is_answering);
+            let request = backoff.start_vote_request(1);
+            assert_eq!(backoff.may_campaign(now, TIMEOUT), !is_answering);
+            drop(request);
+            assert!(backoff.may_campaign(now, TIMEOUT));
+        }
     }
 
     #[test]

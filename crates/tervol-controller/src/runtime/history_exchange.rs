@@ -1,5 +1,7 @@
 //! The tasks that keep the [`super::recovery::Recovery`] state current, and that wait for it.
 
+use std::time::Instant;
+
 use futures::future::join_all;
 use openraft::RaftLogReader;
 use openraft::type_config::alias::VoteOf;
@@ -55,10 +57,14 @@ pub(super) async fn exchange_histories(context: &Context, database: &Database) -
         loop {
             tokio::time::sleep(context.timeouts.retry_interval).await;
             let versions = context.recovery.lock().compute_next_versions();
+            let start_time = Instant::now();
             if let Err(error) = database.write(vec![Change::put_json(VERSIONS_KEY, &versions)]).await {
                 return Err::<(), _>(database.wrap_error(error));
             }
             context.recovery.lock().versions = versions;
+            if let Some(log_store) = context.log_store.get() {
+                log_store.election_backoff.lock().record_flush(start_time.elapsed());
+            }
         }
     };
     tokio::select! {

@@ -44,6 +44,7 @@ pub(super) enum AppendResponse {
 pub(super) struct Peers {
     connections: PeerConnections,
     timeout: Duration,
+    vote_timeout: Duration,
     retry_delay: Duration,
     election_timeout: Duration,
     /// Raft's own client shares it with the log store.
@@ -61,6 +62,7 @@ impl Peers {
             connections: PeerConnections::new(config.credentials.clone(), source_ip, timeouts.failure)?,
             group_id: group_id.map(OnceLock::from).unwrap_or_default(),
             timeout: timeouts.raft_rpc,
+            vote_timeout: timeouts.raft_vote,
             retry_delay: timeouts.raft_heartbeat_interval,
             election_timeout: timeouts.max_raft_election,
             election_backoff: Arc::default(),
@@ -165,7 +167,10 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
     }
 
     async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> RpcResult<VoteResponse<TypeConfig>> {
-        Ok(self.peers.call(self.member_id, "vote", &request).await?)
+        let pending_request = self.peers.election_backoff.lock().start_vote_request(self.member_id);
+        let timeout = if pending_request.is_some() { self.peers.vote_timeout } else { self.peers.timeout };
+        let request = self.peers.build_request(self.member_id, "vote").json(&request).timeout(timeout);
+        Ok(self.peers.execute_request(request).await.map_err(|error| Unreachable::new(&error))?)
     }
 
     async fn pre_vote(
@@ -177,7 +182,10 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         if !self.peers.election_backoff.lock().may_campaign(Instant::now(), self.peers.election_timeout) {
             return Err(Unreachable::new(&io::Error::other("the last election may still be running")).into());
         }
-        Ok(self.peers.call(self.member_id, "pre-vote", &request).await?)
+        self.peers.election_backoff.lock().set_answering(self.member_id, false);
+        let response = self.peers.call(self.member_id, "pre-vote", &request).await?;
+        self.peers.election_backoff.lock().set_answering(self.member_id, true);
+        Ok(response)
     }
 
     async fn full_snapshot(
