@@ -374,3 +374,23 @@ fn list_deleted_volume_that_waits_for_an_absent_server() {
     assert_eq!(plan.waiting_volumes, [fixture.core.get_state().get_volumes()[&config.volume_id].config.name.as_str()]);
     assert_eq!(plan.absent_servers, [fixture.servers[&primary].registration.name.as_str()]);
 }
+
+#[test]
+fn purge_volume_that_a_concurrent_deletion_has_retained() {
+    for is_purge_submitted_first in [false, true] {
+        let mut fixture = Fixture::new(3);
+        fixture.create_volume("db").unwrap();
+        let VolumeConfig { volume_id, revision, .. } = fixture.get_config();
+        let query =
+            tervol_api::DeleteVolumeQuery { is_purged: true, volume_id: Some(volume_id.0), ..Default::default() };
+        let mut purge = Some(AdminRequest::DeleteVolume { name: "db".into(), query });
+        if let Some(request) = purge.take_if(|_| is_purge_submitted_first) {
+            fixture.core.submit_admin_request(fixture.now, request).unwrap();
+        }
+        fixture.commit(Command::RetainVolume { volume_id, config_revision: revision, with_snapshots: false });
+        purge.into_iter().for_each(|request| fixture.submit(request).unwrap());
+        fixture.run_for(TIMEOUT);
+        fixture.core.poll_admin_reply().unwrap().1.unwrap();
+        assert!(list_items(&fixture).is_empty(), "is_purge_submitted_first={is_purge_submitted_first}");
+    }
+}

@@ -132,10 +132,15 @@ impl Goal {
                 choose_creation_step(cluster, name, token, || content.place_replicas(cluster, name, token))?
             }
             Goal::Delete { volume_id, with_snapshots, is_purged } => {
-                let Some(record) = cluster.state.find_live_volume(volume_id) else {
+                let record = cluster.state.get_volumes().get(&volume_id);
+                let Some(record) = record.filter(|record| is_purged || !record.is_deleted()) else {
                     return Ok(Step::Finish(AdminReply::Done));
                 };
                 record.validate_deletion(with_snapshots)?;
+                // Another request has deleted the volume first.
+                if let Some(item) = record.iter_retained_items().find(|item| item.snapshot.is_none()) {
+                    return Ok(choose_purge_step(cluster.state, &item, PurgeCause::Requested));
+                }
                 let may_have_snapshots = record.are_snapshots_unknown();
                 if cluster.state.has_pending_clone(volume_id, None) || may_have_snapshots && !with_snapshots {
                     return Ok(Step::Wait);

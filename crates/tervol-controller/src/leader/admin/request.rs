@@ -215,7 +215,11 @@ impl Leader {
                 (Goal::Group(goal), name)
             }
             AdminRequest::DeleteVolume { name, query } => {
-                let volume_id = find_volume(&name)?.config.volume_id;
+                // A client takes `UnknownVolume` for success, so a purge must find a volume that is only retained.
+                let record = query.volume_id.and_then(|id| state.get_volumes().get(&tervol_protocol::VolumeId(id)));
+                let retained =
+                    record.filter(|record| query.is_purged && record.config.name.find_former_name() == Some(&name));
+                let volume_id = retained.map_or_else(|| find_volume(&name), Ok)?.config.volume_id;
                 if query.volume_id.is_some_and(|expected| expected != volume_id.0) {
                     return Err(ApiError::UnknownVolume { name });
                 }
