@@ -19,6 +19,8 @@ use crate::files::replace_file;
 use crate::generation_code::{format_generation_code, parse_generation_code};
 use crate::output::{Format, format_table, print_line};
 
+const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 #[derive(clap::Subcommand)]
 pub enum CredentialsCommand {
     /// Create the certificate authority of a new cluster, or the successor of one
@@ -215,8 +217,17 @@ async fn revoke_generation(
 ) -> Result<()> {
     let issued_serial = authority.map_or(Ok(0), |path| CertificateAuthority::read_issued_serial(path, identity))?;
     let entry = api.plan_revocation(entry, issued_serial, is_forced).await?;
-    // A request that fails or is interrupted may be stored, so the authority must know the next generation first.
-    // If it cannot record that, the revocation still proceeds.
+    let mut execution = std::pin::pin!(api.execute_revocation(&entry, issued_serial, is_forced));
+    // The command may be interrupted while it waits for the nodes, so the authority must know the next generation by then.
+    let early_result = tokio::select! {
+        result = &mut execution => match result {
+            Ok(_) | Err(ClientError::Api(ApiError::Timeout { .. })) => Some(result),
+            // A later revocation would miss the credentials of a generation that the controllers do not know.
+            Err(error) => return Err(error).context("repeat the revocation before you issue new credentials"),
+        },
+        () = wait_until_stored(api, &entry) => None,
+    };
+    // If the authority cannot record the generation, the revocation still proceeds.
     let record_revocation = |path| CertificateAuthority::record_revocation(path, identity, entry.min_serial);
     let advice = if entry.min_serial == u64::MAX {
         Some("That was its last generation. Issue new credentials under another name".into())
@@ -226,12 +237,24 @@ async fn revoke_generation(
         let code = format_generation_code(identity, SerialFields::decode_serial(entry.min_serial).generation);
         Some(format!("Issue its next credentials with --generation {code}"))
     };
-    let result = api.execute_revocation(&entry, issued_serial, is_forced).await;
+    let result = match early_result {
+        Some(result) => result,
+        None => execution.await,
+    };
     if result.is_ok() {
         print_line(format_args!("Revoked the credentials of {identity}"))?;
     }
     advice.map(|advice| print_line(format_args!("{advice}"))).transpose()?;
     Ok(result.map(drop)?)
+}
+
+async fn wait_until_stored(api: &ApiClient, entry: &RevocationEntry) {
+    loop {
+        tokio::time::sleep(REVOCATION_POLL_INTERVAL).await;
+        if api.list_revocations().await.is_ok_and(|entries| entries.contains(entry)) {
+            return;
+        }
+    }
 }
 
 fn parse_output_path(text: &str) -> Result<PathBuf> {
