@@ -224,6 +224,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [After 3 s, an election trusted a restarted replica that had lost saved writes](bugs/election-trusted-a-restarted-replica.md)
 - [The status did not say how to end an election's wait](bugs/election-wait-not-explained.md)
 - [An emptied founder started a second cluster](bugs/emptied-founder-started-second-cluster.md)
+- [The finalization took a running gateway for offline](bugs/finalization-took-running-gateway-for-offline.md)
+- [`volume delete --purge` purged nothing beside a plain deletion](bugs/purge-overtaken-by-deletion.md)
 - [The group of an unconfirmed volume was called deleted](bugs/group-of-unconfirmed-volume-was-called-deleted.md)
 - [Two intact backups stayed unconfirmed beside a server without replicas (no bug)](bugs/intact-backups-stayed-unconfirmed.md)
 - [A volume stayed attached after a controller recovery](bugs/empty-controllers-answered-a-detach.md)

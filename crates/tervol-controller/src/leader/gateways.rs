@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tervol_protocol::{BootId, ControlCommand, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, Timestamp};
+use tervol_protocol::{BootId, ControlCommand, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, NodeId, Timestamp};
 
 use super::StatusReader;
 use crate::{ClusterState, Command, VolumeRecord};
-use tervol_api::GatewayStatus;
+use tervol_api::{GatewayStatus, ServerMode};
 
 /// A running gateway reports at least once in this time.
 const SILENCE_TIMEOUT: Duration = GATEWAY_REPORT_INTERVAL.saturating_mul(3);
@@ -122,6 +122,17 @@ impl StatusReader<'_> {
         let report_time = self.leader.gateways.observations.get(&gateway_id).map(|gateway| gateway.report_time);
         Some(report_time.unwrap_or(self.leader.servers.get_start_time()))
             .filter(|time| self.now - *time < SILENCE_TIMEOUT)
+    }
+
+    /// Returns whether a server or gateway that counts as offline may be running. This leader has taken reports since `start_time`,
+    /// or since its own start if that is later.
+    pub fn may_lack_reports(&self, start_time: Timestamp) -> bool {
+        let connected_ids = self.list_connected_nodes();
+        let servers = self.state.get_servers().iter().filter(|(_, server)| server.mode != ServerMode::Removed);
+        let gateway_ids = self.state.iter_gateway_names().map(|(gateway_id, _)| NodeId::Gateway(gateway_id));
+        let mut node_ids = servers.map(|(server_id, _)| NodeId::Server(*server_id)).chain(gateway_ids);
+        self.now - start_time.max(self.leader.servers.get_start_time()) < SILENCE_TIMEOUT
+            && node_ids.any(|node_id| !connected_ids.contains(&node_id))
     }
 
     pub(super) fn count_volumes_of_offline_gateways(&self) -> BTreeMap<String, usize> {

@@ -237,3 +237,20 @@ fn keep_warning_of_offline_gateway_across_leaders() {
     fixture.run_for(TIMEOUT * 4);
     assert!(!read_status(&fixture).get_cluster_status().list_warnings().is_empty(), "the new leader shows no warning");
 }
+
+#[test]
+fn take_no_silent_gateway_for_offline_before_it_must_have_reported() {
+    let mut fixture = Fixture::new(3);
+    let start_time = fixture.now;
+    let may_lack_reports =
+        |fixture: &Fixture| fixture.core.read_status(fixture.now).unwrap().may_lack_reports(start_time);
+    let gateway_id = tervol_protocol::GatewayId::from_name("silent");
+    fixture.commit(tervol_controller::Command::AddGrant { gateway_id, gateway: "silent".into(), pattern: "*".into() });
+    for _ in 0..2 {
+        fixture.run_for(tervol_protocol::GATEWAY_REPORT_INTERVAL * 2);
+        assert!(may_lack_reports(&fixture));
+        fixture.run_for(tervol_protocol::GATEWAY_REPORT_INTERVAL * 2);
+        assert!(!may_lack_reports(&fixture));
+        fixture.replace_leader();
+    }
+}

@@ -34,10 +34,24 @@ async fn get_upgrade_status(State(context): SharedContext) -> ApiResult {
 #[utoipa::path(post, path = "/v1/upgrade/finalization", responses((status = OK, body = u32, content_type = "application/json")))]
 async fn finalize_upgrade(State(context): SharedContext, Json(request): Json<FinalizeRequest>) -> ApiResult {
     confirm_leadership(&context).await?;
-    let UpgradeStatus { target_version, blockers, .. } = build_status(&context, request.ignores_offline_nodes)?;
-    if !blockers.is_empty() {
-        return Err(ApiError::FinalizationRefused { reason: blockers.join("; ") });
-    }
+    let start_time = context.shared.lock().1;
+    let target_version = loop {
+        // A locked leader drops the gateways' reports, and a new one has none yet.
+        let may_lack_reports = {
+            let (locked, now) = context.shared.lock();
+            locked.core.validate_authority(now)?;
+            locked.core.read_status(now)?.may_lack_reports(start_time)
+        };
+        let UpgradeStatus { cluster_version, target_version, blockers, .. } =
+            build_status(&context, request.ignores_offline_nodes)?;
+        if !blockers.is_empty() {
+            return Err(ApiError::FinalizationRefused { reason: blockers.join("; ") });
+        }
+        if target_version == cluster_version || !may_lack_reports {
+            break target_version;
+        }
+        tokio::time::sleep(context.timeouts.report_poll_interval).await;
+    };
     commit_commands(&context, vec![Command::FinalizeUpgrade { version: ClusterVersion(target_version) }]).await?;
     Ok(Json(target_version).into_response())
 }
