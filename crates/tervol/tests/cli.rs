@@ -1,7 +1,8 @@
 //! Runs the binary as a user would.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -10,6 +11,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use tervol_nbd::client::NbdClient;
+use tervol_transport::rustls::{ServerConnection, StreamOwned};
+use tervol_transport::{Credentials, compute_generation_end};
 
 /// Runs commands in a temporary directory, with the cluster in `cluster_directory`. Stops the cluster on drop.
 struct Workspace {
@@ -319,6 +322,54 @@ fn refuse_replacement_that_serial_log_cannot_order() {
     let mut command = Command::new("unshare");
     assert!(command.args(["--mount", "sh", "-c", &script]).current_dir(directory).status().unwrap().success());
     assert!(workspace.read_json("credentials show new.pem")[0]["serial"].as_u64() > Some(future_serial));
+}
+
+/// Answers one request as a controller that plans a revocation, but refuses to store it.
+fn answer_revocation(socket: TcpStream, credentials: &Credentials) -> std::io::Result<()> {
+    let connection = ServerConnection::new(credentials.build_server_config().into()).unwrap();
+    let mut stream = BufReader::new(StreamOwned::new(connection, socket));
+    let mut request_line = String::new();
+    stream.read_line(&mut request_line)?;
+    let (status, body) = match request_line.contains("is_dry_run=true") {
+        true => (200, serde_json::json!({"name": "alice", "role": "admin", "min_serial": compute_generation_end(0)})),
+        false => (403, serde_json::json!(tervol_api::ApiError::Forbidden)),
+    };
+    let body = body.to_string();
+    write!(
+        stream.get_mut(),
+        "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )?;
+    stream.get_mut().flush()?;
+    // A close with unread data would reset the connection.
+    std::io::copy(&mut stream, &mut std::io::sink()).map(drop)
+}
+
+#[test]
+fn start_no_generation_after_revocation_that_was_not_stored() {
+    let workspace = Workspace::new(".");
+    workspace.run_command("credentials create-authority --output authority.pem");
+    let issue_credentials = |name: &str, role: &str| {
+        workspace.run_command(&format!(
+            "credentials issue {name} --role {role} --authority authority.pem --output {name}.pem"
+        ));
+        Credentials::load(&workspace.root.path().join(format!("{name}.pem"))).unwrap()
+    };
+    issue_credentials("admin", "admin");
+    let (controller, listener) = (issue_credentials("mock", "controller"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let config = format!("credentials = 'admin.pem'\ncontrollers = ['{}']", listener.local_addr().unwrap());
+    fs::write(workspace.root.path().join("client.toml"), config).unwrap();
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let controller = controller.clone();
+            std::thread::spawn(move || answer_revocation(socket, &controller));
+        }
+    });
+    let output =
+        workspace.create_command("credentials revoke alice --role admin --authority authority.pem").output().unwrap();
+    let serial = issue_credentials("alice", "admin").get_certificate().serial;
+    assert!(serial < compute_generation_end(0), "the serial log has a generation that the controllers lack");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("repeat the revocation"), "output={output:?}");
 }
 
 /// The outdated log equals that of an authority which has issued nothing since.

@@ -269,25 +269,6 @@ fn store_only_revoked_controllers_in_client_of_tenant() -> Result<()> {
     Ok(())
 }
 
-/// Locked controllers plan a revocation, but do not store it.
-#[test]
-fn start_no_generation_after_revocation_that_was_not_stored() -> Result<()> {
-    let cluster = start_cluster()?;
-    cluster.kill_all_nodes()?;
-    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.start_node(name))?;
-    let arguments = "nbd-client --role nbd-client --authority authority.pem";
-    wait_until(TIMEOUT, || {
-        let error = run_line(&cluster, &format!("credentials revoke {arguments} --force")).expect_err("the lock holds");
-        ensure!(format!("{error:#}").contains("accept no change"), "error={error:#}");
-        Ok(())
-    })?;
-    run_line(&cluster, &format!("credentials issue {arguments} --output next.pem"))?;
-    let serial = load_credentials(&cluster, "next")?.get_certificate().serial;
-    assert_eq!(tervol_transport::SerialFields::decode_serial(serial).generation, 0);
-    cluster.close();
-    Ok(())
-}
-
 #[test]
 fn issue_next_generation_after_revocation_that_timed_out() -> Result<()> {
     let cluster = start_cluster()?;
