@@ -574,9 +574,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [One manifest copy that could not be opened stopped the start](bugs/unopenable-manifest-copy.md)
 - [One replica file that could not be opened stopped the server's start](bugs/unopenable-replica-file.md)
 - [A gateway assumed a writer's exit or identity across PID namespaces](bugs/unproved-writer-identity.md)
-- [Space that nothing reads stays allocated (open)](bugs/unread-space-stays-allocated.md)
+- [A deleted rollback target kept its space](bugs/unread-space-stays-allocated.md)
 - [An unreadable object stopped `verify`, `prune` and every later backup](bugs/unreadable-backup-object-stopped-commands.md)
-- [A space leak and the limit on rollbacks stay](bugs/unreclaimed-space-and-rollback-limit.md)
+- [After 4,000 rollbacks, a volume accepted no snapshot](bugs/unreclaimed-space-and-rollback-limit.md)
 - [`cluster down` left a node running](bugs/unrecorded-local-node.md)
 - [An unsaved write blocked the repair of a sole member's table page](bugs/unsaved-write-blocked-repair-of-sole-member.md)
 - [An unwritable stderr aborted backups and restores](bugs/unwritable-stderr-aborted-commands.md)

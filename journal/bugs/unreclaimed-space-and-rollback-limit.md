@@ -1,17 +1,28 @@
-# A space leak and the limit on rollbacks stay
+# After 4,000 rollbacks, a volume accepted no snapshot
 
-A model fixer studied these known issues and implemented no fix. None loses data, while each fix could.
+**Found by** a model tester. A cycle of snapshot, rollback and deletion ended after about 4,000 repetitions, although the volume had no snapshot.
 
-| Expected failure | What a fix needs |
+**Cause.** Each rollback leaves a gap in the catalog's LSNs, which is all that keeps the discarded versions dead. The catalog has room for 4,096 intervals, and no gap was ever closed.
+
+**Fix.** From cluster version 7 on, a primary logs `CloseGaps` before a snapshot, once the catalog has 1,024 gaps. A closed gap would revive a discarded version wherever one is left:
+
+| Where | Protection |
 |---|---|
-| `accept_snapshot_after_many_rollbacks` | A gap in the catalog is all that keeps the versions of a rolled-back head dead. Closing it revives those that any replica has not merged away yet, including an evicted one and the source of a clone. So it needs a new record, a confirmation by every member, and a full copy for every other replica. A higher limit would change the effect of logged records |
-| `free_a_deleted_rollback_target_that_both_branches_have_overwritten` | The digests cover the live versions, and the stored hashes of table pages stand in for them. A narrower definition of liveness makes those hashes wrong, so every replica would have to merge all such regions before its next proof |
+| In a replica's own table, unmerged or for a clone of a dropped branch | The store keeps the closed gaps in its copy of the catalog, outside digests and messages. It forgets one after a sweep has found no version in it, and the index is rewritten |
+| In a compaction that was planned before | It is cancelled |
+| On a replica that has missed the rollback | The primary waits until every replica has the last rollback, unless the catalog is full. A replica that lacks it all the same, such as a restored disk, is replaced |
+| In a repair from such a replica | It restores only stamps that are stored already |
 
-A second review found no safe shortcut. Closing only the gaps without writes would pass the test, but not help a volume that is written between its rollbacks.
-The second leak, that of a damaged table page, is [fixed](damaged-table-page-leaked-space.md).
+**Rejected.**
 
-A third fixer looked, by reading, for a fix in which each replica closes gaps on its own. Merging all regions first is not enough: a clone of a snapshot on a dropped branch keeps that branch's versions in its source's table for as long as
-it exists, and a closed gap would show them to the head. A local list of the dead stamps would hide them, but the manifest would have to store it, and 0.3.0 refuses a manifest with an unknown field. No server knows the cluster version, so
-none could tell when that is allowed. Punching only the rollback target's unread blocks fails too: rebuilds and proofs read every live version, and would take them for damage.
+- Closing only the gaps without writes would have passed the old test, but not helped a volume that is written between its rollbacks.
+- A higher limit. Each clone's manifest entry lists the intervals of its snapshot, so a few hundred clones of a long history could exceed the manifest's 256 MiB, and the server would not start.
+- Dropping the intervals without a live version. That is safe without any rule, but a file system leaves some block in nearly every interval.
+- A confirmation by all members that they have merged the gaps, which three earlier model fixers had considered. One clone of a dropped branch would block it for as long as it exists.
 
-**Cost.** None. A clone starts without gaps, and deleting the side branch frees the rollback target.
+**Remains.** Only a gap between two intervals of one layer can be closed. A volume that switches about 4,000 times between two branches, and extends and keeps both, still reaches the limit until one is deleted. The manual lists that limit.
+
+**Cost.** Per 1,024 rollbacks, each replica reads its table and rewrites its index once. The records, the catalog, the manifest and the reasons for a session's end have new variants or fields, all unused before version 7.
+
+**Tests.** The scenarios in `rollbacks.rs`, first `accept_snapshot_after_many_rollbacks`. The store's `tests/store/rollbacks.rs` has three seeded properties with crashes, clones, full disks and rebuilds, and
+one test per protection except the compaction's. Three quarters of the simulator's random seeds close gaps after one or two rollbacks.

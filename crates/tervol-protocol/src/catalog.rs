@@ -3,6 +3,11 @@
 //! A layer is a set of LSNs. The version of a block with the highest stamp in a layer is *live*; every other version is
 //! dead and never becomes live again. A snapshot or the head reads the live version with the highest stamp in its own
 //! layer and that layer's ancestors. The catalog changes only through log records, so all replicas agree on liveness.
+//!
+//! With [`SnapshotCatalog::frees_shadowed_versions`], a version that neither the head nor a snapshot reads is dead too.
+
+mod compact_form;
+mod gaps;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -10,10 +15,12 @@ use std::ops::RangeInclusive;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use self::compact_form::CompactCatalog;
+pub use self::gaps::StampRange;
 use crate::Lsn;
 
 pub const MAX_SNAPSHOT_COUNT: usize = 250;
-/// Bounds the size of a catalog. A rollback leaves a gap in the LSNs, which stays while an earlier write is live.
+/// Bounds the size of a catalog. A rollback leaves a gap in the LSNs, which stays until [`crate::RecordBody::CloseGaps`].
 pub const MAX_INTERVAL_COUNT: usize = 4096;
 /// The layer that receives writes.
 pub const HEAD_LAYER: LayerId = LayerId(Lsn(u64::MAX));
@@ -94,7 +101,7 @@ pub struct SavedSnapshot {
     pub size_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 struct Layer {
     #[n(0)]
     parent: Option<LayerId>,
@@ -115,16 +122,24 @@ struct Interval {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[serde(from = "CompactCatalog", into = "CompactCatalog")]
 pub struct SnapshotCatalog {
     #[n(0)]
     layers: BTreeMap<LayerId, Layer>,
     /// Ascending and disjoint. The last one belongs to the head and has no end.
     #[n(1)]
     intervals: Vec<Interval>,
+    #[cbor(n(2), default, skip_if = "crate::encoding::is_default")]
+    gap_closure_lsn: Lsn,
+    #[cbor(n(3), default, skip_if = "crate::encoding::is_default")]
+    frees_shadowed_versions: bool,
+    /// Empty outside a store.
+    #[cbor(n(4), default, skip_if = "crate::encoding::is_default")]
+    closed_gaps: StampSet,
 }
 
 /// The stamps that a snapshot or the head can read, as ascending and disjoint inclusive ranges.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
 pub struct StampSet(Vec<(Lsn, Lsn)>);
 
@@ -135,7 +150,7 @@ impl StampSet {
     }
 
     pub fn contains(&self, stamp: Lsn) -> bool {
-        self.0.get(self.0.partition_point(|(_, last)| *last < stamp)).is_some_and(|(first, _)| *first <= stamp)
+        self.find_range(stamp).is_some()
     }
 
     pub fn get_last_stamp(&self) -> Lsn {
@@ -154,6 +169,9 @@ impl Default for SnapshotCatalog {
         Self {
             layers: [(HEAD_LAYER, Layer { parent: None, snapshot: None })].into(),
             intervals: vec![Interval { first: Lsn(1), last: HEAD_LAYER.0, layer: HEAD_LAYER }],
+            gap_closure_lsn: Lsn(0),
+            frees_shadowed_versions: false,
+            closed_gaps: StampSet::default(),
         }
     }
 }
@@ -169,6 +187,7 @@ impl SnapshotCatalog {
             intervals: intervals
                 .map(|(lsns, layer)| Interval { first: *lsns.start(), last: *lsns.end(), layer })
                 .collect(),
+            ..Self::default()
         }
     }
 
@@ -225,13 +244,17 @@ impl SnapshotCatalog {
 
     /// If false, a `CreateSnapshot` record has no effect.
     pub fn can_create_snapshot(&self) -> bool {
-        self.iter_named_snapshots().count() < MAX_SNAPSHOT_COUNT && self.intervals.len() < MAX_INTERVAL_COUNT
+        self.iter_named_snapshots().count() < MAX_SNAPSHOT_COUNT && !self.is_at_interval_limit()
+    }
+
+    pub fn is_at_interval_limit(&self) -> bool {
+        self.intervals.len() >= MAX_INTERVAL_COUNT
     }
 
     /// Returns `None` for a stamp whose versions are all dead.
     pub fn find_layer(&self, stamp: Lsn) -> Option<LayerId> {
         let interval = self.intervals.get(self.intervals.partition_point(|interval| interval.last < stamp))?;
-        (interval.first <= stamp).then_some(interval.layer)
+        (interval.first <= stamp && !self.closed_gaps.contains(stamp)).then_some(interval.layer)
     }
 
     /// Returns whether a version with `stamp` makes all older versions of its block dead.
@@ -256,7 +279,26 @@ impl SnapshotCatalog {
             }
         }
         ranges.reverse();
-        StampSet(ranges)
+        StampSet(ranges).subtract_stamps(&self.closed_gaps)
+    }
+
+    /// Yields each layer but the root, with its parent. A parent precedes its children.
+    pub fn iter_parents(&self) -> impl DoubleEndedIterator<Item = (LayerId, LayerId)> {
+        self.layers.iter().filter_map(|(layer_id, layer)| Some((*layer_id, layer.parent?)))
+    }
+
+    /// Yields the layers of deleted snapshots, which stay while they have several children.
+    pub fn iter_deleted_branch_points(&self) -> impl Iterator<Item = LayerId> {
+        self.layers.range(..HEAD_LAYER).filter(|(_, layer)| layer.snapshot.is_none()).map(|(layer_id, _)| *layer_id)
+    }
+
+    /// Returns whether a version in a deleted branch point is dead once all branches have overwritten its block.
+    pub fn frees_shadowed_versions(&self) -> bool {
+        self.frees_shadowed_versions
+    }
+
+    pub(crate) fn free_shadowed_versions(&mut self) {
+        self.frees_shadowed_versions = true;
     }
 
     fn iter_children(&self, layer_id: LayerId) -> impl Iterator<Item = LayerId> {
@@ -362,6 +404,7 @@ impl SnapshotCatalog {
             && self.intervals.is_sorted_by(|left, right| left.last < right.first)
             && self.intervals.iter().all(|interval| self.layers.contains_key(&interval.layer))
             && self.layers.iter().all(is_valid_layer)
+            && self.closed_gaps.is_well_formed()
     }
 }
 

@@ -689,6 +689,9 @@ pub enum SessionEndReason {
     /// The learner has a damaged index. It is removed unchanged, and a new one is placed.
     #[n(30)]
     LearnerQuarantined,
+    /// The learner has missed rollbacks whose gaps are closed. It is replaced like a quarantined one. Needs cluster version 7.
+    #[n(31)]
+    GapClosureMissed,
     /// The learner has applied the record at `position`, and the primary's log lacks it. All members lose their votes.
     #[n(11)]
     CommittedRecordLost {

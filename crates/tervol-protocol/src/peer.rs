@@ -154,6 +154,8 @@ pub enum FollowerMessage {
         applied_lsn: Lsn,
         payload: crate::Payload,
     },
+    /// Refuses `StartRebuild`: the learner has versions from before [`crate::SnapshotCatalog::get_gap_closure_lsn`].
+    GapClosureMissed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

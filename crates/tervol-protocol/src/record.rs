@@ -44,6 +44,10 @@ pub enum RecordBody {
     Rollback { id: SnapshotId },
     /// Advances the conversion of a migrated volume.
     SetChecksumPhase(ChecksumPhase),
+    /// Joins the successive intervals of each layer. No record after `known_lsn` has left a gap. Needs cluster version 7.
+    CloseGaps { known_lsn: Lsn },
+    /// Sets [`SnapshotCatalog::frees_shadowed_versions`]. Needs cluster version 7.
+    FreeShadowedVersions,
 }
 
 /// The followers that answer a digest record, in addition to the primary.
@@ -146,6 +150,8 @@ impl VolumeState {
             RecordBody::DeleteSnapshot { id } => Arc::make_mut(&mut self.catalog).delete_snapshot(id),
             RecordBody::Rollback { id } => Arc::make_mut(&mut self.catalog).roll_back(id, lsn),
             RecordBody::SetChecksumPhase(phase) => self.checksum_phase = phase,
+            RecordBody::CloseGaps { known_lsn } => Arc::make_mut(&mut self.catalog).close_gaps(known_lsn),
+            RecordBody::FreeShadowedVersions => Arc::make_mut(&mut self.catalog).free_shadowed_versions(),
             _ => {}
         }
     }

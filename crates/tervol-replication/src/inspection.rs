@@ -186,8 +186,12 @@ impl Inspection {
                     catalog.iter_snapshots().filter(|snapshot| !self.damaged_snapshots.contains(&snapshot.id));
                 self.queued_reads
                     .extend(snapshots.map(|snapshot| InspectionRead::Snapshot(snapshot.id, blocks.clone())));
-                let create_read =
-                    |(layer_id, stamps)| InspectionRead::BranchPoint { layer_id, stamps, blocks: blocks.clone() };
+                // The other reads then cover the data of every version that stays live, so only lost stamps matter.
+                let skips_data = local.log.compute_state(local.log.get_last_lsn()).catalog.frees_shadowed_versions();
+                let create_read = |(layer_id, stamps)| {
+                    let stamps = if skips_data { Lsn(0)..=Lsn(0) } else { stamps };
+                    InspectionRead::BranchPoint { layer_id, stamps, blocks: blocks.clone() }
+                };
                 self.queued_reads.extend(catalog.iter_branch_intervals().map(create_read));
                 self.queued_reads.extend(blocks.map(InspectionRead::Block));
             }

@@ -113,6 +113,11 @@ fn find_watermark_lsn(local: &LocalState, region: u64) -> Option<Lsn> {
     (lsn > Lsn(0) && !local.header.is_suspect && !local.log.is_recovering()).then_some(lsn)
 }
 
+/// If false, the versions of a peer at `peer_lsn` may include dead ones that this replica's catalog would take for live.
+fn knows_closed_gaps(local: &LocalState, peer_lsn: Lsn) -> bool {
+    peer_lsn >= local.log.get_applied_state().catalog.get_gap_closure_lsn()
+}
+
 fn iter_peers(local: &LocalState) -> impl Iterator<Item = &ReplicaLocation> {
     local.config.iter_locations().filter(|peer| peer.replica_id != local.replica_id)
 }
@@ -230,6 +235,7 @@ impl Repairer {
             for (lsn, blocks) in repair.unapplied_overwrites.extract_if(..=applied_lsn, |_, _| true) {
                 repair.overwrite_lsns.extend(blocks.into_iter().map(|block| (block, lsn)));
             }
+            repair.reply.take_if(|reply| !knows_closed_gaps(local, reply.lsn));
             let Some(CurrentReply { lsn, end_block, versions }) = repair.reply.take_if(is_due) else { return true };
             let is_current =
                 |block| repair.overwrite_lsns.get(&block).is_none_or(|overwrite_lsn| *overwrite_lsn <= lsn);
@@ -314,7 +320,8 @@ impl Repairer {
                 // A peer that is behind has all versions up to its watermark, and they are current if the region has no later one.
                 let watermark = known_lsns
                     .filter(|lsns| local.is_readable() && *lsns.end() <= applied_lsn)
-                    .map(|lsns| *lsns.start());
+                    .map(|lsns| *lsns.start())
+                    .filter(|lsn| knows_closed_gaps(local, *lsn));
                 let region = blocks.start / BLOCKS_PER_REGION;
                 let is_unchanged =
                     watermark.is_some_and(|lsn| context.io.find_changed_region(region..region + 1, lsn).0.is_none());
@@ -322,7 +329,8 @@ impl Repairer {
                 if current_lsn.is_none() {
                     repair.record_refusal(local, source);
                 }
-                let current_lsn = current_lsn.filter(|lsn| *lsn >= repair.minimum_lsn);
+                let current_lsn =
+                    current_lsn.filter(|lsn| *lsn >= repair.minimum_lsn && knows_closed_gaps(local, *lsn));
                 if current_lsn.is_none_or(|lsn| lsn > applied_lsn) {
                     start_write(
                         context,

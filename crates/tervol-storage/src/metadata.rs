@@ -50,6 +50,13 @@ pub struct ReplicaMetadata {
 }
 
 impl ReplicaMetadata {
+    /// Returns the volume state without what only this store knows.
+    pub(crate) fn get_replicated_state(&self) -> VolumeState {
+        let mut state = self.volume_state.clone();
+        Arc::make_mut(&mut state.catalog).retain_closed_gaps(|_| false);
+        state
+    }
+
     pub(crate) fn is_well_formed(&self) -> bool {
         self.volume_state.catalog.is_well_formed()
     }

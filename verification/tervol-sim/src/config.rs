@@ -191,6 +191,7 @@ impl SimulationConfig {
                 hedged_read_percent: [0, 2, 2, 100, 100, 100, 100][(seed % 7) as usize],
                 rejoin_bytes: [0, 1, 32 << 10, 1 << 20][(seed / 13 % 4) as usize],
                 skips_old_blocks: seed / 17 % 8 == 7,
+                catalog_gap_count: [1, 1, 2, 1024][(seed / 19 % 4) as usize],
             },
             rebuild_limits: RebuildLimits {
                 source_slots: choose(random, &[Some(1), Some(2), None]),

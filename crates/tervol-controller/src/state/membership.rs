@@ -265,8 +265,13 @@ impl Transaction<'_> {
             return self.retain_unconfirmed_learner(record, replica_id, *position);
         }
         // A former member is then retained until the volume has three voters.
-        if *reason == SessionEndReason::LearnerQuarantined && !record.is_kept_for_operator(replica_id) {
-            return self.remove_learner(record, replica_id, "its index is damaged, so a new replica replaces it");
+        let replacement_cause = match reason {
+            SessionEndReason::LearnerQuarantined => Some("its index is damaged, so a new replica replaces it"),
+            SessionEndReason::GapClosureMissed => Some("it is too old for a catch-up, so a new replica replaces it"),
+            _ => None,
+        };
+        if let Some(cause) = replacement_cause.filter(|_| !record.is_kept_for_operator(replica_id)) {
+            return self.remove_learner(record, replica_id, cause);
         }
         // Both histories may hold saved writes, so only a forced recovery can choose one.
         if let SessionEndReason::CommittedRecordLost { position } = reason {

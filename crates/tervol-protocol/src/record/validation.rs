@@ -18,6 +18,7 @@ impl Record {
                     && blocks.iter().map(|range| range.end - range.start).sum::<u64>() <= MAX_RANGE_BYTES / BLOCK_BYTES
             }
             RecordBody::Resize { size_bytes } => *size_bytes <= END_BLOCK * BLOCK_BYTES,
+            RecordBody::CloseGaps { known_lsn } => *known_lsn < self.position.lsn,
             RecordBody::Digest {
                 scope: DigestScope::Content { regions, .. } | DigestScope::Blocks { regions },
                 ..

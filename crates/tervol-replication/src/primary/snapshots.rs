@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    AttachmentGeneration, ControlRequest, Lsn, RecordBody, Revision, SnapshotAction, SnapshotOperation, SnapshotReport,
-    Timestamp,
+    AttachmentGeneration, ControlRequest, Lsn, REPLICA_COUNT, RecordBody, Revision, SnapshotAction, SnapshotOperation,
+    SnapshotReport, Timestamp,
 };
 
 use super::Primary;
@@ -59,6 +59,18 @@ pub(super) fn release_image(local: &mut LocalState, context: &mut Context) {
     }
 }
 
+/// Lets all replicas free what only a deleted rollback target has read.
+fn free_shadowed_versions(local: &mut LocalState, context: &mut Context) {
+    let catalog = &local.log.get_applied_state().catalog;
+    if context.server.settings.has_corrected_transitions
+        && !catalog.frees_shadowed_versions()
+        && catalog.iter_deleted_branch_points().next().is_some()
+        && local.log.iter_unapplied().all(|record| record.body != RecordBody::FreeShadowedVersions)
+    {
+        local.log.sequence_record(context, local.header.sealed_epoch, RecordBody::FreeShadowedVersions);
+    }
+}
+
 impl Primary {
     pub(super) fn has_barrier(&self) -> bool {
         self.snapshot_operation.as_ref().is_some_and(|sequenced| sequenced.barrier_deadline.is_some())
@@ -76,6 +88,9 @@ impl Primary {
         {
             sequenced.barrier_lsn = None;
             sequenced.barrier_backoff.record_failure(context.server.now);
+        }
+        if is_heartbeat && self.handover.is_none() {
+            free_shadowed_versions(local, context);
         }
         let Some(operation) = local.config.snapshot_operation else { return };
         let Some(sequenced) = self.snapshot_operation.as_mut().filter(|sequenced| sequenced.id == operation.id) else {
@@ -100,6 +115,21 @@ impl Primary {
         }
     }
 
+    /// Makes room in the catalog. Unless it is full, this waits until no replica would need a full copy as a result.
+    fn close_catalog_gaps(&self, local: &mut LocalState, context: &mut Context) {
+        let catalog = &local.log.get_applied_state().catalog;
+        let known_lsn = self.snapshot_operation.as_ref().map_or(local.log.get_last_lsn(), |previous| previous.last_lsn);
+        let is_known_to_all = local.config.members.len() >= REPLICA_COUNT
+            && local.config.learners.is_empty()
+            && self.peers.iter().all(|peer| peer.has_vote && peer.link.acknowledged_lsn >= known_lsn);
+        let gap_count = catalog.count_closable_gaps();
+        let is_due = is_known_to_all && gap_count >= context.server.limits.catalog_gap_count
+            || gap_count > 0 && catalog.is_at_interval_limit();
+        if is_due && context.server.settings.has_corrected_transitions {
+            local.log.sequence_record(context, local.header.sealed_epoch, RecordBody::CloseGaps { known_lsn });
+        }
+    }
+
     fn sequence_snapshot_operation(
         &mut self,
         local: &mut LocalState,
@@ -108,6 +138,7 @@ impl Primary {
     ) {
         let body = match operation.action {
             SnapshotAction::Create(id) | SnapshotAction::CreateWithBarrier(id) => {
+                self.close_catalog_gaps(local, context);
                 Some(RecordBody::CreateSnapshot { id })
             }
             SnapshotAction::Delete(id) => Some(RecordBody::DeleteSnapshot { id: id.into() }),

@@ -79,6 +79,13 @@ impl Learner {
             upstream.send(local, context, FollowerMessage::Quarantined);
             return None;
         }
+        // The base would make those of its versions live again that a missed rollback has discarded.
+        if local.log.get_applied_lsn() < start.state.catalog.get_gap_closure_lsn()
+            && context.io.count_allocated_regions() > 0
+        {
+            upstream.send(local, context, FollowerMessage::GapClosureMissed);
+            return None;
+        }
         let copied_watermarks = if is_copy_trusted { local.coverage.copied_watermarks.clone() } else { Vec::new() };
         let is_resumed = !local.coverage.is_complete
             && watermarks.iter().chain(&copied_watermarks).any(|watermark| watermark.lsn.0 > 0);

@@ -220,6 +220,9 @@ impl Rebuild {
             (Phase::Starting(_), FollowerMessage::Quarantined) => {
                 self.end_session(context, link, SessionEndReason::LearnerQuarantined);
             }
+            (Phase::Starting(_), FollowerMessage::GapClosureMissed) => {
+                self.end_session(context, link, SessionEndReason::GapClosureMissed);
+            }
             (Phase::Starting(_), FollowerMessage::CommittedRecordMissing(position)) => {
                 context.server.counters.rollbacks_detected += 1;
                 self.end_session(context, link, SessionEndReason::CommittedRecordLost { position });

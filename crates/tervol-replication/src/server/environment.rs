@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{BootId, MAX_TRANSFER_BYTES, RebuildSettings, Timestamp};
+use tervol_protocol::{BootId, MAX_INTERVAL_COUNT, MAX_TRANSFER_BYTES, RebuildSettings, Timestamp};
 
 use crate::Timeouts;
 
@@ -23,6 +23,8 @@ pub struct ReplicationLimits {
     pub rejoin_bytes: u64,
     /// A catch-up on the replica's current disk reads back only the missed blocks, so older damage can remain.
     pub skips_old_blocks: bool,
+    /// A primary closes the gaps of a snapshot catalog once it has this many. A replica that is absent then needs a full copy.
+    pub catalog_gap_count: usize,
 }
 
 impl ReplicationLimits {
@@ -41,6 +43,7 @@ impl Default for ReplicationLimits {
             hedged_read_percent: 2,
             rejoin_bytes: 1 << 20,
             skips_old_blocks: false,
+            catalog_gap_count: MAX_INTERVAL_COUNT / 4,
         }
     }
 }

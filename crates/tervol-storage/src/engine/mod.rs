@@ -71,7 +71,7 @@ impl Engine {
         let reclaimer =
             Reclaimer::new(&context, index_reader.clone(), reader.clone(), manifest.clone(), compactor.clone());
         let space_meter = SpaceMeter::new(&context, reader.clone());
-        let sweeper = Sweeper::new(&context, index_reader.clone(), reader.clone());
+        let sweeper = Sweeper::new(&context, index_reader.clone(), reader.clone(), checkpointer.clone());
         let lifecycle = Lifecycle::new(&context, log.clone(), manifest.clone(), checkpointer.clone());
         let cloner = Cloner::new(&context, reader.clone(), log.clone(), checkpointer.clone(), version_merger.clone());
         let pruner =

@@ -8,7 +8,7 @@ mod region_map;
 mod replaced_frames;
 mod summary;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -328,6 +328,24 @@ impl BlockMap {
     /// Regroups `layers` by a later catalog. Versions die where two layers join, and where one is dropped.
     pub fn update_layers(&mut self, catalog: &SnapshotCatalog) {
         std::mem::take(&mut self.layers).into_values().for_each(|layer| self.insert_layer(layer, catalog));
+    }
+
+    /// Marks the regions in which later layers may shadow versions of a deleted branch point.
+    pub fn mark_shadowed_regions(&mut self, catalog: &SnapshotCatalog) {
+        if !catalog.frees_shadowed_versions() {
+            return;
+        }
+        let branch_points = BTreeSet::from_iter(catalog.iter_deleted_branch_points());
+        let Some(first_id) = branch_points.first() else { return };
+        let (mut later_regions, mut regions) = (RoaringBitmap::new(), RoaringBitmap::new());
+        for (layer_id, layer) in self.layers.range(first_id..).rev() {
+            if branch_points.contains(layer_id) {
+                regions |= &*layer.regions & &later_regions;
+            }
+            later_regions |= &*layer.regions;
+        }
+        // Most of them may free nothing, so they must not make a full disk report reclaimable space.
+        regions.into_iter().for_each(|region| self.record_trim(region, 0));
     }
 
     pub fn insert_layer(&mut self, layer: LayerRegions, catalog: &SnapshotCatalog) {

@@ -20,7 +20,7 @@ use crate::io::{Io, IoClass};
 use crate::map::{MapExcess, RegionEntry, get_group};
 use crate::read::{BlockReader, CachePolicy, View};
 use crate::replica::{DiskReplica, NewVersion, ReplicaRegistry, ReplicaState};
-use crate::table::{LiveVersions, RegionContent, StoredChecksum, Tombstone};
+use crate::table::{BranchPointReads, LiveVersions, RegionContent, StoredChecksum, Tombstone};
 
 /// A base lane may send a full region in small pieces, so a few blocks that lie close together get a home.
 const MIN_HOME_BLOCK_COUNT: usize = 4;
@@ -229,7 +229,14 @@ impl ReplicaState {
         // The chunks of a catch-up omit the versions up to the watermark, so their lost blocks still need a repair.
         let is_catch_up = kind == MergeKind::BaseChunk && watermark.is_some_and(|step| step.lsn > Lsn(0));
         if matches!(kind, MergeKind::Restoration { .. }) {
-            versions.retain(|version| !stored.is_lost[version.index]);
+            // A peer that has missed a rollback has dead versions, whose gap may be closed here.
+            let is_known = |version: &IncomingVersion| {
+                let stored_version =
+                    catalog.find_layer(version.stamp).and_then(|layer| stored.find_version(layer, version.index));
+                version.stamp > catalog.get_gap_closure_lsn()
+                    || stored_version.is_some_and(|stored| stored.stamp == version.stamp)
+            };
+            versions.retain(|version| !stored.is_lost[version.index] && is_known(version));
         } else if !is_catch_up {
             let lost_indexes: BTreeSet<_> =
                 versions.iter().map(|version| version.index).filter(|index| stored.is_lost[*index]).collect();
@@ -246,8 +253,13 @@ impl ReplicaState {
         let mut layers = BTreeMap::<LayerId, BTreeMap<usize, IncomingVersion>>::new();
         // Of two versions of a block that this replica's catalog puts in one layer, the newer one remains.
         versions.sort_by_key(|version| version.stamp);
+        let reads = BranchPointReads::compute(&catalog, &stored.versions);
+        // A crash before the checkpoint needs the versions of a deleted branch point that these may shadow.
+        if stored.versions.iter().any(|(layer, _)| reads.has_layer(*layer)) {
+            self.checkpoint.record_superseding_merge(region);
+        }
         for version in versions {
-            if let Some(layer) = catalog.find_layer(version.stamp) {
+            if let Some(layer) = catalog.find_layer(version.stamp).filter(|id| !reads.is_shadowed(*id, version.index)) {
                 layers.entry(layer).or_default().insert(version.index, version);
             }
         }

@@ -21,7 +21,7 @@ use crate::read::{BlockReader, CachePolicy, View};
 use crate::replica::{DiskReplica, NewVersion, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
 use crate::space::{CompactionPlan, Pressure, SpaceAccount, UnitKind};
-use crate::table::{BlockEntry, StoredChecksum};
+use crate::table::{BlockEntry, DataVersion, StoredChecksum};
 use crate::wal::Wal;
 
 pub(crate) struct Compactor {
@@ -126,8 +126,15 @@ impl Compactor {
             return None;
         }
         let min_fragment_count = self.options.min_fragment_count;
+        let catalog = view.catalog.clone();
         let compute_plan = move || {
-            CompactionPlan::from_page(&content.compute_merged_page(&retention)?, &retention, min_fragment_count)
+            let page = content.compute_merged_page(&retention)?;
+            // A sweep may forget a closed gap before the copy of a cloned version in it is inserted.
+            let is_in_closed_gap = |version: &DataVersion| catalog.get_closed_gaps().contains(version.stamp);
+            if page.data_versions.iter().any(is_in_closed_gap) {
+                return None;
+            }
+            CompactionPlan::from_page(&page, &retention, min_fragment_count)
         };
         let plan = self.io.compute(compute_plan).await?;
         let versions = [&plan.chunk_versions[..], &plan.slot_versions].concat();
@@ -151,6 +158,7 @@ struct Precondition {
     home: Option<Extent>,
     reset_count: u64,
     loss_count: u64,
+    gap_closure_lsn: Lsn,
 }
 
 impl ReplicaState {
@@ -165,6 +173,7 @@ impl ReplicaState {
             home: entry.get_home(),
             reset_count: self.reset_count,
             loss_count: self.map.get_loss_count(),
+            gap_closure_lsn: self.metadata.volume_state.catalog.get_gap_closure_lsn(),
         })
     }
 

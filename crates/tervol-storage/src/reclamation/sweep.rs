@@ -3,13 +3,18 @@
 //! A used unit belongs to one region until it is freed. So a unit that stays in use during a scan of all regions, and that none of
 //! them refers to, is leaked, whatever is written and merged meanwhile. Any metadata that is unreadable, or may yet be recovered,
 //! cancels the sweep.
+//!
+//! The same scan finds the closed gaps of the catalog in which no version is stored any more. No new version gets such a stamp.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use tervol_protocol::Timestamp;
+use tervol_protocol::{Lsn, StampRange, StampSet, Timestamp};
 
+use crate::checkpoint::Checkpointer;
 use crate::context::StoreContext;
 use crate::geometry::{Extent, Region, get_blocks};
 use crate::index::IndexReader;
@@ -19,6 +24,7 @@ use crate::read::{BlockReader, CachePolicy, FileView};
 use crate::replica::{DiskReplica, PendingRecord, ReplicaRegistry, ReplicaState};
 use crate::runtime::{Runtime, TICK_INTERVAL};
 use crate::space::{Section, UnitKind};
+use crate::table::ALL_INDEXES;
 
 /// One scan covers this many slots, which bounds their bitmap to 8 MiB.
 const SCAN_SLOT_COUNT: u32 = 1 << 26;
@@ -29,12 +35,28 @@ fn can_sweep(state: &ReplicaState) -> bool {
     state.has_reliable_map() && state.map.replaced_frames.is_empty()
 }
 
+/// The closed gaps at the start of a sweep.
+struct GapScan {
+    gaps: StampSet,
+    /// Those in which the sweep has found no stamp so far.
+    empty_gaps: BTreeSet<StampRange>,
+}
+
+impl GapScan {
+    fn record_stamp(&mut self, stamp: Lsn) {
+        if let Some(gap) = self.gaps.find_range(stamp) {
+            self.empty_gaps.remove(&gap);
+        }
+    }
+}
+
 pub(crate) struct Sweeper {
     options: Rc<StoreOptions>,
     runtime: Rc<Runtime>,
     replicas: Rc<ReplicaRegistry>,
     index_reader: Rc<IndexReader>,
     reader: Rc<BlockReader>,
+    checkpointer: Rc<Checkpointer>,
     /// `None` while a sweep runs.
     next_time: Cell<Option<Timestamp>>,
     /// The `cache_key` of the last swept replica. One whose sweeps fail must not starve the others.
@@ -42,10 +64,24 @@ pub(crate) struct Sweeper {
 }
 
 impl Sweeper {
-    pub fn new(context: &StoreContext, index_reader: Rc<IndexReader>, reader: Rc<BlockReader>) -> Rc<Self> {
+    pub fn new(
+        context: &StoreContext,
+        index_reader: Rc<IndexReader>,
+        reader: Rc<BlockReader>,
+        checkpointer: Rc<Checkpointer>,
+    ) -> Rc<Self> {
         let StoreContext { options, runtime, replicas, .. } = context.clone();
         let next_time = Cell::new(Some(Timestamp::default()));
-        Rc::new(Self { options, runtime, replicas, index_reader, reader, next_time, last_key: Cell::default() })
+        Rc::new(Self {
+            options,
+            runtime,
+            replicas,
+            index_reader,
+            reader,
+            checkpointer,
+            next_time,
+            last_key: Cell::default(),
+        })
     }
 
     /// Starts the sweep of the next replica for which one is due.
@@ -69,9 +105,12 @@ impl Sweeper {
             state.is_sweep_due = false;
             state.map.allocator.get_end_unit(UnitKind::Slot)
         });
+        let gaps = replica.get_catalog().get_closed_gaps().clone();
+        let mut scan = GapScan { empty_gaps: gaps.iter_ranges().collect(), gaps };
         for first_slot in (0..end_slot.max(1)).step_by(SCAN_SLOT_COUNT as usize) {
-            if self.free_leaked_units(&replica, first_slot..first_slot.saturating_add(SCAN_SLOT_COUNT)).await.is_none()
-            {
+            let slots = first_slot..first_slot.saturating_add(SCAN_SLOT_COUNT);
+            if self.free_leaked_units(&replica, slots, &mut scan).await.is_none() {
+                scan.empty_gaps.clear();
                 replica.modify_state(|state| {
                     state.is_sweep_due = true;
                     state.map.allocator.cancel_sweep();
@@ -82,10 +121,25 @@ impl Sweeper {
         }
         let now = self.runtime.get_time();
         self.next_time.set(Some(now + min_pause.max(PAUSE_FACTOR * (now - start_time))));
+        if !scan.empty_gaps.is_empty() {
+            self.forget_closed_gaps(&replica, &scan.empty_gaps).await;
+        }
+    }
+
+    async fn forget_closed_gaps(&self, replica: &Rc<DiskReplica>, empty_gaps: &BTreeSet<StampRange>) {
+        // Neither a crash nor damage to the index log may bring back a merged version: a new clone would read it.
+        self.checkpointer.request_index_rewrite(replica).await;
+        if !replica.is_deleted() {
+            self.replicas.change_replica(replica, |state| {
+                Arc::make_mut(&mut state.metadata.volume_state.catalog)
+                    .retain_closed_gaps(|gap| !empty_gaps.contains(gap));
+                state.update_catalog();
+            });
+        }
     }
 
     /// Covers `slots`, and all chunks and table pages. Returns `None` if it must be cancelled.
-    async fn free_leaked_units(&self, replica: &Rc<DiskReplica>, slots: Range<u32>) -> Option<()> {
+    async fn free_leaked_units(&self, replica: &Rc<DiskReplica>, slots: Range<u32>, scan: &mut GapScan) -> Option<()> {
         let loss_count = replica.read_state(|state| can_sweep(state).then(|| state.map.get_loss_count()))?;
         self.select_candidates(replica, slots).await?;
         let mut next_region = 0;
@@ -94,7 +148,7 @@ impl Sweeper {
                 replica.read_state(|state| state.limit_step(state.map.get_allocated_regions().range(next_region..)));
             let Some(last_region) = regions.last() else { break };
             next_region = last_region + 1;
-            self.keep_referenced_units(replica, &regions).await?;
+            self.keep_referenced_units(replica, &regions, scan).await?;
             // With cached pages, nothing else would let the guests' requests run.
             self.runtime.steps.wait_for_step().await;
         }
@@ -133,7 +187,12 @@ impl Sweeper {
     }
 
     /// `regions` are ascending, and not empty.
-    async fn keep_referenced_units(&self, replica: &Rc<DiskReplica>, regions: &[Region]) -> Option<()> {
+    async fn keep_referenced_units(
+        &self,
+        replica: &Rc<DiskReplica>,
+        regions: &[Region],
+        scan: &mut GapScan,
+    ) -> Option<()> {
         let blocks = get_blocks(regions[0]).start..get_blocks(regions[regions.len() - 1]).end;
         let view = FileView::capture(replica, &blocks, false);
         let contents = view.load_regions(&self.reader, regions, IoClass::Bulk, CachePolicy::Peek).await;
@@ -148,6 +207,10 @@ impl Sweeper {
                 let versions = content.iter_sets().flat_map(|set| &set.data_versions);
                 let extents = versions.map(|version| Extent::from_address(version.address)).chain(entry.get_home());
                 extents.for_each(|extent| allocator.keep_extent(extent));
+                if !scan.empty_gaps.is_empty() {
+                    scan.record_stamp(entry.home_stamp);
+                    content.visit_versions(&ALL_INDEXES, |version| scan.record_stamp(version.stamp));
+                }
             }
         });
         Some(())

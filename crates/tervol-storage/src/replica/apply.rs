@@ -112,6 +112,7 @@ impl ReplicaState {
 
     fn apply_record(&mut self, record: &Record) {
         let stamp = record.position.lsn;
+        let previous_catalog = self.metadata.volume_state.catalog.clone();
         self.metadata.volume_state.apply_record(record);
         match &record.body {
             RecordBody::Write { first_block, payload } => {
@@ -133,9 +134,11 @@ impl ReplicaState {
                     }
                 }
             }
-            RecordBody::CreateSnapshot { .. } | RecordBody::DeleteSnapshot { .. } | RecordBody::Rollback { .. } => {
-                self.update_catalog();
-            }
+            RecordBody::CreateSnapshot { .. } => self.update_catalog(),
+            RecordBody::DeleteSnapshot { .. }
+            | RecordBody::Rollback { .. }
+            | RecordBody::CloseGaps { .. }
+            | RecordBody::FreeShadowedVersions => self.advance_catalog(&previous_catalog),
             _ => {}
         }
     }

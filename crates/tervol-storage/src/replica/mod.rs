@@ -115,7 +115,7 @@ pub(crate) struct ReplicaState {
     /// their repair needs this replica to keep up with the log. Those of a region with too many dead deltas count again.
     pub lost_delta_cost: usize,
     pub kept_pages: KeptPages,
-    /// Some used units may have been named only by lost metadata.
+    /// Some used units may have been named only by lost metadata, or the catalog has new closed gaps.
     pub is_sweep_due: bool,
     /// An earlier boot may have left such units. The next scrub makes a sweep due.
     pub is_unswept_since_start: bool,
@@ -254,6 +254,18 @@ impl ReplicaState {
         let catalog = &self.metadata.volume_state.catalog;
         self.head_stamps = Arc::new(catalog.compute_visible_stamps(HEAD_LAYER));
         self.map.update_layers(catalog);
+    }
+
+    /// Like [`Self::update_catalog`] for a change from `previous` that may make versions dead, or close their gaps.
+    pub fn advance_catalog(&mut self, previous: &SnapshotCatalog) {
+        let catalog = &mut self.metadata.volume_state.catalog;
+        if catalog.get_gap_closure_lsn() > Lsn(0) {
+            Arc::make_mut(catalog).inherit_dead_stamps(previous);
+            self.is_sweep_due |=
+                catalog.get_closed_gaps().iter_ranges().any(|(first, _)| !previous.get_closed_gaps().contains(first));
+        }
+        self.update_catalog();
+        self.map.mark_shadowed_regions(&self.metadata.volume_state.catalog);
     }
 
     /// Until this call no chunk is allocated, because WAL replay has yet to find those of redirected writes.

@@ -98,7 +98,7 @@ impl Store {
             header: state.metadata.header.clone(),
             coverage: state.metadata.coverage.clone(),
             applied: state.metadata.applied,
-            state: state.metadata.volume_state.clone(),
+            state: state.metadata.get_replicated_state(),
             unapplied: state.unapplied.iter().map(|pending| pending.record.clone()).collect(),
             is_quarantined: state.is_quarantined(),
         };
@@ -255,6 +255,7 @@ impl Store {
 
     /// Drops the unapplied log and continues it after `base`. The reset, and the records appended after it, survive a
     /// crash only once a later checkpoint has completed. `volume_state` must be a later state of the same volume.
+    /// Unless the replica has no version, it must have applied the gap closure LSN of that state.
     /// A quarantined replica loses all its files, so it refuses rebuild sessions.
     pub fn reset_replica(&self, id: ReplicaId, base: Position, volume_state: VolumeState, coverage: Coverage) {
         let Some(replica) = self.find_replica(id) else { return };
@@ -267,12 +268,12 @@ impl Store {
         self.engine.context.replicas.change_replica(&replica, |state| {
             state.truncate_log(Lsn(0));
             state.metadata.applied = base;
-            state.metadata.volume_state = volume_state;
+            let previous = std::mem::replace(&mut state.metadata.volume_state, volume_state);
             state.metadata.coverage = coverage;
             state.reset_count += 1;
             state.first_undigested_region = 0;
             state.is_durably_complete = false;
-            state.update_catalog();
+            state.advance_catalog(&previous.catalog);
         });
         self.engine.log.log_entry(replica.id, WalEntry::Reset);
     }

@@ -111,6 +111,11 @@ impl Store {
         Ok(version_count)
     }
 
+    /// Returns how many closed gaps of its catalog the replica still remembers.
+    pub fn count_closed_gaps(&self, id: ReplicaId) -> usize {
+        self.find_replica(id).map_or(0, |replica| replica.get_catalog().get_closed_gaps().iter_ranges().count())
+    }
+
     /// Returns the IDs in the names of all files from which the replica reads: its own, then those of its sources.
     pub fn list_file_owners(&self, id: ReplicaId) -> Vec<ReplicaId> {
         let Some(replica) = self.find_replica(id) else { return Vec::new() };

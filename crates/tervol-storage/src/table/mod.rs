@@ -1,5 +1,6 @@
 //! The versions of one region: their encoding as a table page, their visibility and their hashes. Performs no I/O.
 
+mod branch_points;
 mod checksum;
 mod hash;
 mod migration;
@@ -8,6 +9,7 @@ mod region;
 mod shadowed_blocks;
 mod version_set;
 
+pub(crate) use self::branch_points::BranchPointReads;
 pub(crate) use self::checksum::StoredChecksum;
 pub(crate) use self::hash::{hash_live_versions, hash_page, hash_versions};
 pub(crate) use self::page_cache::PageCache;

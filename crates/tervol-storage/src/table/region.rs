@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tervol_protocol::{LayerId, Lsn, SnapshotCatalog, StampSet};
 
+use super::branch_points::BranchPointReads;
 use super::checksum::StoredChecksum;
 use super::shadowed_blocks::ShadowedBlocks;
 use super::version_set::{DataVersion, MarkGeneration, Tombstone, VersionSet};
@@ -242,6 +243,8 @@ impl StoredRegion {
             *older = if is_same_block { *newer } else { *older };
             is_same_block
         });
+        let reads = BranchPointReads::compute(catalog, &versions);
+        versions.retain(|(layer, version)| !reads.is_shadowed(*layer, version.index.into()));
         versions
     }
 

@@ -1,6 +1,6 @@
 //! The expected content of a replica, and generators of records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -99,8 +99,9 @@ pub struct Content {
     pub snapshots: BTreeMap<SnapshotRef, Image>,
     pub state: VolumeState,
     pub applied: Position,
-    /// Every version ever written, by block and stamp.
+    /// Every version ever written whose layer was not dropped, by block and stamp.
     versions: BTreeMap<(u64, Lsn), Option<Bytes>>,
+    written_regions: BTreeSet<u64>,
     is_clone: bool,
 }
 
@@ -114,8 +115,15 @@ impl Content {
         let head = self.snapshots[&snapshot.id].clone();
         let versions = head.0.iter().map(|(block, (stamp, data))| ((*block, *stamp), data.clone())).collect();
         let applied = Position { epoch: Epoch(0), lsn: snapshot.lsn };
-        let mut clone =
-            Self { head, snapshots: BTreeMap::new(), state: create_state(), applied, versions, is_clone: true };
+        let mut clone = Self {
+            head,
+            snapshots: BTreeMap::new(),
+            state: create_state(),
+            applied,
+            versions,
+            is_clone: true,
+            ..Self::default()
+        };
         if id.is_image() {
             clone.state.catalog = Arc::new(SnapshotCatalog::from_image(Snapshot {
                 id,
@@ -150,7 +158,11 @@ impl Content {
                 }
                 _ => {}
             }
+            if matches!(record.body, RecordBody::DeleteSnapshot { .. } | RecordBody::Rollback { .. }) {
+                self.versions.retain(|(_, stamp), _| self.state.catalog.find_layer(*stamp).is_some());
+            }
             for (block, data) in changes {
+                self.written_regions.insert(block / BLOCKS_PER_REGION);
                 self.head.0.insert(block, (record.position.lsn, data.clone()));
                 self.versions.insert((block, record.position.lsn), data);
             }
@@ -166,10 +178,15 @@ impl Content {
         })
     }
 
+    fn is_shadowed(&self, block: u64, stamp: Lsn) -> bool {
+        self.state.catalog.frees_shadowed_versions()
+            && self.snapshots.values().chain([&self.head]).all(|image| image.get_version(block).0 != stamp)
+    }
+
     pub fn read_versions(&self, blocks: Range<u64>, stamps: RangeInclusive<Lsn>) -> BlockVersions {
         let mut live = BTreeMap::from_iter(blocks.clone().map(|block| ((HEAD_LAYER, block), (Lsn(0), None))));
         for (&(block, stamp), data) in self.versions.range((blocks.start, Lsn(0))..(blocks.end, Lsn(0))) {
-            if let Some(layer) = self.state.catalog.find_layer(stamp) {
+            if let Some(layer) = self.state.catalog.find_layer(stamp).filter(|_| !self.is_shadowed(block, stamp)) {
                 live.extract_if((HEAD_LAYER, block)..=(HEAD_LAYER, block), |_, (stamp, _)| *stamp == Lsn(0))
                     .for_each(drop);
                 live.insert((layer, block), (stamp, data.as_ref()));
@@ -190,7 +207,7 @@ impl Content {
 
     /// A region may stay allocated after its versions have died, and a clone also lists those of its source.
     pub fn allows_region(&self, region: u64) -> bool {
-        self.is_clone || self.versions.keys().any(|(block, _)| block / BLOCKS_PER_REGION == region)
+        self.is_clone || self.written_regions.contains(&region)
     }
 
     /// Returns the regions that have a live version.

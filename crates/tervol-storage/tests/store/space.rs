@@ -376,6 +376,25 @@ fn report_the_space_of_a_deleted_snapshot_until_it_is_free() {
 }
 
 #[test]
+fn stay_full_after_deletion_that_shadows_nothing() {
+    let (mut fixture, side_id) = (Fixture::with_filled_regions(16), SnapshotId(2));
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    (0..16).for_each(|region| fixture.write_blocks(region * 256..region * 256 + 1));
+    fixture.commit_body(RecordBody::CreateSnapshot { id: side_id });
+    fixture.commit_body(RecordBody::Rollback { id: SNAPSHOT });
+    fixture.driver.run_for(12 * SECOND);
+    fixture.limit_free_space(2 * WAL_BYTES - 2 * MIB);
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
+    fixture.commit_body(RecordBody::FreeShadowedVersions);
+    assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 0);
+    for _ in 0..400 {
+        assert!(fixture.driver.store.get_status().is_disk_full);
+        fixture.driver.run_for(SECOND / 100);
+    }
+    fixture.verify_after_power_loss();
+}
+
+#[test]
 fn charge_a_clone_only_for_the_blocks_of_its_snapshot() {
     let mut fixture = Fixture::with_filled_regions(1);
     fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });

@@ -3,30 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::ChildGuard;
 use tervol_harness::{LocalCluster, Role, wait_until};
 use tervol_nbd::client::{ClientError, NbdClient};
-use tervol_protocol::{Epoch, Lsn, MAX_INTERVAL_COUNT, Position, Record, RecordBody, SnapshotId, VolumeState};
 
 use crate::support::*;
-
-#[test]
-fn accept_snapshot_after_many_rollbacks() -> Result<()> {
-    let mut state = VolumeState { size_bytes: MIB, ..VolumeState::default() };
-    let ids = (1..=MAX_INTERVAL_COUNT as u64).map(SnapshotId);
-    let bodies = ids.flat_map(|id| {
-        [RecordBody::CreateSnapshot { id }, RecordBody::Rollback { id }, RecordBody::DeleteSnapshot { id: id.into() }]
-    });
-    for (lsn, body) in (1..).zip(bodies) {
-        state.apply_record(&Record { position: Position { epoch: Epoch(1), lsn: Lsn(lsn) }, body });
-    }
-    assert_eq!(state.catalog.iter_snapshots().count(), 0);
-    expect_known_failure("accepts no snapshot", || {
-        ensure!(state.catalog.can_create_snapshot(), "a volume without snapshots accepts no snapshot");
-        Ok(())
-    })
-}
 
 /// Returns a reader of `db@first`. Its replica and `minority_nodes` are partitioned from the other servers and the controllers.
 fn open_snapshot_on_partitioned_replica(cluster: &LocalCluster, minority_nodes: &[String]) -> Result<NbdClient> {

@@ -53,6 +53,7 @@ mod rejoins;
 mod repairs;
 mod restored_controllers;
 mod resumption;
+mod rollbacks;
 mod scrub_restarts;
 mod slow_servers;
 mod small_disks;

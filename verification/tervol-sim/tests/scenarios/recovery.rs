@@ -22,6 +22,7 @@ define_tests!(
     heal_after_crash_of_survivor_with_damaged_index,
     heal_after_crash_of_survivor_during_rewrite_of_its_index,
     sole_survivor_discards_damage_in_branch_point,
+    keep_side_snapshot_despite_damage_in_branch_point,
     delete_snapshot_that_successor_has_taken_again,
     keep_volume_incomplete_whose_survivor_lacks_end_of_import
 );
@@ -250,10 +251,22 @@ fn recover_from_sole_survivor_with_damaged_index(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// The damaged version belongs to a deleted snapshot with two children. Trimming it in the head does not make it dead,
-/// and the snapshot on the other branch reads a newer one.
+/// Before cluster version 7, trimming the damaged version in the head does not make it dead.
 fn sole_survivor_discards_damage_in_branch_point(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    let initial_cluster_version = tervol_protocol::ClusterVersion::SNAPSHOT_GROUPS;
+    recover_from_damage_in_branch_point(
+        SimulationConfig { initial_cluster_version, ..SimulationConfig::new(seed) },
+        &["side"],
+    )
+}
+
+fn keep_side_snapshot_despite_damage_in_branch_point(seed: u64) -> Outcome {
+    recover_from_damage_in_branch_point(SimulationConfig::new(seed), &[])
+}
+
+/// The damaged version belongs to a deleted snapshot with two children. The snapshot on the other branch reads a newer one.
+fn recover_from_damage_in_branch_point(config: SimulationConfig, expected_snapshots: &[&str]) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
     simulation.change_snapshots(0, Kind::Create, "branch-point")?;
     simulation.write_block(client, INITIAL_BLOCKS[1])?;
     simulation.change_snapshots(0, Kind::Create, "side")?;
@@ -270,7 +283,7 @@ fn sole_survivor_discards_damage_in_branch_point(seed: u64) -> Outcome {
     let plan = simulation.recover_volume("volume-0")?.expect("the survivor is damaged");
     simulation.wait_until_healthy(TIMEOUT)?;
     assert_eq!(plan.damaged_byte_ranges, [get_block_bytes(INITIAL_BLOCKS[1])]);
-    assert_eq!(plan.damaged_snapshots, ["side"]);
+    assert_eq!(plan.damaged_snapshots, expected_snapshots);
     simulation.finish().map(drop)
 }
 
