@@ -16,9 +16,12 @@ On a slow disk, the report also stayed unchanged for longer than the first limit
 And a rollback has no size until its server's next census, so it was purged together with all later items. Such a rollback now ends the round, and its server gets three rounds to report the effect.
 That made ten empty rollbacks delay a purge by 31 s, so a server now also reports whether its census is current.
 
+**The same mistake for a blocked rebuild.** A model fixer saw by reading that this purge still counted a rollback without a census as 0 bytes, and a test confirmed that it took the later items too. Both kinds of purge now pass through one rule.
+The suspicion that a deleted source of live clones is not reported during a slow merge was wrong (`report_the_space_of_a_deleted_source_until_it_is_free`).
+
 **Rejected, without being built.** Remembering the purges in the leader: a new leader would forget them, and a snapshot that the operator deletes has the same effect.
 
 **Cost.** If the bound is too high, the next purge waits for the merge. A guest of a full server gets ENOSPC if that takes over 10 s. Each empty rollback of a volume that has changed since its census delays the next purge by 3 s.
 A server of 0.3.0 reports no bound.
 
-**Tests.** `measure_the_purge_of_a_rollback_of_unknown_size_before_the_next`, `purge_nothing_for_space_that_a_deleted_snapshot_is_about_to_free`, `purge_for_a_full_server_only_once_its_reclamation_stalls`, `report_the_space_of_a_deleted_snapshot_until_it_is_free`.
+**Tests.** `measure_the_purge_of_a_rollback_of_unknown_size_before_the_next`, `measure_the_purge_of_a_rollback_that_blocks_a_rebuild_before_the_next`, `purge_nothing_for_space_that_a_deleted_snapshot_is_about_to_free`, `purge_for_a_full_server_only_once_its_reclamation_stalls`, `report_the_space_of_a_deleted_snapshot_until_it_is_free`.

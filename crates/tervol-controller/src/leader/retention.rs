@@ -82,26 +82,29 @@ impl Purger {
         self.backlogs =
             server_ids.clone().filter_map(|id| Some((id, self.measure_backlog(state, servers, id)?))).collect();
         self.measurement_deadlines.retain(|_, deadline| now < *deadline);
-        let mut filling_items = Vec::new();
-        for server_id in server_ids {
-            if self.measurement_deadlines.contains_key(&server_id) {
-                continue;
-            }
-            let items = list_filling_items(state, servers, server_id, self.backlogs.get(&server_id));
-            let space = &servers.get_observation(server_id).space;
-            if items.last().is_some_and(|item| is_unmeasured_snapshot(state, item, space)) {
-                self.measurement_deadlines.insert(server_id, now + timeouts.purge_interval * MEASUREMENT_ROUND_COUNT);
-            }
-            filling_items.extend(items);
-        }
+        let filling_items = server_ids
+            .map(|server_id| (server_id, list_filling_items(state, servers, server_id, self.backlogs.get(&server_id))));
         let blocking_items = blocked_volumes
             .filter(|record| !record.is_deleted())
             .take(MAX_BLOCKED_VOLUME_COUNT)
             .find_map(|record| find_blocking_items(&VolumeView::new(now, timeouts, state, record, servers)));
-        let mut causes: BTreeMap<_, _> = (filling_items.into_iter().chain(blocking_items.into_iter().flatten()))
-            .filter(|item| is_purgeable(state, item))
-            .map(|item| (item.retention.id, PurgeCause::LowSpace))
-            .collect();
+        let mut causes = BTreeMap::new();
+        for (server_id, mut items) in filling_items.chain(blocking_items) {
+            if self.measurement_deadlines.contains_key(&server_id) {
+                continue;
+            }
+            let space = &servers.get_observation(server_id).space;
+            // Only a later report shows what the purge of such an item has freed.
+            let has_unknown_size = |item: &RetainedItem| {
+                may_free_shared_blocks(state, item, space) || is_unmeasured_snapshot(state, item, space)
+            };
+            items.truncate(items.iter().position(has_unknown_size).map_or(items.len(), |index| index + 1));
+            if items.last().is_some_and(|item| is_unmeasured_snapshot(state, item, space)) {
+                self.measurement_deadlines.insert(server_id, now + timeouts.purge_interval * MEASUREMENT_ROUND_COUNT);
+            }
+            let items = items.iter().filter(|item| is_purgeable(state, item));
+            causes.extend(items.map(|item| (item.retention.id, PurgeCause::LowSpace)));
+        }
 
         let period_seconds = state.get_retention_settings().period_seconds;
         let tick_seconds = (period_seconds / TICKS_PER_PERIOD).clamp(1, MAX_TICK_SECONDS);
@@ -260,17 +263,12 @@ fn list_filling_items<'a>(
     }
     let mut items = list_server_items(state, server_id);
     let item_count = count_required_items(state, space, &items, is_sufficient).unwrap_or(items.len());
-    // Only a later report shows what the purge of these items has freed.
-    let item_count = items[..item_count]
-        .iter()
-        .position(|item| may_free_shared_blocks(state, item, space) || is_unmeasured_snapshot(state, item, space))
-        .map_or(item_count, |index| index + 1);
     items.truncate(item_count.max(is_stuck.into()));
     items
 }
 
-/// Returns the oldest items whose purge lets one server take the volume's missing replica.
-fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<Vec<RetainedItem<'a>>> {
+/// Returns one server, and the oldest items whose purge lets it take the volume's missing replica.
+fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<(ServerId, Vec<RetainedItem<'a>>)> {
     let occupied_ids: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
     let request = PlacementRequest::for_new_volume(0, &occupied_ids, 0);
     let list_items = |&server_id: &ServerId| {
@@ -281,10 +279,10 @@ fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<Vec<RetainedItem<'a>
         let is_sufficient = |freed_bytes| space.project_level(copy_bytes, freed_bytes) < SpaceLevel::Low;
         let mut items = list_server_items(view.state, server_id);
         items.truncate(count_required_items(view.state, space, &items, is_sufficient)?);
-        Some(items)
+        Some((server_id, items))
     };
     let candidates = view.state.get_servers().keys().filter_map(list_items);
-    candidates.min_by_key(|items| items.last().map(|item| item.retention.id))
+    candidates.min_by_key(|(_, items)| items.last().map(|item| item.retention.id))
 }
 
 impl StatusReader<'_> {

@@ -228,6 +228,35 @@ fn delay_creation_until_purge_has_freed_space() {
 }
 
 #[test]
+fn measure_the_purge_of_a_rollback_that_blocks_a_rebuild_before_the_next() {
+    let (mut fixture, server_ids @ [.., spare]) = fill_three_servers(&[60]);
+    fixture.create_volume("db").unwrap();
+    let config = fixture.get_config();
+    let has_replica = |server_id: &ServerId| config.iter_locations().any(|location| location.server_id == *server_id);
+    let dead = server_ids.into_iter().find(|id| !has_replica(id)).unwrap();
+    fixture.data_bytes.insert(config.volume_id, 0);
+    change_snapshots(&mut fixture, Kind::Create, "first").unwrap();
+    change_snapshots(&mut fixture, Kind::ReversibleRollback, "first").unwrap();
+    fixture.create_volume("later").unwrap();
+    fixture.data_bytes.insert(fixture.core.get_state().find_volume("later").unwrap().config.volume_id, 20 << 30);
+    set_usable_percent(&mut fixture, spare, 80);
+    delete_volume(&mut fixture, "later");
+    evict_dead_server(&mut fixture, dead);
+
+    let deadline = fixture.now + REPLACEMENT_DELAY + TIMEOUT * 5;
+    while finish_operation(&mut fixture).is_none() {
+        assert!(fixture.now < deadline, "the rollback is not purged");
+        fixture.run_for(TIMEOUT / 2);
+    }
+    fixture.run_for(TIMEOUT * 2);
+    assert_eq!(list_retained_names(&fixture), ["later"]);
+    // The rollback has freed nothing.
+    fixture.run_for(TIMEOUT * 5);
+    assert!(list_items(&fixture).is_empty());
+    assert_eq!(fixture.core.get_state().get_servers()[&spare].load.target_count, 1);
+}
+
+#[test]
 fn purge_what_blocks_a_rebuild() {
     let (mut fixture, server_ids) = fill_three_servers(&[60]);
     fixture.create_volume("db").unwrap();

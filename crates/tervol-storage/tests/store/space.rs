@@ -376,6 +376,32 @@ fn report_the_space_of_a_deleted_snapshot_until_it_is_free() {
 }
 
 #[test]
+fn report_the_space_of_a_deleted_source_until_it_is_free() {
+    let mut fixture = Fixture::with_filled_regions(8);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    fixture.create_clone(SNAPSHOT);
+    (0..8).for_each(|region| fixture.write_blocks(region * 256..(region + 1) * 256));
+    fixture.driver.run_for(12 * SECOND);
+    let count_projected_bytes = |store: &Store| {
+        store.get_status().free_bytes + store.get_space_usage().reclaimable_bytes + store.estimate_garbage_bytes()
+    };
+    let expected_bytes = count_projected_bytes(&fixture.driver.store) + 2000 * BLOCK_BYTES;
+    fixture.driver.select_fault = |operation| match operation.get_file() {
+        Some(FileName::Table { .. }) => Fault::Hang,
+        _ => Fault::None,
+    };
+    fixture.driver.store.delete_replica(REPLICA);
+    for step in 0..2400 {
+        if step == 1200 {
+            fixture.driver.select_fault = |_| Fault::None;
+        }
+        assert!(count_projected_bytes(&fixture.driver.store) >= expected_bytes, "step={step}");
+        fixture.driver.run_for(SECOND / 100);
+    }
+    assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 0);
+}
+
+#[test]
 fn stay_full_after_deletion_that_shadows_nothing() {
     let (mut fixture, side_id) = (Fixture::with_filled_regions(16), SnapshotId(2));
     fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
