@@ -23,6 +23,10 @@ would stay unprotected.
 12 million keys. No bounded state avoids that without a false negative. A client that retries only briefly sends `tervol-recent-token`, which skips the filter; the command line and the CSI driver do.
 `accept_every_new_token_after_many_have_expired` is an expected failure.
 
+**Failed attempt at the false positives.** A build without the bound on the exact sets refused none of 1,000 new tokens at any size. But every snapshot has all keys: 54 MB at 6 million, 216 MB at 24 million,
+and 783 MB at 87 million, which is one year of the load above. The encoding then took 3.2 s, and each check 2.5 ms under the leader's lock. A follower accepts no snapshot above 1 GiB, so a few months later no controller
+could be replaced. That is worse than a refusal which a header avoids, so it was reverted.
+
 **Limit.** Tokens that were dropped before the finalization are unknown. [Another rule](retry-ran-again-after-controller-recovery.md) covers those that a controller recovery has lost.
 
 **Tests.** `execute_no_update_again_after_many_others`, `execute_no_rollback_again_after_many_others`, `create_no_volume_again_after_many_deletions`, `suppress_retry_within_8192_tokens_and_refuse_it_later`,

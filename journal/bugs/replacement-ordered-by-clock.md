@@ -17,4 +17,5 @@ In another, Y is issued on Tuesday, and X on Friday with a right clock. From Fri
 
 Asking the leader for the name's highest serial would miss credentials that it has not seen, which include those of every `nbd-client`, and issuance must work without a cluster.
 A counter of replacements in the serial would let Y win in both runs, unless X is a replacement too: both copies then choose the same value, and the clocks decide again.
+A leader that has seen X before its date knows that its clock was ahead, but a revocation is one minimum per name, so it cannot refuse X and accept Y.
 `credentials revoke` has no such gap. `order_replacement_after_credentials_that_its_serial_log_lacks` is an expected failure.
