@@ -204,6 +204,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
 - [A node of the old release kept working after the finalization](bugs/finalization-kept-old-node-connected.md)
 - [A gateway's crash during a growth deadlocked all devices](bugs/growth-deadlocked-devices.md)
+- [A shutdown lost the cached data of a loop-mounted image](bugs/shutdown-lost-data-of-loop-device.md)
+- [After `volume map` had timed out, every repetition was refused](bugs/map-refused-own-token.md)
+- [A repeated `volume map` of a stalled device blocked `unmap --force`](bugs/repeated-map-blocked-forced-unmap.md)
 - [A controller recovery failed a plain-name guest whose volume had a replaced, unused token](bugs/replaced-unused-token-failed-plain-writer.md)
 - [A serial log without its final newline lost two records](bugs/serial-log-joined-two-records.md)
 - [A mapped device hung after a deletion and a gateway's restart](bugs/mapped-device-hung-after-deletion.md)

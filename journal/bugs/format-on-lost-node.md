@@ -8,6 +8,9 @@
 file without a name, whose data the driver copies. With LUKS, that file is a detached header, and `mkfs` runs on the dm-crypt device, because the zeros of a journal must be encrypted. A staging that finds the marker discards the volume, block 0 last.
 The driver still obeys and removes the marker file of release 0.3.0.
 
+**Second fix.** A model tester cloned a volume during its format. The clone had the marker of its source, so it could never be staged. A staging with a file system or LUKS now accepts the marker of any volume.
+A plain raw volume still needs its own name there, because its pod can write block 0. Passing the source's name in the volume's context was rejected, because it misses the clone of a clone.
+
 **Rejected.**
 
 - A marker in a block that `mkfs` does not write. If an operator then uses the volume, the marker stays, and a later staging would discard real data.

@@ -16,6 +16,9 @@ With 12 writers and a limit of 20 IOPS, ftrace gave these durations of `nbd_genl
 | Before | 25 | 549 to 606 ms in each |
 | After | 25 | At most 5 ms, which is less than one request |
 
+**Second fix.** A model tester reached the remaining interval after about 100 growths, with three `volume resize` loops on one device. Behind another growth's writes, the first thread waits for a lock of sysfs, and has not frozen
+the queue. The growths of a device now take turns, through a lock on its `queue` directory (`start_no_growth_during_another_growth_of_the_device`). In one run of that script, none of 268 growths then waited in the driver. The tester had counted 9 of 312 before.
+
 **What remains.** The order of the two threads is no guarantee. If the kernel refuses the priority, or another netlink command has the mutex just then, new requests can enter before the size, and a crash before their
 answers still deadlocks. No test can force that interval. Only the kernel can close it, and the bug has not been reported there. Other kernels than these two were not tried.
 

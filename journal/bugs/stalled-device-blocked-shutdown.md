@@ -9,6 +9,10 @@
 
 **Failed attempt.** At first a write on any device counted as progress. A second model tester showed that a process which kept writing to a healthy device then prolonged the wait without limit.
 
+**Third fix.** Each device had only one probe, and the last wait counted the writes of all devices. A third model tester stopped a slow volume's servers after its probe, beside a process that kept writing to another device,
+and the command never returned. Each device now has its own progress: a completed write, or an answered read while no write is in flight. It is removed after 15 s without either. The command returns in that tester's script.
+`detect_stall_that_follows_writes_or_answered_probes` tests only the rule, because the whole case takes over a minute.
+
 **Rejected.** A fixed timeout for `sync` would drop the data of a volume that is only slow. A `prerm` that removes the devices would unmount them under running services.
 
 **Cost.** A volume that is unavailable during a shutdown loses its cached writes after 45 s.

@@ -8,7 +8,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 /// The kernel freezes the queue for these two under different locks, so their freezes can overlap.
@@ -21,9 +21,13 @@ const MAX_ATTEMPT_COUNT: u32 = 3;
 
 /// Waits for the requests in flight without a time limit, so the caller must not be the one that reconnects the device.
 pub(crate) fn run_with_drained_queue(device_name: &str, set_size: impl Fn() -> Result<()> + Sync) -> Result<()> {
+    // Behind the writes of another growth, the holding thread would wait for a lock of sysfs instead of freezing the queue.
+    let queue_path = format!("/sys/block/{device_name}/queue");
+    let queue_directory = fs::File::open(&queue_path).and_then(|directory| directory.lock().map(|()| directory));
+    let _lock = queue_directory.with_context(|| format!("cannot lock {queue_path}"))?;
     // Read first, because a read can wait for the other write.
     let prepare_write = |attribute: &str| -> Result<_> {
-        let path = format!("/sys/block/{device_name}/queue/{attribute}");
+        let path = format!("{queue_path}/{attribute}");
         let value = fs::read(&path)?;
         // The write changes nothing. If it fails, `set_size` itself waits.
         Ok(move || _ = fs::write(&path, &value))

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::thread::{self, ScopedJoinHandle};
+use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +18,9 @@ const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Without any completed write. It covers a failover.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A device that completes writes gets no reads, which would use up its limit.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_LOOP_DEPTH: usize = 4;
 
 /// Unmounts and removes every device once its users have stopped. After the timeout, writes the cached data, and fails
 /// the further requests of the remaining ones.
@@ -35,14 +38,7 @@ pub fn remove_all_devices() -> Result<()> {
             thread::sleep(RETRY_INTERVAL);
         }
         let remaining = Vec::from_iter(devices.iter().filter(|device| device.is_mapped()));
-        let probes = Vec::from_iter(remaining.iter().map(|&device| (device, scope.spawn(|| device.is_readable()))));
-        let flush = scope.spawn(rustix::fs::sync);
-        // A device that answers no read can keep the flush from reaching the others, whose own users may keep writing.
-        let list_unresponsive =
-            || Vec::from_iter(probes.iter().filter(|(_, probe)| !probe.is_finished()).map(|(device, _)| *device));
-        wait_until_finished_or_stalled(&flush, list_unresponsive);
-        list_unresponsive().iter().try_for_each(|device| device.unmap_export(driver, true))?;
-        wait_until_finished_or_stalled(&flush, || remaining.clone());
+        flush_devices(scope, driver, &remaining)?;
         remaining.iter().try_for_each(|device| device.unmap_export(driver, true))?;
         let paths = Vec::from_iter(remaining.iter().map(|device| device.get_path()));
         ensure!(paths.is_empty(), "devices={paths:?} were still in use or stalled after timeout={REMOVAL_TIMEOUT:?}");
@@ -59,20 +55,69 @@ fn retry_removal(driver: &Driver, device: &Device, deadline: Instant) {
     }
 }
 
-/// A slow `flush` may take any time while one of the listed devices completes writes.
-fn wait_until_finished_or_stalled<'a>(flush: &ScopedJoinHandle<()>, list_devices: impl Fn() -> Vec<&'a Device>) {
-    let read_write_count = |device: &&Device| {
-        let statistics = fs::read_to_string(locate_device(&device.get_name()).join("stat")).ok()?;
-        statistics.split_whitespace().nth(4).map(String::from)
-    };
-    let (mut write_counts, mut progress_time) = (Vec::new(), Instant::now());
-    while !flush.is_finished() && progress_time.elapsed() < STALL_TIMEOUT {
-        let new_counts = Vec::from_iter(list_devices().iter().map(read_write_count));
-        if new_counts != write_counts {
-            (write_counts, progress_time) = (new_counts, Instant::now());
+/// What is known of one device's requests during the final flush.
+struct DeviceProgress {
+    write_count: Option<u64>,
+    /// When the device last completed a write, or was known to have none to complete.
+    progress_time: Instant,
+}
+
+impl DeviceProgress {
+    /// `is_idle` says that the device has just answered a read, and has no write in flight. Returns whether it has completed a write.
+    fn record_sample(&mut self, now: Instant, write_count: Option<u64>, is_idle: bool) -> bool {
+        let has_written = std::mem::replace(&mut self.write_count, write_count) != write_count;
+        if has_written || is_idle {
+            self.progress_time = now;
+        }
+        has_written
+    }
+
+    fn is_stalled(&self, now: Instant) -> bool {
+        now - self.progress_time >= STALL_TIMEOUT
+    }
+}
+
+/// Writes all cached data, which may take any time while `devices` complete writes. Removes each device that stalls meanwhile, because
+/// it would keep the flush from reaching the others, whose own users may keep writing.
+fn flush_devices<'scope>(scope: &'scope Scope<'scope, '_>, driver: &Driver, devices: &[&'scope Device]) -> Result<()> {
+    let flush = scope.spawn(flush_stacked_file_systems);
+    let mut write_time = Instant::now();
+    // The kernel counts no request that waits for a socket as in flight, so only a read shows that a device is idle.
+    let start_probe = |device: &'scope Device| scope.spawn(|| device.is_readable());
+    let progress = || DeviceProgress { write_count: None, progress_time: Instant::now() };
+    let mut entries = Vec::from_iter(devices.iter().map(|&device| (device, progress(), start_probe(device))));
+    // The flush may also wait for a device of another kind.
+    while !flush.is_finished() && write_time.elapsed() < STALL_TIMEOUT * 2 {
+        let now = Instant::now();
+        for (device, progress, probe) in &mut entries {
+            let is_probe_due = probe.is_finished() && now - progress.progress_time >= PROBE_INTERVAL;
+            let is_idle = is_probe_due && read_counter(device, "inflight", 1).unwrap_or(0) == 0;
+            if progress.record_sample(now, read_counter(device, "stat", 4), is_idle) {
+                write_time = now;
+            }
+            if is_idle {
+                *probe = start_probe(device);
+            }
+        }
+        for (device, ..) in entries.extract_if(.., |(_, progress, _)| progress.is_stalled(now)) {
+            device.unmap_export(driver, true)?;
+            write_time = Instant::now();
         }
         thread::sleep(RETRY_INTERVAL);
     }
+    Ok(())
+}
+
+fn read_counter(device: &Device, file_name: &str, field_index: usize) -> Option<u64> {
+    let text = fs::read_to_string(locate_device(&device.get_name()).join(file_name)).ok()?;
+    text.split_whitespace().nth(field_index)?.parse().ok()
+}
+
+/// One `sync` can leave the data of a loop device in the page cache of its backing file, whose file system it has already visited.
+fn flush_stacked_file_systems() {
+    let has_backing_file = |name: &&String| locate_device(name).join("loop/backing_file").exists();
+    let loop_count = list_entry_names(Path::new("/sys/block")).iter().filter(has_backing_file).count();
+    (0..=loop_count.min(MAX_LOOP_DEPTH)).for_each(|_| rustix::fs::sync());
 }
 
 /// A service may need a mount that it has no file open on, so an unmount that succeeds does not prove that its users have stopped.
@@ -141,6 +186,20 @@ fn list_stacked_devices(name: &str) -> Vec<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn detect_stall_that_follows_writes_or_answered_probes() {
+        let start_time = Instant::now();
+        for is_idle in [false, true] {
+            let mut progress = DeviceProgress { write_count: None, progress_time: start_time };
+            let stall_seconds = (0..100).find(|&seconds| {
+                let now = start_time + Duration::from_secs(seconds);
+                progress.record_sample(now, Some(if is_idle { 0 } else { seconds.min(25) }), is_idle && seconds <= 25);
+                progress.is_stalled(now)
+            });
+            assert_eq!(stall_seconds, Some(25 + STALL_TIMEOUT.as_secs()), "is_idle={is_idle}");
+        }
+    }
 
     #[test]
     fn assign_each_nested_mount_to_one_device() {

@@ -83,6 +83,31 @@ impl ApiClient {
         self.put_volume_resource(name, "/attachment", request).await
     }
 
+    /// Like [`Self::attach_volume`], but the caller can keep `idempotency_token` for [`Self::find_issued_token`].
+    pub async fn attach_volume_once(
+        &self,
+        volume: &VolumeStatus,
+        request: &AttachRequest,
+        idempotency_token: u64,
+    ) -> UpdateResult {
+        let query = [("volume_id", volume.volume_id.0), ("idempotency_token", idempotency_token)];
+        let path = format_volume_path(&volume.name, "/attachment")?;
+        self.send_request(Method::PUT, &path, |builder| builder.json(request).query(&query)).await
+    }
+
+    /// Returns the volume's token if [`Self::attach_volume_once`] has issued it for these arguments. Changes nothing, and needs a
+    /// leader whose status has `update_id`.
+    pub async fn find_issued_token(
+        &self,
+        volume: &VolumeStatus,
+        request: AttachRequest,
+        idempotency_token: u64,
+    ) -> Result<Option<crate::TokenStatus>, ClientError> {
+        // No volume has this `update_id`, so the repetition has no effect even if the first request had none.
+        let request = AttachRequest { update_id: Some(crate::EXACT_INTEGER_LIMIT), ..request };
+        Ok(self.attach_volume_once(volume, &request, idempotency_token).await?.token)
+    }
+
     pub async fn detach_volume(&self, name: &str, is_forced: bool) -> UpdateResult {
         self.update_volume(Method::DELETE, name, "/attachment", |request| request.query(&[("is_forced", is_forced)]))
             .await

@@ -21,6 +21,7 @@ use crate::validation::FileSystem;
 
 /// The marker of release 0.3.0, a file in the staging directory. It holds the export name, with which nothing else has written.
 const MARKER_NAME: &str = "tervol-formatting";
+const MARKER_PREFIX: &str = "The format of volume_id=";
 const QUERY_BYTES: u64 = 1 << 30;
 
 pub fn has_data(client: &mut AllocationClient) -> Result<bool> {
@@ -34,9 +35,8 @@ pub fn has_data(client: &mut AllocationClient) -> Result<bool> {
 }
 
 /// It names the volume, because a pod may copy the blocks of another one to its raw device.
-fn build_marker_block(volume: &MappedVolume) -> [u8; BLOCK_SIZE] {
-    let text =
-        format!("The format of volume_id={} by tervol-csi is incomplete. It will be repeated.\n", volume.volume_id);
+fn build_marker_block(volume_id: &str) -> [u8; BLOCK_SIZE] {
+    let text = format!("{MARKER_PREFIX}{volume_id} by tervol-csi is incomplete. It will be repeated.\n");
     let mut block = [0; BLOCK_SIZE];
     block[..text.len()].copy_from_slice(text.as_bytes());
     block
@@ -48,7 +48,10 @@ pub fn format_volume(
     passphrase: Option<&str>,
     file_system: Option<FileSystem>,
 ) -> Result<()> {
-    volume.device.write_first_block(build_marker_block(volume)).context("cannot write the marker of a format")?;
+    volume
+        .device
+        .write_first_block(build_marker_block(&volume.volume_id))
+        .context("cannot write the marker of a format")?;
     let (image, data_path) = match passphrase {
         Some(passphrase) => {
             let header = Image::create_in_memory(LUKS_HEADER_BYTES)?;
@@ -83,9 +86,18 @@ pub fn format_volume(
     image.copy_to_device(&volume.device).context("cannot write the format to the volume")
 }
 
-/// The volume must not be mounted. An unreadable block counts as data.
-pub fn discard_marked_volume(volume: &MappedVolume) -> Result<()> {
-    let is_marked = volume.device.read_first_block().is_ok_and(|block| block == build_marker_block(volume));
+/// Returns the volume that `block` names, if it is a marker.
+fn parse_marker_block(block: &[u8; BLOCK_SIZE]) -> Option<&str> {
+    let (volume_id, _) = str::from_utf8(block).ok()?.strip_prefix(MARKER_PREFIX)?.split_once(' ')?;
+    (volume_id.len() < BLOCK_SIZE / 2 && *block == build_marker_block(volume_id)).then_some(volume_id)
+}
+
+/// The volume must not be mounted. An unreadable block counts as data. If `needs_format`, no pod can write block 0, so the marker of
+/// another volume is that of a clone's source.
+pub fn discard_marked_volume(volume: &MappedVolume, needs_format: bool) -> Result<()> {
+    let is_marker =
+        |block| parse_marker_block(&block).is_some_and(|volume_id| needs_format || volume_id == volume.volume_id);
+    let is_marked = volume.device.read_first_block().is_ok_and(is_marker);
     if is_marked { discard_volume(volume) } else { Ok(()) }
 }
 

@@ -84,12 +84,13 @@ fn prepare_volume(
         mounts.iter().all(|mount| mount.file_system == capability.file_system),
         Status::already_exists(format!("volume_id={volume_id:?} is in use with another capability"))
     );
+    let needs_format = passphrase.is_some() || capability.file_system.is_some();
     if mounts.is_empty() {
         set_read_only(&volume.device.get_path(), false)?;
-        discard_marked_volume(volume)?;
+        discard_marked_volume(volume, needs_format)?;
     }
     discard_interrupted_format(volume, staging_path)?;
-    if (passphrase.is_some() || capability.file_system.is_some()) && !has_data(allocation_client)? {
+    if needs_format && !has_data(allocation_client)? {
         let message = format!("volume_id={volume_id:?} is read-only, but has not been formatted");
         ensure!(!capability.is_read_only, Status::failed_precondition(message));
         format_volume(volume, staging_path, passphrase, capability.file_system)?;

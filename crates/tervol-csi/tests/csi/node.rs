@@ -391,6 +391,12 @@ async fn repeat_format_that_was_interrupted_on_lost_node() -> Result<()> {
         )?;
         assert_status(node.stage_volume(volume).await, Code::Internal, "mkfs.ext4");
         node.guest.run_command("rm /tmp/bin/mkfs.ext4")?;
+        // A clone has the marker of its source.
+        let source = Some(&*volume.volume_id);
+        let request = build_create_request(&format!("{encryption}-clone"), 32 * MIB, encryption, source);
+        let clone = &node.provision_volume(request, "ext4").await?;
+        node.mount_volume(clone, "/pods/a").await?;
+        node.unmount_volume(clone, "/pods/a").await?;
         node.fixture.unpublish_volume(&volume.volume_id, "gateway-1").await?;
         let publish_context = node.fixture.publish_volume(&volume.volume_id, "gateway-1").await?;
         let volume = &NodeVolume { publish_context, ..volume.clone() };

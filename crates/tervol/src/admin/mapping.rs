@@ -17,10 +17,13 @@ use crate::output::{Format, format_table, print_line};
 use crate::process::{Lifetime, Process};
 
 const MAPPER_LOG_PATH: &str = "/run/tervol-mapper.log";
-/// Serializes the commands of one machine, so that none supersedes the token of another.
+/// Serializes the commands of one machine, so that none supersedes the token of another. Its holder must wait for no device, which
+/// could block the `unmap --force` that ends the wait.
 const COMMAND_LOCK_PATH: &str = "/run/tervol-map.lock";
 /// Has a file for each volume with the last token that this machine has mapped.
 const TOKEN_DIRECTORY: &str = "/var/lib/tervol/mapped";
+/// Of the file beside it with the last request for a token, whose response may have been lost. No volume's name has a `+`.
+const REQUEST_SUFFIX: &str = "+request";
 /// For a gateway to report that its last connection has ended.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -79,16 +82,22 @@ fn lock_commands() -> Result<std::fs::File> {
     file.with_context(|| format!("cannot lock {COMMAND_LOCK_PATH}"))
 }
 
+fn start_mapper() -> Result<()> {
+    let _lock = lock_commands()?;
+    if !is_mapper_running()? {
+        Process::spawn_command(&["mapper".as_ref()], Path::new(MAPPER_LOG_PATH), Lifetime::Detached)?;
+    }
+    Ok(())
+}
+
 impl MappingCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
         match self {
             Self::Map { name, gateway, force, format } => {
-                let (driver, _lock) = (Driver::open()?, lock_commands()?);
+                let driver = Driver::open()?;
                 let gateway = gateway.as_deref().map_or_else(|| client.get_default_gateway(), Ok)?;
                 client.get_socket_path(Some(gateway))?;
-                if !is_mapper_running()? {
-                    Process::spawn_command(&["mapper".as_ref()], Path::new(MAPPER_LOG_PATH), Lifetime::Detached)?;
-                }
+                start_mapper()?;
                 let device = match name.split_once(SNAPSHOT_SEPARATOR) {
                     Some((volume, snapshot)) => map_snapshot(client, &driver, volume, snapshot, gateway).await?,
                     None => map_volume(client, &driver, &name, gateway, force).await?,
@@ -118,43 +127,80 @@ async fn map_snapshot(client: &Client, driver: &Driver, volume: &str, snapshot: 
     let snapshot_id = super::snapshot::get_snapshot(client, volume, snapshot).await?.snapshot_id;
     let export_name = client.pin_snapshot_name(volume, snapshot, Some(snapshot_id)).await?;
     let uri = client.format_volume_uri(&export_name, Some(gateway))?;
+    let list_devices = || Device::list_devices().into_iter().filter(|device| device.get_export_name() == export_name);
+    let known_devices = Vec::from_iter(list_devices());
     // A device that was unmapped by force stays listed while a process has it open, but cannot be refreshed.
-    let is_usable = |device: &Device| {
-        device.get_export_name() == export_name && device.refresh_connection(driver).is_ok() && device.is_readable()
+    let is_usable = |device: &&Device| device.refresh_connection(driver).is_ok() && device.is_readable();
+    if let Some(device) = known_devices.iter().find(is_usable) {
+        return Ok(device.clone());
+    }
+    let _lock = lock_commands()?;
+    let new_device = list_devices().find(|device| !known_devices.contains(device));
+    new_device.map_or_else(|| Device::map_for_operator(driver, &uri), Ok)
+}
+
+/// Whether `token` is that of this machine's last device of `volume`, or of its last request for one.
+async fn is_own_token(client: &Client, volume: &VolumeStatus, token: &TokenStatus) -> Result<bool> {
+    let token_path = Path::new(TOKEN_DIRECTORY).join(&volume.name);
+    if fs::read_to_string(&token_path).is_ok_and(|text| text == token.export_name) {
+        return Ok(true);
+    }
+    let text = fs::read_to_string(locate_request_file(volume)).ok().filter(|_| volume.update_id.is_some());
+    let Some((request, idempotency_token)) = text.and_then(|text| serde_json::from_str(&text).ok()) else {
+        return Ok(false);
     };
-    Device::list_devices().into_iter().find(is_usable).map_or_else(|| Device::map_for_operator(driver, &uri), Ok)
+    let issued = match client.api.find_issued_token(volume, request, idempotency_token).await {
+        // The request's gateway has lost its grant, and with it any token.
+        Err(ClientError::Api(ApiError::NotGranted { .. })) => None,
+        result => result?,
+    };
+    let is_own = issued.is_some_and(|issued| issued.export_name == token.export_name);
+    if is_own {
+        // The next request replaces the record of this one, and may have no effect.
+        replace_file(&token_path, &token.export_name)?;
+    }
+    Ok(is_own)
+}
+
+fn locate_request_file(volume: &VolumeStatus) -> PathBuf {
+    Path::new(TOKEN_DIRECTORY).join(format!("{}{REQUEST_SUFFIX}", volume.name))
 }
 
 async fn map_volume(client: &Client, driver: &Driver, name: &str, gateway: &str, is_forced: bool) -> Result<Device> {
+    let lock = lock_commands()?;
     let volume = client.api.get_volume(name).await?;
     // A device with such a token belongs to a pod.
-    let is_published = volume.token.as_ref().is_some_and(|token| token.origin == Some(TokenOrigin::Kept));
-    if !is_published && let Some(device) = refresh_device(&volume)? {
-        return Ok(device);
+    let token = volume.token.as_ref().filter(|token| token.origin != Some(TokenOrigin::Kept));
+    if token.is_some_and(|token| find_device(&token.export_name).is_some()) {
+        drop(lock);
+        return refresh_device(&volume)?
+            .with_context(|| format!("another command has unmapped volume {name:?}: try again"));
     }
-    if let Some(attachment) = volume.attachment.filter(|_| !is_forced) {
+    if let Some(attachment) = volume.attachment.as_ref().filter(|_| !is_forced) {
         bail!(
             "volume {name:?} is in use on gateway {}: stop its clients, or pass --force",
             attachment.describe_gateway()
         );
     }
     // The token's guest may be idle or reconnecting, unless it was a device of this machine before a reboot.
-    let token_path = Path::new(TOKEN_DIRECTORY).join(&volume.name);
-    let is_own = |token: &TokenStatus| fs::read_to_string(&token_path).is_ok_and(|text| text == token.export_name);
-    ensure!(
-        is_forced || volume.token.is_none_or(|token| is_own(&token)),
-        "another client has the token of volume {name:?}: run `tervol volume detach {name}`, or pass --force"
-    );
+    if let Some(token) = volume.token.as_ref().filter(|_| !is_forced) {
+        ensure!(
+            is_own_token(client, &volume, token).await?,
+            "another client has the token of volume {name:?}: run `tervol volume detach {name}`, or pass --force"
+        );
+    }
     // The checks above do not cover a token that is issued after the read.
     let update_id = volume.update_id.filter(|_| !is_forced);
     let request =
         AttachRequest { gateway: gateway.into(), is_forced, is_token_only: true, keeps_token: false, update_id };
-    let token = client.api.attach_volume(name, &request).await?.token;
+    let idempotency_token: u64 = rand::random();
+    fs::create_dir_all(TOKEN_DIRECTORY).with_context(|| format!("cannot create {TOKEN_DIRECTORY}"))?;
+    replace_file(&locate_request_file(&volume), &serde_json::to_string(&(&request, idempotency_token))?)?;
+    let token = client.api.attach_volume_once(&volume, &request, idempotency_token).await?.token;
     let export_name =
         token.with_context(|| format!("another command has changed volume {name:?}: try again"))?.export_name;
     let uri = client.format_volume_uri(&export_name, Some(gateway))?;
-    let result = fs::create_dir_all(TOKEN_DIRECTORY).with_context(|| format!("cannot create {TOKEN_DIRECTORY}"));
-    let result = result.and_then(|()| replace_file(&token_path, &export_name));
+    let result = replace_file(&Path::new(TOKEN_DIRECTORY).join(&volume.name), &export_name);
     let result = result.and_then(|()| Device::map_for_operator(driver, &uri));
     if result.is_err() {
         // The first error names the cause.

@@ -34,7 +34,7 @@ fn start_cluster_with_kernel(kernel: Kernel) -> Result<Machine> {
     let mut guest = boot_node(
         kernel,
         1,
-        &["fio", "mkfs.ext4", "resize2fs", "e2fsck", "pgrep", "pkill", "dmsetup", &tervol],
+        &["fio", "mkfs.ext4", "resize2fs", "e2fsck", "pgrep", "pkill", "dmsetup", "flock", &tervol],
         "",
         &[],
     )?;
@@ -234,6 +234,26 @@ fn keep_package_and_finish_shutdown_with_stalled_device() -> Result<()> {
 }
 
 #[test]
+fn write_cached_data_of_loop_mounted_image_at_shutdown() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    guest.run_command(
+        "tervol volume create db --size 256MiB; mkfs.ext4 -q -E lazy_itable_init=0 $(tervol volume map db); mount /dev/nbd0 /mnt",
+    )?;
+    guest.run_command("truncate -s 100M /mnt/image; mkfs.ext4 -q /mnt/image; mkdir /tmp/inner")?;
+    // Without barriers and periodic writeback, only the removal flushes the image.
+    let mount_image = |path| format!("losetup {path} /mnt/image; mount -o nobarrier {path} /tmp/inner");
+    guest.run_command(&mount_image("/dev/loop0"))?;
+    guest.run_command("sync; sync; echo 0 >/proc/sys/vm/dirty_writeback_centisecs")?;
+    guest.run_command("head -c 4194304 /dev/urandom >/tmp/data; cp /tmp/data /tmp/inner/file")?;
+    check_refusal(&mut guest, "tervol mapper --remove-devices", "were still in use")?;
+    guest.run_command("tervol volume detach db --force; mount $(tervol volume map db) /mnt")?;
+    guest.run_command(&mount_image("/dev/loop1"))?;
+    guest.run_command("cmp /tmp/data /tmp/inner/file")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn map_snapshot_again_after_its_device_has_failed() -> Result<()> {
     let Machine { mut guest, _relays, cluster } = start_cluster()?;
     let guest = &mut guest;
@@ -261,6 +281,41 @@ fn map_volume_with_token_only_if_this_machine_had_it() -> Result<()> {
     guest.run_command("tervol volume map db --force; tervol mapper --remove-devices")?;
     guest.run_command("until tervol volume show db --json | grep '\"attachment\": null'; do sleep 0.1; done")?;
     guest.run_command("tervol volume map db")?;
+
+    // A command that has timed out has recorded only its request.
+    let lose_token = "tervol mapper --remove-devices; rm /var/lib/tervol/mapped/db; \
+        until tervol volume show db --json | grep '\"attachment\": null'; do sleep 0.1; done";
+    guest.run_command(&format!("{lose_token}; tervol volume map db"))?;
+    guest.run_command(&format!("{lose_token}; tervol volume attach db --token-only"))?;
+    check_refusal(guest, "tervol volume map db", "another client has the token")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn map_and_force_unmap_while_repeated_map_waits_for_stalled_snapshot() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    guest.run_command("tervol volume create db --size 1MiB; tervol snapshot create db first")?;
+    guest.run_command("head -c 1 $(tervol volume map db@first) >/dev/null")?;
+    guest.run_command(PAUSE_CONNECTIONS)?;
+    guest.run_command("tervol volume map db@first >/tmp/map.log 2>&1 &")?;
+    guest.run_command("until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.1; done")?;
+    guest.run_command("flock -n /run/tervol-map.lock true")?;
+    guest.run_command("tervol volume map db; tervol volume unmap /dev/nbd0 --force")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn start_no_growth_during_another_growth_of_the_device() -> Result<()> {
+    let Machine { mut guest, _relays, cluster } = start_cluster()?;
+    guest.run_command("tervol volume create db --size 1MiB; tervol volume map db")?;
+    guest.run_command("exec 3</sys/block/nbd0/queue; flock 3; sleep 1000 & echo $! >/tmp/pid")?;
+    guest.run_command("(tervol volume resize db --size 2MiB; touch /tmp/resized) >/dev/null 3<&- &")?;
+    guest.run_command("until grep -q -e '-> FLOCK' /proc/locks || [ -e /tmp/resized ]; do sleep 0.1; done")?;
+    assert_eq!(guest.run_command("cat /sys/block/nbd0/size")?, "2048\n");
+    guest.run_command("kill $(cat /tmp/pid); until [ -e /tmp/resized ]; do sleep 0.1; done")?;
+    assert_eq!(guest.run_command("cat /sys/block/nbd0/size")?, "4096\n");
     cluster.close();
     Ok(())
 }
