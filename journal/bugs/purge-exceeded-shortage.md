@@ -19,9 +19,24 @@ That made ten empty rollbacks delay a purge by 31 s, so a server now also report
 **The same mistake for a blocked rebuild.** A model fixer saw by reading that this purge still counted a rollback without a census as 0 bytes, and a test confirmed that it took the later items too. Both kinds of purge now pass through one rule.
 The suspicion that a deleted source of live clones is not reported during a slow merge was wrong (`report_the_space_of_a_deleted_source_until_it_is_free`).
 
+**Five more cases.** A later model tester showed these on real processes.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The purge of a deleted clone took all later items | Its blocks counted for its live source, whose snapshot was deleted | A clone ends the round unless a replica on that server still has its origin |
+| So did the purge of a live clone's source, 2 s later | Until the pruner's next cycle, nothing reported the blocks that the clone had overwritten | From a deletion until that cycle has ended, the server reports the orphaned snapshots as pending. The purger waits three rounds for the clones to drop their images |
+| So did the purge of a rollback of a partly sparse volume | The reported bound was scaled by the mean density of all regions | It is not scaled. The store's own budget keeps the estimate |
+| A blocked rebuild purged too much, or nothing | Shared blocks counted as 0 | They count if every volume that shares blocks of that lineage on the server is deleted |
+| Nothing was purged for a blocked catch-up | The learner's server counted as occupied | A learner without a reservation is a candidate, with its remaining demand |
+
+In one of two runs, the tester's script for the sparse volume still lost the later items, but 20 s later and for a real shortage: the merges had given each of its 40,000 sparse regions a table page, which took 157 MiB.
+A blocked rebuild still purges no source of a live clone for the blocks that the clone may have overwritten: their number is unknown, and the purge might be in vain.
+
 **Rejected, without being built.** Remembering the purges in the leader: a new leader would forget them, and a snapshot that the operator deletes has the same effect.
 
-**Cost.** If the bound is too high, the next purge waits for the merge. A guest of a full server gets ENOSPC if that takes over 10 s. Each empty rollback of a volume that has changed since its census delays the next purge by 3 s.
+**Cost.** If the bound is too high, the next purge waits for the merge. A guest of a full server gets ENOSPC if that takes over 10 s. Each source of clones, and each empty rollback of a volume that has changed since its census, delays the next purge by 3 s.
 A server of 0.3.0 reports no bound.
 
 **Tests.** `measure_the_purge_of_a_rollback_of_unknown_size_before_the_next`, `measure_the_purge_of_a_rollback_that_blocks_a_rebuild_before_the_next`, `purge_nothing_for_space_that_a_deleted_snapshot_is_about_to_free`, `purge_for_a_full_server_only_once_its_reclamation_stalls`, `report_the_space_of_a_deleted_snapshot_until_it_is_free`.
+For the five cases, in their order: `measure_the_purge_of_the_last_reader_of_a_deleted_snapshot_before_the_next`, `report_the_space_of_a_source_until_it_is_pruned_or_its_clone_is_unlinked`,
+`report_the_space_of_a_deleted_snapshot_of_a_partly_sparse_volume`, `purge_shared_blocks_for_a_rebuild_only_if_no_live_clone_reads_them`, `purge_what_blocks_a_catch_up`.

@@ -72,7 +72,7 @@ pub struct SpaceReport {
     #[n(7)]
     #[cbor(default)]
     pub is_blocked_by_damage: bool,
-    /// An upper bound of the blocks that `usage` counts as referenced until pending table merges drop them.
+    /// An upper bound of the blocks that `usage` counts as referenced until pending table merges, or the pruning of sources, drop them.
     #[n(8)]
     #[cbor(default)]
     pub garbage_bytes: u64,

@@ -99,7 +99,10 @@ impl Purger {
                 may_free_shared_blocks(state, item, space) || is_unmeasured_snapshot(state, item, space)
             };
             items.truncate(items.iter().position(has_unknown_size).map_or(items.len(), |index| index + 1));
-            if items.last().is_some_and(|item| is_unmeasured_snapshot(state, item, space)) {
+            // The clones of a purged snapshot drop their images through their logs, and only then can it be pruned.
+            let is_report_delayed =
+                |item: &RetainedItem| is_unmeasured_snapshot(state, item, space) || has_clones(state, item, space);
+            if items.last().is_some_and(|item| is_purgeable(state, item) && is_report_delayed(item)) {
                 self.measurement_deadlines.insert(server_id, now + timeouts.purge_interval * MEASUREMENT_ROUND_COUNT);
             }
             let items = items.iter().filter(|item| is_purgeable(state, item));
@@ -207,12 +210,57 @@ fn count_item_bytes(item: &RetainedItem, space: &SpaceAccount) -> u64 {
     replica.get_exclusive_bytes().saturating_sub(item.record.iter_retained_items().map(get_snapshot_bytes).sum())
 }
 
-/// Whether `item` is a deleted source of clones, or a deleted clone whose source is gone.
-fn may_free_shared_blocks(state: &ClusterState, item: &RetainedItem, space: &SpaceAccount) -> bool {
+/// Whether `item` is the origin of a clone on the server.
+fn has_clones(state: &ClusterState, item: &RetainedItem, space: &SpaceAccount) -> bool {
+    state.iter_clones(item.record.config.volume_id).any(|clone| {
+        let origin_id = clone.config.origin.map(|origin| origin.snapshot_id);
+        item.snapshot.is_none_or(|snapshot| Some(snapshot.id) == origin_id)
+            && space.find_replica(clone.config.volume_id).is_some()
+    })
+}
+
+/// Returns what the deleted clone `item` reads from other files, unless a replica on the server still has its origin.
+fn count_orphaned_bytes(state: &ClusterState, item: &RetainedItem, space: &SpaceAccount) -> u64 {
     let config = &item.record.config;
-    let is_orphan = config.origin.is_some_and(|origin| !state.get_volumes().contains_key(&origin.volume_id));
-    let replica = space.find_replica(config.volume_id).filter(|_| item.snapshot.is_none());
-    replica.is_some_and(|replica| replica.usage.shared_bytes > 0 || is_orphan && replica.inherited_bytes > 0)
+    let has_origin = config.origin.is_some_and(|origin| {
+        state.get_volumes().get(&origin.volume_id).is_some_and(|source| source.has_content(origin.snapshot_id))
+            && space.find_replica(origin.volume_id).is_some()
+    });
+    let replica = space.find_replica(config.volume_id).filter(|_| item.snapshot.is_none() && !has_origin);
+    replica.map_or(0, |replica| replica.inherited_bytes)
+}
+
+fn count_own_shared_bytes(item: &RetainedItem, space: &SpaceAccount) -> u64 {
+    let replica = space.find_replica(item.record.config.volume_id).filter(|_| item.snapshot.is_none());
+    replica.map_or(0, |replica| replica.usage.shared_bytes)
+}
+
+/// Whether the purge of `item` may free more than [`count_item_bytes`], because it shares blocks with other volumes.
+fn may_free_shared_blocks(state: &ClusterState, item: &RetainedItem, space: &SpaceAccount) -> bool {
+    count_own_shared_bytes(item, space) + count_orphaned_bytes(state, item, space) > 0 || has_clones(state, item, space)
+}
+
+/// Returns the shared blocks that the purge of each of `items` frees, counted at the oldest item that has them. A lineage
+/// counts only if all its volumes on the server are among `items`: any other may still read them all.
+fn list_freed_shared_bytes(state: &ClusterState, space: &SpaceAccount, items: &[RetainedItem]) -> Vec<u64> {
+    let deleted_volumes = items.iter().filter(|item| item.snapshot.is_none());
+    let deleted_ids = BTreeSet::from_iter(deleted_volumes.map(|item| item.record.config.volume_id));
+    let kept_replicas = space.get_report().replicas.iter().filter(|replica| {
+        !deleted_ids.contains(&replica.volume_id) && replica.usage.shared_bytes + replica.inherited_bytes > 0
+    });
+    let kept_records = kept_replicas.filter_map(|replica| state.get_volumes().get(&replica.volume_id));
+    let kept_lineages = BTreeSet::from_iter(kept_records.map(|record| record.config.lineage_id));
+    let mut counted_origins = BTreeSet::new();
+    let count_shared_bytes = |item: &RetainedItem| {
+        let config = &item.record.config;
+        if kept_lineages.contains(&config.lineage_id) {
+            return 0;
+        }
+        let is_first_clone =
+            item.snapshot.is_none() && counted_origins.insert(config.origin.map(|origin| origin.snapshot_id));
+        count_own_shared_bytes(item, space) + if is_first_clone { count_orphaned_bytes(state, item, space) } else { 0 }
+    };
+    items.iter().map(count_shared_bytes).collect()
 }
 
 /// A server reports no size for a snapshot until its next census.
@@ -238,11 +286,11 @@ fn count_required_items(
     is_sufficient: impl Fn(u64) -> bool,
 ) -> Option<usize> {
     let mut freed_bytes = count_pending_bytes(state, space);
-    for (index, item) in items.iter().enumerate() {
+    for (index, (item, shared_bytes)) in items.iter().zip(list_freed_shared_bytes(state, space, items)).enumerate() {
         if is_sufficient(freed_bytes) {
             return Some(index);
         }
-        freed_bytes += count_item_bytes(item, space);
+        freed_bytes += count_item_bytes(item, space) + shared_bytes;
     }
     is_sufficient(freed_bytes).then_some(items.len())
 }
@@ -267,16 +315,26 @@ fn list_filling_items<'a>(
     items
 }
 
-/// Returns one server, and the oldest items whose purge lets it take the volume's missing replica.
+/// Returns one server, and the oldest items whose purge lets it take the volume's missing replica, or complete its learner.
 fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<(ServerId, Vec<RetainedItem<'a>>)> {
     let occupied_ids: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
     let request = PlacementRequest::for_new_volume(0, &occupied_ids, 0);
     let list_items = |&server_id: &ServerId| {
-        check_server(view.state, view.servers, &request, server_id).ok()?;
-        let space = &view.servers.get_observation(server_id).space;
+        let server = view.servers.get_observation(server_id);
+        let (space, volume_id) = (&server.space, view.config.volume_id);
         space.is_measured().then_some(())?;
-        let copy_bytes = compute_demand(view, server_id).copy_bytes;
-        let is_sufficient = |freed_bytes| space.project_level(copy_bytes, freed_bytes) < SpaceLevel::Low;
+        let is_learner = view.config.learners.iter().any(|learner| learner.location.server_id == server_id);
+        let (held_bytes, refused_level) = if is_learner {
+            (space.find_replica(volume_id).map_or(0, ReplicaSpace::get_copy_bytes), SpaceLevel::Critical)
+        } else {
+            check_server(view.state, view.servers, &request, server_id).ok()?;
+            (0, SpaceLevel::Low)
+        };
+        let copy_bytes = compute_demand(view, server_id).copy_bytes.saturating_sub(held_bytes);
+        let is_sufficient = |freed_bytes| space.project_level(copy_bytes, freed_bytes) < refused_level;
+        if is_learner && (!server.is_online() || space.has_reservation(volume_id) || is_sufficient(0)) {
+            return None;
+        }
         let mut items = list_server_items(view.state, server_id);
         items.truncate(count_required_items(view.state, space, &items, is_sufficient)?);
         Some((server_id, items))

@@ -28,6 +28,9 @@ pub struct Fixture {
     pub is_seal_automatic: bool,
     /// What each member of a volume holds. Learners hold nothing.
     pub data_bytes: BTreeMap<VolumeId, u64>,
+    /// What each member of a volume in `data_bytes` keeps for clones, and what it reads from its source.
+    pub shared_bytes: BTreeMap<VolumeId, u64>,
+    pub inherited_bytes: BTreeMap<VolumeId, u64>,
     /// Every applied command.
     pub log: Vec<Command>,
     /// Every sent message except heartbeat replies.
@@ -83,6 +86,8 @@ impl Fixture {
             servers: registrations.map(build_server).collect(),
             is_seal_automatic: true,
             data_bytes: BTreeMap::new(),
+            shared_bytes: BTreeMap::new(),
+            inherited_bytes: BTreeMap::new(),
             log: Vec::new(),
             sent: Vec::new(),
             term: 0,
@@ -232,12 +237,15 @@ impl Fixture {
         for (&volume_id, &live_bytes) in &self.data_bytes {
             let Some(record) = self.core.get_state().get_volumes().get(&volume_id) else { continue };
             if record.config.members.iter().any(|member| member.location.server_id == server_id) {
-                let usage = SpaceUsage { live_bytes, ..SpaceUsage::default() };
+                let [shared_bytes, inherited_bytes] = [&self.shared_bytes, &self.inherited_bytes]
+                    .map(|sizes| sizes.get(&volume_id).copied().unwrap_or(0));
+                let usage = SpaceUsage { live_bytes, shared_bytes, ..SpaceUsage::default() };
                 report.usage += usage;
-                report.replicas.push(ReplicaSpace { volume_id, usage, ..ReplicaSpace::default() });
+                report.replicas.push(ReplicaSpace { volume_id, usage, inherited_bytes, ..ReplicaSpace::default() });
             }
         }
-        report.free_bytes = registration.free_bytes.checked_sub(report.usage.live_bytes).expect("the data fits");
+        report.free_bytes =
+            registration.free_bytes.checked_sub(report.usage.get_referenced_bytes()).expect("the data fits");
         report
     }
 

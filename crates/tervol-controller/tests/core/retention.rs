@@ -256,6 +256,76 @@ fn measure_the_purge_of_a_rollback_that_blocks_a_rebuild_before_the_next() {
     assert_eq!(fixture.core.get_state().get_servers()[&spare].load.target_count, 1);
 }
 
+/// Creates "db" and its clone "clone", which share all their data.
+fn create_volume_with_clone(fixture: &mut Fixture, shared_bytes: u64) {
+    fixture.create_volume("db").unwrap();
+    change_snapshots(fixture, Kind::Create, "base").unwrap();
+    let request = tervol_api::CloneRequest { name: "clone".into(), snapshot: "base".into(), idempotency_token: None };
+    fixture.execute(AdminRequest::CloneVolume { source_name: "db".into(), request }).unwrap();
+    let [source_id, clone_id] =
+        ["db", "clone"].map(|name| fixture.core.get_state().find_volume(name).unwrap().config.volume_id);
+    fixture.data_bytes.extend([(source_id, 0), (clone_id, 0)]);
+    fixture.shared_bytes.insert(source_id, shared_bytes);
+    fixture.inherited_bytes.insert(clone_id, shared_bytes);
+}
+
+#[test]
+fn measure_the_purge_of_the_last_reader_of_a_deleted_snapshot_before_the_next() {
+    let (mut fixture, [filling, .., spare]) = fill_three_servers(&[1, 49]);
+    set_mode(&mut fixture, spare, ServerMode::Cordoned).unwrap();
+    create_volume_with_clone(&mut fixture, 30 << 30);
+    change_snapshots(&mut fixture, Kind::Delete, "base").unwrap();
+    ["clone", "volume-0"].into_iter().for_each(|name| delete_volume(&mut fixture, name));
+    fixture.get_server(filling).registration.free_bytes = 81 << 30;
+    let deadline = fixture.now + TIMEOUT * 5;
+    while list_items(&fixture).len() == 2 && fixture.now < deadline {
+        fixture.run_for(TIMEOUT / 2);
+    }
+    fixture.shared_bytes.clear();
+    fixture.run_for(TIMEOUT * 10);
+    assert_eq!(list_retained_names(&fixture), ["volume-0"]);
+}
+
+#[test]
+fn purge_shared_blocks_for_a_rebuild_only_if_no_live_clone_reads_them() {
+    // The fixture frees the shared blocks with their source.
+    for (is_clone_deleted, expected_names) in [(true, ["clone"]), (false, ["db"])] {
+        let (mut fixture, server_ids @ [.., spare]) = fill_three_servers(&[60]);
+        create_volume_with_clone(&mut fixture, 20 << 30);
+        let config = fixture.get_config();
+        let dead = server_ids.into_iter().find(|id| config.iter_locations().all(|other| other.server_id != *id));
+        set_usable_percent(&mut fixture, spare, 80);
+        change_snapshots(&mut fixture, Kind::Delete, "base").unwrap();
+        ["db", "clone"][..1 + usize::from(is_clone_deleted)].iter().for_each(|name| delete_volume(&mut fixture, name));
+        evict_dead_server(&mut fixture, dead.unwrap());
+        fixture.run_for(REPLACEMENT_DELAY + TIMEOUT * 10);
+        assert_eq!(list_retained_names(&fixture), expected_names);
+        assert_eq!(fixture.core.get_state().get_servers()[&spare].load.target_count, u64::from(is_clone_deleted));
+    }
+}
+
+#[test]
+fn purge_what_blocks_a_catch_up() {
+    let (mut fixture, [servers @ .., spare]) = fill_three_servers(&[30]);
+    set_mode(&mut fixture, spare, ServerMode::Cordoned).unwrap();
+    fixture.create_volume("db").unwrap();
+    fixture.data_bytes.insert(fixture.get_config().volume_id, 20 << 30);
+    let records = fixture.core.get_state().get_volumes().values();
+    let primaries = Vec::from_iter(records.map(|record| record.config.find_primary_location().unwrap().server_id));
+    let returning = servers.into_iter().find(|id| !primaries.contains(id)).unwrap();
+    fixture.kill_server(returning);
+    fixture.run_for(TIMEOUT * 2);
+    fixture.propose_members(&Vec::from_iter(servers.into_iter().filter(|id| *id != returning)));
+    fixture.restart_server(returning, |registration| registration.free_bytes = 51 << 30);
+    fixture.run_for(TIMEOUT * 10);
+    assert_eq!(fixture.find_session(), None);
+
+    delete_volume(&mut fixture, "volume-0");
+    fixture.run_for(TIMEOUT * 60);
+    assert!(list_items(&fixture).is_empty());
+    assert_eq!(fixture.find_session().map(|(server_id, _)| server_id), Some(returning));
+}
+
 #[test]
 fn purge_what_blocks_a_rebuild() {
     let (mut fixture, server_ids) = fill_three_servers(&[60]);

@@ -1,6 +1,6 @@
 //! The background task that prunes sources, and unlinks those that their clones no longer need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -96,18 +96,49 @@ impl Pruner {
             self.runtime.sleep(self.options.checkpoint_interval / POLLS_PER_CHECKPOINT_INTERVAL).await;
             let mut last_passes = std::mem::take(&mut passes);
             let replicas = self.replicas.list_all();
-            for replica in replicas {
+            let deletion_counts =
+                Vec::from_iter(replicas.iter().map(|replica| replica.read_state(|state| state.deletion_count)));
+            for replica in &replicas {
                 if replica.has_clones() {
                     // A pass lists all descendants of its source, so a chain of clones needs quadratic time.
                     self.runtime.steps.wait_for_step().await;
                     let last_pass = last_passes.remove(&replica.cache_key);
-                    let pass = self.run_pass(&replica, last_pass.as_ref()).await.or(last_pass);
+                    let pass = self.run_pass(replica, last_pass.as_ref()).await.or(last_pass);
                     passes.extend(pass.map(|pass| (replica.cache_key, pass)));
                 } else if replica.is_flattened() {
-                    self.replace_source(&replica, None).await;
+                    self.replace_source(replica, None).await;
                 }
             }
+            for (replica, deletion_count) in replicas.iter().zip(deletion_counts) {
+                replica.modify_state(|state| state.pruned_deletion_count = deletion_count);
+            }
         }
+    }
+
+    /// Returns an upper bound of the cloned data that deletions have made dead, but that no merge is queued for yet.
+    pub fn estimate_prunable_bytes(&self) -> u64 {
+        let (mut visited_keys, mut total_bytes) = (BTreeSet::new(), 0);
+        for replica in self.replicas.list_all() {
+            // The link of a deleted clone stays until its deletion is durable.
+            let has_deleted_clone = |source: &DiskReplica| self.replicas.list_clones(source).is_none();
+            if replica.read_state(|state| state.deletion_count == state.pruned_deletion_count)
+                && !has_deleted_clone(&replica)
+            {
+                continue;
+            }
+            let chain = std::iter::once(replica.clone()).chain(self.replicas.iter_sources(&replica));
+            for source in chain.take_while(|source| visited_keys.insert(source.cache_key)) {
+                let snapshots = match has_deleted_clone(&source) {
+                    true => source.read_state(|state| state.list_deleted_cloned_snapshots()),
+                    false => self.list_orphaned_snapshots(&source),
+                };
+                total_bytes += source.read_state(|state| {
+                    let cloned_bytes: u64 = snapshots.iter().map(|stamps| state.estimate_cloned_bytes(stamps)).sum();
+                    if state.has_reliable_map() { cloned_bytes.min(state.get_referenced_bytes()) } else { 0 }
+                });
+            }
+        }
+        total_bytes
     }
 
     pub(super) fn list_descendants(&self, source: &Rc<DiskReplica>) -> Option<Vec<Rc<DiskReplica>>> {

@@ -13,7 +13,7 @@ use tervol_protocol::{Lsn, StampSet};
 use super::maintenance::Pruner;
 use crate::geometry::{Region, get_region};
 use crate::io::IoClass;
-use crate::replica::DiskReplica;
+use crate::replica::{DiskReplica, ReplicaState};
 use crate::table::{ALL_INDEXES, ShadowedBlocks, StoredRegion, get_block_index};
 
 /// The result of scanning some regions of a source.
@@ -39,12 +39,20 @@ fn list_blocks(contents: &[StoredRegion], is_selected: impl Fn(Lsn) -> bool) -> 
     blocks
 }
 
+impl ReplicaState {
+    /// Returns the snapshots that the replica keeps only for its clones.
+    pub(super) fn list_deleted_cloned_snapshots(&self) -> Vec<Arc<StampSet>> {
+        let mut snapshots = self.get_retention().cloned_stamps;
+        snapshots.retain(|stamps| !self.has_snapshot(stamps));
+        snapshots
+    }
+}
+
 impl Pruner {
     /// Returns the cloned snapshots that no local replica has any more. They can get no further clone.
     pub(super) fn list_orphaned_snapshots(&self, source: &DiskReplica) -> Vec<Arc<StampSet>> {
         source.read_state(|state| {
-            let mut snapshots = state.get_retention().cloned_stamps;
-            snapshots.retain(|stamps| !state.has_snapshot(stamps));
+            let mut snapshots = state.list_deleted_cloned_snapshots();
             let Some(clones) = self.replicas.list_clones(source) else { return Vec::new() };
             snapshots
                 .retain(|stamps| clones.iter().all(|(clone, _)| !clone.read_state(|state| state.has_snapshot(stamps))));

@@ -90,6 +90,7 @@ impl Lifecycle {
         self.replicas.change_replica(replica, |state| {
             state.metadata.is_retired = true;
             state.reset_count += 1;
+            state.deletion_count += 1;
             state.truncate_log(Lsn(0));
             state.map.mark_all_garbage();
         });

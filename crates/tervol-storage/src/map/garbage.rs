@@ -3,6 +3,7 @@
 use std::mem::take;
 
 use roaring::RoaringBitmap;
+use tervol_protocol::BLOCKS_PER_REGION;
 
 use super::BlockMap;
 use crate::geometry::Region;
@@ -57,6 +58,16 @@ impl BlockMap {
     pub fn finish_merge_step(&mut self) {
         let merged_count = take(&mut self.merging_regions).len() as u64;
         self.counters.record_merge(merged_count, self.garbage_regions.len());
+        self.has_shadowed_garbage &= !self.garbage_regions.is_empty();
+    }
+
+    /// Returns an upper bound of the blocks in which pending merges drop a version, however dense their regions are.
+    pub fn count_max_garbage_blocks(&self) -> u64 {
+        let region_count = self.garbage_regions.len() + self.merging_regions.len() as u64;
+        match self.has_shadowed_garbage {
+            true => region_count * BLOCKS_PER_REGION,
+            false => self.counters.get_garbage_block_count(region_count),
+        }
     }
 
     /// A sweep has freed units. Each of its `slot_count` slots held a version of a lost page.

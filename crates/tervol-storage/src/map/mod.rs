@@ -68,6 +68,8 @@ pub(crate) struct BlockMap {
     /// Regions that are known to have dead versions, and those that the running merge has taken from them.
     garbage_regions: RoaringBitmap,
     merging_regions: Vec<Region>,
+    /// Some garbage regions may have any number of shadowed versions, which `counters` omits.
+    has_shadowed_garbage: bool,
     /// Regions that were written whole. Their deltas fill a table page, so merging them early costs nothing extra.
     filled_regions: RoaringBitmap,
     pub gaps: Gaps,
@@ -344,6 +346,7 @@ impl BlockMap {
             }
             later_regions |= &*layer.regions;
         }
+        self.has_shadowed_garbage |= !regions.is_empty();
         // Most of them may free nothing, so they must not make a full disk report reclaimable space.
         regions.into_iter().for_each(|region| self.record_trim(region, 0));
     }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tervol_protocol::{Lsn, SpaceUsage, StampSet, Timestamp};
+use tervol_protocol::{BLOCK_BYTES, Lsn, SpaceUsage, StampSet, Timestamp};
 
 use crate::context::StoreContext;
 use crate::error::StoreError;
@@ -31,8 +31,17 @@ impl ReplicaState {
         Some(census.find_cloned_bytes(snapshot_lsn, *referenced_bytes)?.min(self.get_referenced_bytes()))
     }
 
-    fn estimate_cloned_bytes(&self, stamps: &StampSet) -> u64 {
+    pub fn estimate_cloned_bytes(&self, stamps: &StampSet) -> u64 {
         self.find_cloned_bytes(stamps.get_last_stamp()).unwrap_or_else(|| self.get_referenced_bytes())
+    }
+
+    /// The merges of a retired replica may drop the versions of all its snapshots.
+    fn get_max_garbage_bytes(&self) -> u64 {
+        match self.map.count_max_garbage_blocks() {
+            _ if self.is_quarantined() => 0,
+            1.. if self.metadata.is_retired => self.get_referenced_bytes(),
+            block_count => self.get_referenced_bytes().min(block_count * BLOCK_BYTES),
+        }
     }
 
     /// No space of a quarantined replica is reclaimable.
@@ -164,8 +173,7 @@ impl SpaceMeter {
     pub fn estimate_garbage_bytes(&self) -> u64 {
         let estimate_replica_garbage = |replica: &Rc<DiskReplica>| {
             let footprint = self.space.get_budget().get_footprint(replica.id);
-            let counts = replica.read_state(|state| state.count_blocks());
-            counts.get_garbage_bytes(footprint.unmerged_bytes).max(footprint.garbage_bytes)
+            replica.read_state(ReplicaState::get_max_garbage_bytes).max(footprint.garbage_bytes)
         };
         self.replicas.list_all().iter().map(estimate_replica_garbage).sum()
     }

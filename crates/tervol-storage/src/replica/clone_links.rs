@@ -101,6 +101,7 @@ impl ReplicaRegistry {
         self.change_replica(source, |state| {
             let Some(stamps) = state.clones.stamps.remove(&(clone.id, clone.cache_key)) else { return };
             state.clones.update_last_stamp();
+            state.deletion_count += 1;
             if !state.is_snapshot_retained(stamps.get_last_stamp()) {
                 state.map.mark_all_garbage();
             }

@@ -83,6 +83,9 @@ pub(crate) struct ReplicaState {
     /// See [`covered_snapshots`].
     pub covered_snapshots: CoveredSnapshots,
     pub shadowed_blocks: ShadowedBlocks,
+    /// The deletions of this replica, its snapshots and its clones, and those of them that precede a finished cycle of the pruner.
+    pub deletion_count: u64,
+    pub pruned_deletion_count: u64,
     /// The replica's own files durably hold all its live versions, so only its clones may need its source.
     pub is_flattened: bool,
 
@@ -264,6 +267,9 @@ impl ReplicaState {
             self.is_sweep_due |=
                 catalog.get_closed_gaps().iter_ranges().any(|(first, _)| !previous.get_closed_gaps().contains(first));
         }
+        // Only a version of the root layer shadows an inherited one.
+        let has_other_root = catalog.find_root_snapshot() != previous.find_root_snapshot();
+        self.deletion_count += u64::from(has_other_root || !self.clones.is_empty());
         self.update_catalog();
         self.map.mark_shadowed_regions(&self.metadata.volume_state.catalog);
     }

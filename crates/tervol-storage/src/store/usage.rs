@@ -90,9 +90,9 @@ impl Store {
             .is_some_and(|replica| replica.read_state(|state| state.kept_pages.has_write_blocking_page()))
     }
 
-    /// Returns an upper bound of the space that pending table merges will make reclaimable.
+    /// Returns an upper bound of the space that pending table merges, and the pruning after deletions, will make reclaimable.
     pub fn estimate_garbage_bytes(&self) -> u64 {
-        self.engine.space_meter.estimate_garbage_bytes()
+        self.engine.space_meter.estimate_garbage_bytes() + self.engine.pruner.estimate_prunable_bytes()
     }
 
     pub fn get_status(&self) -> StoreStatus {

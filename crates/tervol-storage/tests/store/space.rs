@@ -355,6 +355,10 @@ fn attribute_every_byte_to_the_head_a_snapshot_or_the_clones() {
     check_usage(&mut fixture, [0, 0, 2048], &[]);
 }
 
+fn count_projected_bytes(store: &Store) -> u64 {
+    store.get_status().free_bytes + store.get_space_usage().reclaimable_bytes + store.estimate_garbage_bytes()
+}
+
 #[test]
 fn report_the_space_of_a_deleted_snapshot_until_it_is_free() {
     let mut fixture = Fixture::with_filled_regions(8);
@@ -362,14 +366,10 @@ fn report_the_space_of_a_deleted_snapshot_until_it_is_free() {
     (0..8).for_each(|region| fixture.write_blocks(region * 256..(region + 1) * 256));
     fixture.driver.run_for(12 * SECOND);
     assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 0);
-    let count_projected_bytes = |fixture: &Fixture| {
-        let store = &fixture.driver.store;
-        store.get_status().free_bytes + store.get_space_usage().reclaimable_bytes + store.estimate_garbage_bytes()
-    };
-    let expected_bytes = count_projected_bytes(&fixture) + 2000 * BLOCK_BYTES;
+    let expected_bytes = count_projected_bytes(&fixture.driver.store) + 2000 * BLOCK_BYTES;
     fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     for _ in 0..1200 {
-        assert!(count_projected_bytes(&fixture) >= expected_bytes);
+        assert!(count_projected_bytes(&fixture.driver.store) >= expected_bytes);
         fixture.driver.run_for(SECOND / 100);
     }
     assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 0);
@@ -382,9 +382,6 @@ fn report_the_space_of_a_deleted_source_until_it_is_free() {
     fixture.create_clone(SNAPSHOT);
     (0..8).for_each(|region| fixture.write_blocks(region * 256..(region + 1) * 256));
     fixture.driver.run_for(12 * SECOND);
-    let count_projected_bytes = |store: &Store| {
-        store.get_status().free_bytes + store.get_space_usage().reclaimable_bytes + store.estimate_garbage_bytes()
-    };
     let expected_bytes = count_projected_bytes(&fixture.driver.store) + 2000 * BLOCK_BYTES;
     fixture.driver.select_fault = |operation| match operation.get_file() {
         Some(FileName::Table { .. }) => Fault::Hang,
@@ -402,6 +399,49 @@ fn report_the_space_of_a_deleted_source_until_it_is_free() {
 }
 
 #[test]
+fn report_the_space_of_a_deleted_snapshot_of_a_partly_sparse_volume() {
+    let mut fixture = Fixture::with_filled_regions(4);
+    (4..100).for_each(|region| fixture.write_blocks(region * 256..region * 256 + 1));
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    (0..4).for_each(|region| fixture.write_blocks(region * 256..(region + 1) * 256));
+    fixture.driver.run_for(12 * SECOND);
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
+    assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 4 * MIB);
+}
+
+#[test]
+fn report_the_space_of_a_source_until_it_is_pruned_or_its_clone_is_unlinked() {
+    for deleted_id in [REPLICA, CLONE] {
+        let mut fixture = Fixture::with_filled_regions(8);
+        fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+        fixture.create_clone(SNAPSHOT);
+        if deleted_id == CLONE {
+            fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
+            (0..8).for_each(|region| fixture.write_blocks(region * 256..(region + 1) * 256));
+        } else {
+            for region in 0..8 {
+                let record = create_write(10 + region, region * 256..(region + 1) * 256);
+                let ticket = fixture.driver.store.append(CLONE, record);
+                fixture.driver.wait_for_ticket(ticket);
+                fixture.driver.store.apply_through(CLONE, Lsn(10 + region));
+            }
+        }
+        fixture.driver.run_for(12 * SECOND);
+        assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 0);
+        let expected_bytes = count_projected_bytes(&fixture.driver.store) + 2000 * BLOCK_BYTES;
+        fixture.driver.store.delete_replica(deleted_id);
+        for step in 0..1200 {
+            assert!(
+                count_projected_bytes(&fixture.driver.store) >= expected_bytes,
+                "deleted_id={deleted_id} step={step}"
+            );
+            fixture.driver.run_for(SECOND / 100);
+        }
+        assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 0);
+    }
+}
+
+#[test]
 fn stay_full_after_deletion_that_shadows_nothing() {
     let (mut fixture, side_id) = (Fixture::with_filled_regions(16), SnapshotId(2));
     fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
@@ -412,7 +452,6 @@ fn stay_full_after_deletion_that_shadows_nothing() {
     fixture.limit_free_space(2 * WAL_BYTES - 2 * MIB);
     fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     fixture.commit_body(RecordBody::FreeShadowedVersions);
-    assert_eq!(fixture.driver.store.estimate_garbage_bytes(), 0);
     for _ in 0..400 {
         assert!(fixture.driver.store.get_status().is_disk_full);
         fixture.driver.run_for(SECOND / 100);
