@@ -588,6 +588,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [An upgraded follower reconstructed other volumes than its leader](bugs/upgraded-follower-lost-timeline-ends.md)
 - [A guest from 5c46859 overwrote its successor after the upgrade](bugs/upgraded-guest-overwrote-successor.md)
 - [`volume verify` succeeded during an undecided dispute](bugs/verification-passed-during-dispute.md)
+- [`volume verify` passed although the indexes on disk were destroyed](bugs/verification-skipped-index.md)
 - [vhost-user-blk repeated and reordered writes](bugs/vhost-user-reordered-writes.md)
 - [A partitioned gateway read the snapshots of a deleted volume](bugs/volume-deletion-acknowledged-before-enforcement.md)
 - [A retry could not confirm a volume's deletion](bugs/volume-deletion-cannot-be-confirmed-by-retry.md)

@@ -167,6 +167,10 @@ impl ReplicaIo for ReplicaEffects<'_> {
             Job::ComputeDigest(tervol_protocol::DigestScope::Blocks { regions }, _) => {
                 self.spawn_job(tag, store.compute_block_digests(id, regions), JobOutput::BlockDigests)
             }
+            // A comparison of the members ends with this one.
+            Job::ComputeDigest(tervol_protocol::DigestScope::TableScan, tervol_protocol::ReadBack::NewVersions) => {
+                self.spawn_job(tag, store.compute_scrubbed_digest(id), JobOutput::Digest)
+            }
             Job::ComputeDigest(scope, read_back) => {
                 self.spawn_job(tag, store.compute_proof_digest(id, scope, read_back), JobOutput::Digest)
             }

@@ -73,6 +73,17 @@ impl Store {
         }
     }
 
+    /// Answers [`DigestScope::TableScan`] after [`Self::scrub_metadata`], so that no metadata on disk is left unread: the scrub
+    /// covers the groups that are resident, and the scan loads the others.
+    pub fn compute_scrubbed_digest(&self, id: ReplicaId) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
+        let (replica, scrub) = (self.get_replica(id), self.scrub_metadata(id));
+        let digest = self.compute_digest(id, DigestScope::TableScan);
+        async move {
+            count_steps(&*replica?, scrub).await;
+            digest.await
+        }
+    }
+
     /// Answers [`DigestScope::Blocks`] for the replica as it is at the call.
     pub fn compute_block_digests(
         &self,

@@ -23,6 +23,7 @@ define_tests!(
     repair_different_versions_of_one_block_from_each_other,
     repair_more_ranges_than_the_queue_holds,
     scrub_replica_after_its_catch_up,
+    repair_index_logs_during_verification,
     back_off_unanswered_repair,
     read_proven_regions_again_after_learner_restarts,
     pause_requests_while_repair_writes_are_pending,
@@ -401,4 +402,21 @@ fn fail_read_without_intact_copy_while_other_repairs_succeed(seed: u64) -> Outco
     assert!(matches!(result, Err(Violation::UnexpectedError { error: IoError::Unreadable, .. })), "{result:?}");
     assert!(simulation.get_server_counters(servers[0]).repairs >= 5);
     Ok(())
+}
+
+/// No scrub runs, and only a start would read the indexes.
+fn repair_index_logs_during_verification(seed: u64) -> Outcome {
+    let mut config = SimulationConfig { audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    config.store.checkpoint_interval = SETTLE_DURATION;
+    let (mut simulation, _, members) = start_cluster(config)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    let replica_ids = members.map(|server| simulation.find_replica_id(server, 0));
+    members.into_iter().for_each(|server| simulation.corrupt_indexes(server));
+    assert!(simulation.request_verification(0));
+    simulation.run_for(Duration::from_secs(5))?;
+    members.into_iter().for_each(|server| simulation.restart_server(server, CrashKind::PowerLoss));
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert_eq!(members.map(|server| simulation.find_replica_id(server, 0)), replica_ids);
+    simulation.finish().map(drop)
 }
