@@ -294,6 +294,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A closed connection with a full queue counted as open](bugs/hangup-unnoticed-under-backpressure.md)
 - [A volume was healthy before its restarted backup was confirmed](bugs/healthy-before-confirmation.md)
 - [Reads of a held region blocked the other regions](bugs/held-reads-filled-the-window.md)
+- [Stopped readers of a snapshot took the gateway beyond its memory limit](bugs/stopped-snapshot-readers-exceeded-memory-limit.md)
 - [Concurrent snapshot reads of an unreadable region failed one per 30 s](bugs/unreadable-snapshot-reads-failed-in-turn.md)
 - [A server of an earlier cluster wrote into new volumes](bugs/ids-shared-between-clusters.md)
 - [An import's steps and cleanup affected later volumes, imports and guests](bugs/import-cleanup-destroys-later-data.md)

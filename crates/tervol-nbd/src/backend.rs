@@ -54,6 +54,11 @@ pub trait Export: Send + 'static {
         false
     }
 
+    /// Whether every read of a range returns the same data.
+    fn is_immutable(&self) -> bool {
+        false
+    }
+
     /// Whether another connection can observe or overwrite the writes of this one.
     fn has_other_clients(&self) -> bool {
         false

@@ -236,9 +236,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             admission: Admission::new(export.get_memory()),
             reservation: None,
             payload_timer: PayloadTimer::default(),
-            export,
             replies: ReplyQueue::new(negotiated.has_structured_replies)
-                .with_late_errors(peer_check.is_tcp() && !negotiated.is_read_only),
+                .with_late_errors(peer_check.is_tcp() && !negotiated.is_read_only)
+                .with_immutable_data(export.is_immutable()),
+            export,
             peer_check,
             parser: RequestParser::new(negotiated, input),
             in_flight: Slab::new(),

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 
 use crate::constants::*;
 use crate::context::MetaContext;
-use crate::memory::Reservation;
+use crate::memory::{Reservation, UNRESERVED_BYTES};
 use crate::request::Header;
 use crate::wire::truncate_message;
 use crate::{CommandError, CommandOutput, CommandResult, Extent};
@@ -35,7 +35,7 @@ enum Segment {
         request: Header,
         data: Bytes,
     },
-    /// `offset` is that in the export, and is valid until the segment is partly sent.
+    /// `offset` is that of the first unsent byte in the export.
     Data {
         offset: u64,
         data: Bytes,
@@ -85,6 +85,8 @@ pub(crate) struct ReplyQueue {
     is_structured: bool,
     /// Whether replies are encoded so that [`Self::fail_front`] can succeed.
     has_late_errors: bool,
+    /// Whether a segment may be read again in part, because no write can change it.
+    has_immutable_data: bool,
     segments: VecDeque<Segment>,
     /// Encoded bytes that follow `segments`.
     tail: BytesMut,
@@ -101,6 +103,11 @@ impl ReplyQueue {
 
     pub fn with_late_errors(self, has_late_errors: bool) -> Self {
         Self { has_late_errors, ..self }
+    }
+
+    /// Excludes late errors, which only a writable export has.
+    pub fn with_immutable_data(self, has_immutable_data: bool) -> Self {
+        Self { has_immutable_data, ..self }
     }
 
     /// Returns the index of the segment that may be partly sent, or whose header may be.
@@ -133,8 +140,23 @@ impl ReplyQueue {
         self.unsent_replies.iter().flat_map(|reply| &reply.reservation).any(Reservation::has_waiters)
     }
 
-    /// Drops all reservations, and all read data but the next segment.
+    /// Evicts the next segment's data beyond [`UNRESERVED_BYTES`]. The rest is copied, which frees the segment's buffer. Without a
+    /// rest, the connection would read the segment again at once.
+    fn shorten_front(&mut self) {
+        let Some(Segment::Data { offset, data }) = self.segments.front_mut() else { return };
+        let kept_length = UNRESERVED_BYTES.min(data.len() as u32);
+        let (offset, length) = (*offset + u64::from(kept_length), data.len() as u32 - kept_length);
+        *data = Bytes::copy_from_slice(&data[..kept_length as usize]);
+        if length > 0 {
+            self.segments.insert(1, Segment::Evicted { offset, length });
+        }
+    }
+
+    /// Drops all reservations, and all read data but the next segment, or the start of that if it is immutable.
     pub fn evict_data(&mut self) {
+        if self.has_immutable_data {
+            self.shorten_front();
+        }
         let front_index = self.get_front_index();
         for (index, segment) in self.segments.iter_mut().skip(front_index).enumerate() {
             if let Some((offset, length)) = segment.find_evictable_range(index) {
@@ -151,12 +173,17 @@ impl ReplyQueue {
 
     pub fn refill_front(&mut self, segments: Vec<Bytes>) {
         let index = self.get_front_index();
-        let Some(Segment::Evicted { length, .. }) = self.segments.remove(index) else {
+        let Some(Segment::Evicted { offset, length }) = self.segments.remove(index) else {
             panic!("no segment is evicted")
         };
         let byte_count: usize = segments.iter().map(Bytes::len).sum();
         assert_eq!(byte_count, length as usize, "the backend returned data of another length");
-        segments.into_iter().rev().for_each(|data| self.segments.insert(index, Segment::Encoded(data)));
+        let mut offset = offset + u64::from(length);
+        for data in segments.into_iter().rev() {
+            offset -= data.len() as u64;
+            let segment = if self.has_immutable_data { Segment::Data { offset, data } } else { Segment::Encoded(data) };
+            self.segments.insert(index, segment);
+        }
     }
 
     /// Ends the reply of the evicted front with `error`. Returns `error` if the sent part of that reply has reported success.
@@ -323,6 +350,10 @@ impl ReplyQueue {
             byte_count -= data.len();
             self.segments.pop_front();
         }
+        // The remaining `byte_count` were those of the new front.
+        if let Some(Segment::Data { offset, .. }) = self.segments.front_mut() {
+            *offset += byte_count as u64;
+        }
         let mut memory_bytes = 0;
         while let Some(reply) = self.unsent_replies.pop_front_if(|reply| reply.end_position <= self.sent_bytes) {
             memory_bytes += reply.memory_bytes;
@@ -366,8 +397,35 @@ impl ReplyQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::memory::UNRESERVED_BYTES;
 
+    #[test]
+    fn send_same_bytes_after_repeated_evictions_of_immutable_data() {
+        let content = Bytes::from_iter((0..3u32 << 20).map(|index| (index % 251) as u8));
+        let read_segments = |offset: u64, length: u32| {
+            Vec::from_iter(content[offset as usize..][..length as usize].chunks(700_000).map(Bytes::copy_from_slice))
+        };
+        for max_send_bytes in [7_001, 16 + UNRESERVED_BYTES as usize, 300_000, 700_016] {
+            let (mut queue, mut header) = (ReplyQueue::new(false).with_immutable_data(true), Header::default());
+            (header.offset, header.length) = (7, 2 << 20);
+            queue.push_reply(header, Ok(CommandOutput::Data(read_segments(header.offset, header.length))), 0, None);
+            let mut output = Vec::<u8>::new();
+            while queue.get_reply_count() > 0 {
+                if let Some((offset, length)) = queue.find_evicted_front() {
+                    queue.refill_front(read_segments(offset, length));
+                }
+                let mut slices = [IoSlice::new(&[]); 8];
+                let (slice_count, previous_length) = (queue.fill_slices(&mut slices), output.len());
+                output.extend(slices[..slice_count].iter().flat_map(|slice| slice.iter()).take(max_send_bytes));
+                queue.consume_bytes(output.len() - previous_length);
+                queue.evict_data();
+                let kept_bytes: usize = queue.segments.iter().filter_map(Segment::find_bytes).map(Bytes::len).sum();
+                assert!(kept_bytes <= UNRESERVED_BYTES as usize, "kept_bytes={kept_bytes}");
+            }
+            assert!(output[16..] == content[7..][..2 << 20], "max_send_bytes={max_send_bytes}");
+        }
+    }
+
+    /// The data of a volume can change, so its segment must not be read again in part.
     #[test]
     #[should_panic(expected = "a stopped client keeps unreserved_bytes=1048575")]
     fn keep_no_large_segment_without_reservation() {

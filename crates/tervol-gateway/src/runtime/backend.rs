@@ -456,6 +456,10 @@ impl Export for VolumeExport {
         self.is_read_only
     }
 
+    fn is_immutable(&self) -> bool {
+        self.shared.lock_state().core.find_snapshot_listing(self.client_id).is_some()
+    }
+
     fn has_other_clients(&self) -> bool {
         self.shared.lock_state().core.has_other_clients(self.client_id)
     }
