@@ -156,6 +156,10 @@ pub struct WriterUpdate {
     /// The update only clears [`IssuedToken::is_unconfirmed`], and its other fields are ignored.
     #[cbor(n(4), skip_if = "crate::encoding::is_default")]
     pub confirms_token: bool,
+    /// The [`WriterRecord::first_revision`] of the handoff's source, or 0, with which a standby has compared its new processes. The
+    /// update has no effect if that has changed. The leader clears it before cluster version 7.
+    #[n(5)]
+    pub source_revision: Option<Revision>,
 }
 
 /// Why the controllers refuse a [`WriterUpdate`].

@@ -420,6 +420,7 @@ impl Leader {
                         && config.accepts_writer_update(config.standby == Some(attachment), &update)
                 }) {
                     update.has_lock_writer &= state.has_corrected_transitions();
+                    update.source_revision.take_if(|_| !state.has_corrected_transitions());
                     self.outbox.propose(Command::UpdateWriter { volume_id, generation, update });
                 } else {
                     self.outbox.send_volume(state, source, volume_id);

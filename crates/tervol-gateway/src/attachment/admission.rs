@@ -188,7 +188,9 @@ impl AttachedVolume {
         let mut ended = EndedClients::default();
         let record = self.config.get_writer_record(!self.is_holder());
         let is_multi_writer = self.config.is_multi_writer;
-        let has_update_changed = self.write_access.revise_update(record, &claims);
+        // The source may have a later writer than this config shows, which supersedes a process with a lost connection.
+        let source_revision = (!self.is_holder()).then(|| self.config.writer.first_revision.unwrap_or_default());
+        let has_update_changed = self.write_access.revise_update(record, &claims, source_revision);
         for ((client, probe_state), claim) in claiming_clients.into_iter().zip(claims) {
             let client_id = client.client_id;
             if !self.write_access.is_committed(record, claim) {

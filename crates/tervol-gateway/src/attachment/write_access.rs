@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{AttachmentToken, ProcessId, VolumeConfig, WriterConflict, WriterRecord, WriterUpdate};
+use tervol_protocol::{AttachmentToken, ProcessId, Revision, VolumeConfig, WriterConflict, WriterRecord, WriterUpdate};
 
 use crate::{ClientId, ClientPeer, ClientProcess, ExportRequest, TlsConnection};
 
@@ -89,6 +89,7 @@ impl WriteAccess {
                 used_token: None,
                 has_lock_writer: record.has_lock_writer,
                 confirms_token: false,
+                source_revision: None,
             },
             first_versions: record.processes.iter().map(|process| (*process, record.version)).collect(),
         }
@@ -130,6 +131,7 @@ impl WriteAccess {
             used_token: pending_claims.iter().rev().find_map(find_new_token),
             has_lock_writer: self.writers.values().chain(pending_claims).any(|claim| *claim == WriteClaim::Lock),
             confirms_token: false,
+            source_revision: None,
         }
     }
 
@@ -162,12 +164,23 @@ impl WriteAccess {
         }
     }
 
-    /// Returns whether the update has changed. Each of `pending_claims` has passed [`Self::check_claim`].
-    pub fn revise_update(&mut self, record: &WriterRecord, pending_claims: &[WriteClaim]) -> bool {
-        let update = self.build_update(record, pending_claims);
+    /// Returns whether the update has changed. Each of `pending_claims` has passed [`Self::check_claim`]. Only a standby has
+    /// `source_revision`.
+    pub fn revise_update(
+        &mut self,
+        record: &WriterRecord,
+        pending_claims: &[WriteClaim],
+        source_revision: Option<Revision>,
+    ) -> bool {
+        let has_process = pending_claims.iter().any(|claim| matches!(claim, WriteClaim::Process(_)));
+        let source_revision = source_revision.filter(|_| has_process);
+        let update = WriterUpdate { source_revision, ..self.build_update(record, pending_claims) };
+        let has_source_changed =
+            self.find_uncommitted_update(record).is_some_and(|sent| sent.source_revision != source_revision);
         let has_token_changed = update.used_token != self.update.used_token && !record.is_token_required();
         if (&update.processes, update.has_lock_writer) == (&self.update.processes, self.update.has_lock_writer)
             && !has_token_changed
+            && !has_source_changed
         {
             return false;
         }

@@ -415,6 +415,29 @@ fn compare_lost_connection_with_source_while_destination_has_had_no_writer() {
 }
 
 #[test]
+fn compare_lost_connection_with_writer_of_source_that_standby_has_missed() {
+    for (history, expected) in
+        [(build_history(1, Some(WriterStamp(Some(Revision(1))))), false), (ClientHistory::default(), true)]
+    {
+        let mut scenario = Scenario::new();
+        scenario.cluster.attach_gateway("gateway");
+        let config = &mut scenario.cluster.config;
+        (config.standby, config.writer.first_revision) = (config.attachment.take(), Some(Revision(1)));
+        let ClientId(request_id) = scenario.open_export("db+read-only", false);
+        scenario.take_requests();
+        let result = Ok(scenario.cluster.config.clone());
+        scenario.deliver_command(ControlCommand::AttachResult { boot_id: BootId(7), request_id, result });
+        assert!(matches!(scenario.wait_for_event(), GuestEvent::Attached { result: Ok(_), .. }));
+
+        let config = &mut scenario.cluster.config;
+        config.revision.0 += 1;
+        config.writer.first_revision = Some(config.revision);
+        assert_eq!(reopen_export(&mut scenario, "db", build_peer(1, None), history).unwrap().1, expected);
+        assert_eq!(scenario.cluster.config.standby_writer.version > 0, expected);
+    }
+}
+
+#[test]
 fn refuse_client_of_replaced_volume_before_it_becomes_the_writer() {
     for writer_stamp in [None, Some(WriterStamp(None))] {
         let mut scenario = Scenario::new();

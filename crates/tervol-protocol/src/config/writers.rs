@@ -61,6 +61,7 @@ impl VolumeConfig {
         }
         let is_newer = update.version > self.get_writer_record(is_standby).version;
         (is_newer || mutation::is_enabled(Mutation::SkipWriterVersionCheck))
+            && update.source_revision.is_none_or(|revision| revision == self.writer.first_revision.unwrap_or_default())
             && self.check_writer_update(is_standby, update).is_ok()
     }
 
