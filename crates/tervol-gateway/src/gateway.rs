@@ -173,9 +173,8 @@ impl GatewayCore {
         Some(&self.readers.find_reader(client_id)?.listing)
     }
 
-    /// Returns the creation time of the client's snapshot, in milliseconds since the Unix epoch.
-    pub(crate) fn find_snapshot_time(&self, client_id: ClientId) -> Option<u64> {
-        self.readers.find_reader(client_id)?.snapshot.unix_milliseconds
+    pub(crate) fn find_snapshot(&self, client_id: ClientId) -> Option<&tervol_protocol::SnapshotSummary> {
+        Some(&self.readers.find_reader(client_id)?.snapshot)
     }
 
     /// Returns a key that the writers of one volume share. Its read-only clients share a second, and its snapshots' a third.

@@ -183,11 +183,15 @@ pub(super) fn describe_snapshot(snapshot: &SnapshotRecord, space: Option<&Replic
 }
 
 fn build_listing(state: &ClusterState, request_id: u64, record: Option<&VolumeRecord>) -> ControlCommand {
+    let first_revision = record
+        .filter(|record| record.config.lineage_id == tervol_protocol::LineageId::MIGRATED)
+        .and_then(|_| state.find_revision_after_migration());
     let summarize = |snapshot: &SnapshotRecord| SnapshotSummary {
         id: snapshot.id,
         name: snapshot.name.clone(),
         size_bytes: snapshot.size_bytes,
         unix_milliseconds: Some(snapshot.unix_milliseconds),
+        follows_migration: first_revision.is_some_and(|revision| snapshot.id.0 >= revision.0),
     };
     let list_snapshots = |record: &VolumeRecord| SnapshotListing {
         config: record.config.clone(),

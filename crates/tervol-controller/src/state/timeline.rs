@@ -38,7 +38,9 @@ impl ClusterState {
 
     /// Returns the ID of a new leader's timeline. The state may not be applied yet, so a later timeline can have the tag too.
     pub(crate) fn build_timeline_id(&self, random_bits: u64) -> TimelineId {
-        let is_tagged = self.cluster_version == ClusterVersion::FIRST && self.find_revision_after_migration().is_none();
+        // The new timeline replaces one that has no revision yet.
+        let has_tag = self.find_revision_after_migration().is_some_and(|revision| revision <= self.revision);
+        let is_tagged = self.cluster_version == ClusterVersion::FIRST && !has_tag;
         TimelineId(if is_tagged {
             MIGRATION_TAG << TAG_SHIFT | random_bits >> (u64::BITS - TAG_SHIFT)
         } else {
@@ -47,7 +49,7 @@ impl ClusterState {
     }
 
     /// Returns the first revision that is known to follow a migration from before release 0.3.0.
-    pub(super) fn find_revision_after_migration(&self) -> Option<Revision> {
+    pub(crate) fn find_revision_after_migration(&self) -> Option<Revision> {
         let mut timelines = self.timelines.ids_by_first_revision.iter();
         timelines.find(|(_, timeline_id)| timeline_id.0 >> TAG_SHIFT == MIGRATION_TAG).map(|(revision, _)| *revision)
     }
@@ -99,5 +101,22 @@ impl Transaction<'_> {
             timeline_ids.pop_first();
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::Command;
+
+    #[test]
+    fn keep_first_revision_after_migration_through_changes_of_leader() {
+        let mut state = ClusterState { revision: Revision(7), ..ClusterState::default() };
+        for (random_bits, allocation_count) in [(1 << 60, 0), (2 << 60, 1), (3 << 60, 0)] {
+            state.apply(&Command::StartTimeline { timeline_id: state.build_timeline_id(random_bits) });
+            state.revision.0 += allocation_count;
+            assert_eq!(state.find_revision_after_migration(), Some(Revision(8)), "random_bits={random_bits}");
+        }
+        assert_eq!(state.find_newest_timeline_id(), Some(TimelineId(3 << 60)));
     }
 }

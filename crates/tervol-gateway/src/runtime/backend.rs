@@ -141,9 +141,24 @@ impl VolumeBackend {
 
     /// Returns the connection that the client may have had to a release before 0.3.0, which has left no record of it.
     fn find_earlier_connection(&self, name: &ExportName) -> Option<LostConnection> {
-        let has_only_name = name.ids.is_none() && matches!(name.mode, ExportMode::Plain | ExportMode::ReadOnly);
-        let ids = self.upgrade_file.find_earlier_volume(self.client_start, &name.volume).filter(|_| has_only_name)?;
+        let ids =
+            self.upgrade_file.find_earlier_volume(self.client_start, &name.volume).filter(|_| has_only_name(name))?;
         Some(LostConnection { ids, requires_same_volume: true, writer_stamp: None })
+    }
+
+    /// Lets [`Self::find_earlier_connection`] answer for `name`. Fails if the leader reports its volume as a replacement.
+    async fn list_earlier_volume(&self, name: &ExportName) -> Result<(), ExportError> {
+        if has_only_name(name) && self.upgrade_file.needs_listing(self.client_start, &name.volume) {
+            let volumes = self.query_volumes(None).await.map_err(convert_control_error)?;
+            let replacement =
+                volumes.iter().find(|volume| volume.name == name.volume && volume.is_replacement_since_migration);
+            let replacement_ids = replacement.and_then(|volume| volume.ids);
+            self.upgrade_file.record_volumes(volumes, Some(&name.volume)).await;
+            if let Some(ids) = replacement_ids {
+                return Err(convert_control_error(ControlError::from_replacement(name, ids, self.peer)));
+            }
+        }
+        Ok(())
     }
 
     fn collect_history(&self, name: &ExportName) -> ClientHistory {
@@ -180,8 +195,8 @@ impl VolumeBackend {
 
     /// Whether the client may have opened an earlier snapshot of that name before an upgrade, which has left no record of it.
     fn is_snapshot_newer_than_client(&self, export: &VolumeExport) -> bool {
-        let creation_time = export.shared.lock_state().core.find_snapshot_time(export.client_id);
-        creation_time.is_some_and(|time| self.upgrade_file.may_replace_snapshot(self.client_start, time))
+        let snapshot = export.shared.lock_state().core.find_snapshot(export.client_id).cloned();
+        snapshot.is_some_and(|snapshot| self.upgrade_file.may_replace_snapshot(self.client_start, &snapshot))
     }
 
     async fn open_client(&self, name: &ExportName, is_forced: bool) -> Result<VolumeExport, ControlError> {
@@ -251,6 +266,7 @@ impl VolumeBackend {
     }
 
     async fn admit_client(&self, name: &ExportName) -> Result<VolumeExport, ExportError> {
+        self.list_earlier_volume(name).await?;
         let may_force = self.is_attach_forced && matches!(self.peer, ClientPeer::Process(_));
         // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
         let result = match self.open_client(name, may_force && name.mode == ExportMode::Force).await {
@@ -261,10 +277,8 @@ impl VolumeBackend {
         };
         let export = result.map_err(convert_control_error)?;
         let entry = self.describe_client(&export, name)?;
-        // The gateway may have first reached the controllers for this client.
-        if name.ids.is_none() && self.upgrade_file.needs_listing(self.client_start) {
-            self.upgrade_file.record_volumes(self.query_volumes(None).await.map_err(convert_control_error)?).await;
-        }
+        // The gateway may have first reached the controllers for this client, or the volume may be new.
+        self.list_earlier_volume(name).await?;
         if self.reader_file.is_export_replaced(&entry)
             || self.find_earlier_connection(name).is_some_and(|lost| !lost.ids.has_same_volume(entry.ids))
             || !entry.has_stated_ids && self.is_snapshot_newer_than_client(&export)
@@ -316,6 +330,11 @@ impl VolumeBackend {
         });
         receiver.await.expect("`shard` holds the sender")
     }
+}
+
+/// Whether a client from before release 0.3.0 may be reconnecting to `name`, and cannot tell another volume from its own.
+fn has_only_name(name: &ExportName) -> bool {
+    name.ids.is_none() && matches!(name.mode, ExportMode::Plain | ExportMode::ReadOnly | ExportMode::Snapshot(_))
 }
 
 impl Backend for VolumeBackend {

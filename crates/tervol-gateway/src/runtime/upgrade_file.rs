@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use minicbor::{Decode, Encode};
-use tervol_protocol::{ClusterInfo, ClusterVersion, ExportIds, ProcessId, VolumeId, VolumeSummary};
+use tervol_protocol::{ClusterInfo, ClusterVersion, ExportIds, ProcessId, SnapshotSummary, VolumeId, VolumeSummary};
 use tokio::sync::watch;
 
 use super::state_file::{StateFile, run_blocking};
@@ -14,6 +14,8 @@ use crate::ControlError;
 
 /// A process whose entry is dropped only loses a right.
 const MAX_WRITER_COUNT: usize = 8192;
+/// Beyond it, each connection of an earlier client to a further name needs a listing.
+const MAX_VOLUME_COUNT: usize = 1 << 16;
 const LISTING_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The earliest time at which a client can have started.
@@ -38,7 +40,7 @@ struct FirstStart {
     /// The earlier processes that have become a volume's writer since, oldest first.
     #[n(3)]
     writers: Vec<(ProcessId, VolumeId)>,
-    /// The volume of each name in the first listing.
+    /// The volume of each name in the first listing, and the first volume of each other name that an earlier client has opened.
     #[n(4)]
     volumes: Option<BTreeMap<String, ExportIds>>,
 }
@@ -148,20 +150,21 @@ impl UpgradeFile {
         self.save_in_background().await;
         while self.lock_state().as_ref().is_some_and(|start| start.volumes.is_none()) {
             match list_volumes().await {
-                Ok(volumes) => self.record_volumes(volumes).await,
+                Ok(volumes) => self.record_volumes(volumes, None).await,
                 Err(_) => tokio::time::sleep(LISTING_RETRY_DELAY).await,
             }
         }
         std::future::pending().await
     }
 
-    /// Whether the client precedes an upgrade, and the first listing is missing.
-    pub fn needs_listing(&self, client_start: ClientStart) -> bool {
-        self.inspect_client(client_start, |start| start.is_upgrade && start.volumes.is_none()) == Some(true)
+    /// Whether the client precedes an upgrade, and no listing has had `name`. Its volume may have been deleted or ungranted then.
+    pub fn needs_listing(&self, client_start: ClientStart, name: &str) -> bool {
+        let lacks_name = |start: &FirstStart| start.volumes.as_ref().is_none_or(|volumes| !volumes.contains_key(name));
+        self.inspect_client(client_start, |start| start.is_upgrade && lacks_name(start)) == Some(true)
     }
 
-    /// Only the first listing counts.
-    pub async fn record_volumes(self: &Arc<Self>, volumes: Vec<VolumeSummary>) {
+    /// A later listing counts only for `opened_name`, and only if no earlier one has had it.
+    pub async fn record_volumes(self: &Arc<Self>, volumes: Vec<VolumeSummary>, opened_name: Option<&str>) {
         let find_earlier_ids = |volume: VolumeSummary| {
             let ids = volume.ids?;
             // No volume has the ID 0.
@@ -169,7 +172,13 @@ impl UpgradeFile {
             Some((volume.name, ExportIds { volume_id, ..ids }))
         };
         if let Some(start) = self.lock_state().as_mut() {
-            start.volumes.get_or_insert_with(|| volumes.into_iter().filter_map(find_earlier_ids).collect());
+            let mut entries = volumes.into_iter().filter_map(find_earlier_ids);
+            let recorded = start.volumes.get_or_insert_with(|| entries.by_ref().collect());
+            if recorded.len() < MAX_VOLUME_COUNT
+                && let Some((name, ids)) = entries.find(|(name, _)| Some(name.as_str()) == opened_name)
+            {
+                recorded.entry(name).or_insert(ids);
+            }
         }
         self.save_in_background().await;
     }
@@ -199,9 +208,12 @@ impl UpgradeFile {
         self.inspect_client(client_start, |start| start.volumes.as_ref()?.get(name).copied())?
     }
 
-    /// Whether the client may have read an earlier snapshot with the name of the one that was created at `unix_milliseconds`.
-    pub fn may_replace_snapshot(&self, client_start: ClientStart, unix_milliseconds: u64) -> bool {
-        self.inspect_client(client_start, |start| unix_milliseconds >= start.unix_milliseconds) == Some(true)
+    /// Whether the client may have read an earlier snapshot with the name of `snapshot`.
+    pub fn may_replace_snapshot(&self, client_start: ClientStart, snapshot: &SnapshotSummary) -> bool {
+        let is_later = |start: &mut FirstStart| {
+            snapshot.follows_migration || snapshot.unix_milliseconds.is_some_and(|time| time >= start.unix_milliseconds)
+        };
+        self.inspect_client(client_start, is_later) == Some(true)
     }
 
     pub async fn record_writer(self: &Arc<Self>, process: ProcessId, volume_id: VolumeId) {
@@ -235,6 +247,16 @@ mod tests {
         }
     }
 
+    fn build_snapshot(unix_milliseconds: u64) -> SnapshotSummary {
+        SnapshotSummary {
+            id: tervol_protocol::SnapshotId(1),
+            name: "s".into(),
+            size_bytes: 0,
+            unix_milliseconds: Some(unix_milliseconds),
+            follows_migration: false,
+        }
+    }
+
     #[tokio::test]
     async fn restrict_only_processes_that_precede_an_upgrade() {
         for (first_version, is_upgrade) in
@@ -250,7 +272,7 @@ mod tests {
             let volume_ids = [8, 9, 11].map(|start_ticks| file.list_written_volumes(build_process(start_ticks)));
             assert_eq!(volume_ids, [is_upgrade.then(Vec::new), is_upgrade.then(|| vec![VolumeId(1)]), None]);
             let results = [(9, 0), (9, u64::MAX), (11, u64::MAX)].map(|(start_ticks, milliseconds)| {
-                file.may_replace_snapshot(ClientStart::Ticks(start_ticks), milliseconds)
+                file.may_replace_snapshot(ClientStart::Ticks(start_ticks), &build_snapshot(milliseconds))
             });
             assert_eq!(results, [false, is_upgrade, false]);
         }
@@ -290,13 +312,16 @@ mod tests {
             revision: None,
             is_replacement_since_migration: false,
         };
-        load_file(false, ClusterVersion::FIRST).record_volumes(vec![volume]).await;
+        load_file(false, ClusterVersion::FIRST).record_volumes(vec![volume], None).await;
         let file = load_file(true, ClusterVersion::CORRECTED_TRANSITIONS);
         for (milliseconds, is_earlier) in [(1, true), (u64::MAX, false)] {
             let client_start = ClientStart::UnixMilliseconds(milliseconds);
             let volumes = ["db", "new"].map(|name| file.find_earlier_volume(client_start, name));
             assert_eq!(volumes, [is_earlier.then_some(ids), None]);
-            assert_eq!([0, u64::MAX].map(|time| file.may_replace_snapshot(client_start, time)), [false, is_earlier]);
+            assert_eq!(
+                [0, u64::MAX].map(|time| file.may_replace_snapshot(client_start, &build_snapshot(time))),
+                [false, is_earlier]
+            );
         }
     }
 }

@@ -155,8 +155,14 @@ async fn confirm_size_for_client_that_joins_pending_attach() {
         controller.receive_events(&mut events).await;
         for event in events {
             let NetworkEvent::Message { source, message } = event else { continue };
-            let reply = cluster.lock().unwrap().handle_message(NodeId::Controller, message);
-            delayed_replies.extend(reply.map(|reply| (source, reply)));
+            let mut cluster = cluster.lock().unwrap();
+            let Some(reply) = cluster.handle_message(NodeId::Controller, message) else { continue };
+            // The gateway may request a listing before the attachment.
+            if cluster.config.attachment.is_none() {
+                controller.send(source, Lane::Foreground, reply);
+            } else {
+                delayed_replies.push((source, reply));
+            }
         }
     }
     cluster.lock().unwrap().config.size_bytes += 4096;

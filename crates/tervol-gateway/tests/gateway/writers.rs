@@ -433,7 +433,7 @@ fn compare_lost_connection_with_writer_of_source_that_standby_has_missed() {
         config.revision.0 += 1;
         config.writer.first_revision = Some(config.revision);
         assert_eq!(reopen_export(&mut scenario, "db", build_peer(1, None), history).unwrap().1, expected);
-        assert_eq!(scenario.cluster.config.standby_writer.version > 0, expected);
+        assert_eq!(scenario.cluster.config.standby_writer.has_writer(), expected);
     }
 }
 

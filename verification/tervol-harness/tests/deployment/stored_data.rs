@@ -519,11 +519,66 @@ fn refuse_volume_that_was_replaced_before_first_start_of_upgraded_gateway() -> R
 #[test]
 fn refuse_clone_that_has_replaced_a_volume_before_first_start_of_upgraded_gateway() -> Result<()> {
     let result = open_volume_after_early_replacement(|cluster| {
-        ["volume delete empty", "snapshot create late origin", "volume clone late origin empty"]
-            .into_iter()
-            .try_for_each(|line| wait_until(TIMEOUT, || run_line(cluster, line)).map(drop))
+        run_lines_with_retries(
+            cluster,
+            &["volume delete empty", "snapshot create late origin", "volume clone late origin empty"],
+        )
     })?;
     assert_error(result, "was replaced");
+    Ok(())
+}
+
+fn run_lines_with_retries(cluster: &LocalCluster, lines: &[&str]) -> Result<()> {
+    lines.iter().try_for_each(|line| wait_until(TIMEOUT, || run_line(cluster, line)).map(drop))
+}
+
+#[test]
+fn refuse_later_volume_of_name_that_first_listing_of_upgraded_gateway_lacks() -> Result<()> {
+    let cluster = start_upgrade_without_gateway()?;
+    run_lines_with_retries(&cluster, &["volume delete empty"])?;
+    cluster.start_node("gateway-1")?;
+    wait_until(TIMEOUT, || cluster.connect_export("late+read-only"))?;
+    run_line(&cluster, "volume create empty --size 4KiB")?;
+    for export_name in ["empty", "empty+read-only"] {
+        assert_error(cluster.connect_export(export_name).map(drop), "was replaced");
+    }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_restored_volume_and_snapshots_to_clients_from_before_upgrade() -> Result<()> {
+    let cluster = start_upgrade_without_gateway()?;
+    run_lines_with_retries(&cluster, &["snapshot create late-reverted later"])?;
+    cluster.start_node("gateway-1")?;
+    let uri = run_line(&cluster, "volume uri empty")?;
+    let open_without_ids =
+        |name: &str| anyhow::Ok(NbdClient::connect(&uri.replace("/empty?", &format!("/{name}?"))).map(drop)?);
+    wait_until(TIMEOUT, || open_without_ids("late-reverted@base"))?;
+    assert_error(open_without_ids("late-reverted@later"), "was replaced");
+    cluster.connect_export("late-reverted@later")?;
+    let lines = [
+        "volume delete empty",
+        "volume delete late-reverted --with-snapshots",
+        "volume restore late-reverted --as empty",
+    ];
+    run_lines_with_retries(&cluster, &lines)?;
+    assert_error(open_without_ids("empty@base"), "was replaced");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_volume_that_was_restored_under_other_name_before_first_start_of_upgraded_gateway() -> Result<()> {
+    let lines = [
+        "volume delete empty",
+        "volume delete late-reverted --with-snapshots",
+        "volume restore late-reverted --as empty",
+    ];
+    assert_error(
+        open_volume_after_early_replacement(|cluster| run_lines_with_retries(cluster, &lines))?,
+        "was replaced",
+    );
     Ok(())
 }
 
