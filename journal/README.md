@@ -261,6 +261,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A forced recovery deleted a snapshot that no primary had replaced](bugs/forced-recovery-deleted-intact-snapshot.md)
 - [A forced recovery ended a hold without saying so](bugs/forced-recovery-released-held-region.md)
 - [A forced recovery served a half-imported volume as complete](bugs/forced-recovery-served-partial-import.md)
+- [A replica that had missed the config of an import counted as complete](bugs/import-writes-overtook-their-mark.md)
 - [`volume unmap --force` waited for an earlier `unmap`](bugs/forced-unmap-waited-for-flush.md)
 - [A controller accepted another cluster's snapshot](bugs/foreign-controller-snapshot.md)
 - [A fenced guest could reach a later volume once its fence was forgotten](bugs/forgotten-fence-readmitted-old-guest.md)

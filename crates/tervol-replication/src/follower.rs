@@ -40,6 +40,8 @@ pub(crate) struct Follower {
     first_damaged_region: Option<u64>,
     /// No repair has started for some of that damage, so this session must not complete.
     has_unrepaired_damage: bool,
+    /// The round of the last append, while the next record waits for a config. See [`LocalState::is_config_required`].
+    postponed_round: Option<u64>,
     heartbeat_interval: Option<u64>,
     /// The last request to the controller, when it was first sent, and the earliest time of its next repetition.
     last_request: Option<(ControlRequest, Timestamp, Timestamp)>,
@@ -69,6 +71,7 @@ impl Follower {
             first_unread_region: 0,
             first_damaged_region: None,
             has_unrepaired_damage: false,
+            postponed_round: None,
             heartbeat_interval: None,
             last_request: None,
         }
@@ -90,6 +93,9 @@ impl Follower {
         }
         if local.config.find_learner(local.replica_id).is_none() {
             self.learner = None;
+        }
+        if let Some((round, upstream)) = self.postponed_round.take().zip(self.upstream) {
+            upstream.send(local, context, FollowerMessage::Gap { round, last_lsn: local.log.get_last_lsn() });
         }
         self.heartbeat_interval = None;
         self.last_request = None;
@@ -214,7 +220,9 @@ impl Follower {
             local.log.count_bytes_after(local.log.get_durable_lsn()) >= context.server.limits.window_bytes;
         if append.previous_lsn > last_lsn {
             // A retransmission into a full window would be dropped, so a later append reveals the gap.
-            if !is_window_full {
+            if let Some(round) = &mut self.postponed_round {
+                *round = append.round.max(*round);
+            } else if !is_window_full {
                 upstream.send(local, context, FollowerMessage::Gap { round: append.round, last_lsn });
             }
             return;
@@ -226,7 +234,13 @@ impl Follower {
             local.log.commit_through(append.commit_lsn);
             self.apply_records(local, context);
         }
-        if !is_window_full && !append.records.into_iter().all(|record| self.append_record(local, context, record)) {
+        let mut records = append.records;
+        let is_postponed = |record: &Arc<Record>| record.position.lsn > last_lsn && local.is_config_required(record);
+        if let Some(index) = records.iter().position(is_postponed) {
+            records.truncate(index);
+            self.postponed_round = Some(append.round);
+        }
+        if !is_window_full && !records.into_iter().all(|record| self.append_record(local, context, record)) {
             context.server.counters.corrupt_payloads += 1;
             let last_lsn = local.log.get_last_lsn();
             upstream.send(local, context, FollowerMessage::Gap { round: append.round, last_lsn });

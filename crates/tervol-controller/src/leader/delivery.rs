@@ -33,6 +33,22 @@ impl StatusReader<'_> {
         }
     }
 
+    /// Returns whether every replica that gets the volume's writes has the change that `stale_ids` lack.
+    pub(crate) fn is_config_on_all_followers(&self, name: &str, stale_ids: &[ServerId]) -> bool {
+        let Some(config) = self.state.find_volume(name).map(|record| &record.config) else { return true };
+        let voters = config.members.iter().filter(|member| member.has_vote).map(|member| &member.location);
+        let learners = config.learners.iter().filter(|learner| learner.session_id.is_some());
+        voters.chain(learners.map(|learner| &learner.location)).all(|location| !stale_ids.contains(&location.server_id))
+    }
+
+    /// Returns whether the change that `stale_ids` lack remains on a member after the loss of any one.
+    pub(crate) fn is_config_redundant(&self, name: &str, stale_ids: &[ServerId]) -> bool {
+        self.state.find_volume(name).is_none_or(|record| {
+            let voters = record.config.members.iter().filter(|member| member.has_vote);
+            voters.filter(|member| !stale_ids.contains(&member.location.server_id)).count() >= 2
+        })
+    }
+
     /// Returns the volume's servers that have not had all their configs at any moment after `time`, or lack a revocation.
     pub(crate) fn list_stale_servers(
         &self,

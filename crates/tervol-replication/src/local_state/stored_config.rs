@@ -1,5 +1,7 @@
 //! The part of its config that a replica stores in its header, for controller recoveries and offline tools.
 
+use tervol_protocol::{Record, RecordBody};
+
 use super::LocalState;
 use crate::Context;
 
@@ -13,6 +15,13 @@ impl LocalState {
     pub fn has_partial_import(&self) -> bool {
         let generation = self.log.compute_state(self.log.get_last_lsn()).attachment_generation;
         self.is_import_end_awaited() && generation.0 <= self.header.config_position.revision.0
+    }
+
+    /// Returns whether `record` must wait for a later config. An attachment that follows the stored config of an import counts
+    /// as a guest's, and so as the end of that import, but this one may be the import's own.
+    pub fn is_config_required(&self, record: &Record) -> bool {
+        self.config.has_unfinished_import
+            && matches!(record.body, RecordBody::Attach { generation } if generation.0 > self.config.revision.0)
     }
 
     /// Must follow each change of the config. The header keeps the last config of an import until [`Self::confirm_import_end`].

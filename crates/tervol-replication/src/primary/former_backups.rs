@@ -97,12 +97,13 @@ impl FormerBackups {
             let server = &*context.server;
             let missed_bytes = log.count_bytes(link.acknowledged_lsn, saved_lsn);
             let is_memory_low = server.memory.get_total().retained_bytes > server.limits.server_retention_bytes / 2;
-            // A conversion and a comparison cover only the members.
+            // A conversion and a comparison cover only the members, and so does the wait for the mark of an import.
             if missed_bytes >= server.limits.rejoin_bytes
                 || missed_bytes > 0 && is_memory_low
                 || link.is_disk_full
                 || log.get_applied_state().checksum_phase.is_in_progress()
                 || local.has_held_regions()
+                || local.config.has_unfinished_import
             {
                 link.detach();
                 continue;

@@ -11,10 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
 use tervol_harness::process::{ChildGuard, locate_binary, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
 
+use crate::false_success::send_api_request;
 use crate::support::*;
 
 /// Creates `source@first` and `source@second`, whose bytes are 1 and 2. Returns the paths of their streams.
@@ -240,6 +242,72 @@ fn repeat_killed_import_of_full_stream() -> Result<()> {
     assert_error(run_line(&cluster, &repetition), "already exists");
     assert_eq!(connect_guest(&cluster, "gateway-2")?.read_at(0, 1)?, [1].as_slice());
     cluster.resume_node("gateway-1")?;
+    cluster.close();
+    Ok(())
+}
+
+/// Returns a cluster whose volume `db` is attached, and the body of a request that starts an import into it.
+fn prepare_import() -> Result<(LocalCluster, NbdClient, Value)> {
+    let cluster = start_with_nodes(5, 1)?;
+    let client = cluster.create_volume("db", MIB)?.connect()?;
+    run_line(&cluster, "snapshot create db base")?;
+    // They are witnesses, but must not replace a member.
+    for server in cluster.list_spare_servers("db")? {
+        run_line(&cluster, &format!("server maintenance {server}"))?;
+    }
+    let status = cluster.wait_until_healthy("db", TIMEOUT)?;
+    let snapshots: Value = serde_json::from_str(&run_line(&cluster, "snapshot list db --json")?)?;
+    let request = json!({
+        "volume_id": status.volume_id,
+        "attachment_generation": status.attachment.context("no attachment")?.generation,
+        "size_bytes": MIB,
+        "base_snapshot_id": snapshots[0]["snapshot_id"],
+        "should_roll_back": false,
+        "snapshot_name": "target",
+    });
+    Ok((cluster, client, request))
+}
+
+/// Returns the leader's response.
+fn send_import_step(cluster: &LocalCluster, method: &str, suffix: &str, body: &Value) -> Result<String> {
+    wait_until(TIMEOUT, || {
+        let response = send_api_request(cluster, method, &format!("volumes/db/imports/1{suffix}"), "", body.clone())?;
+        ensure!(!response.contains("not_leader"), "response={response}");
+        Ok(response)
+    })
+}
+
+fn partition_backups_from_controllers(cluster: &LocalCluster) -> Result<()> {
+    let status = cluster.wait_for_status("db", TIMEOUT, |status| {
+        status.primary.is_some() && status.list_in_sync_servers().len() == 3
+    })?;
+    let mut backups = status.list_in_sync_servers();
+    backups.retain(|server| Some(server) != status.primary.as_ref());
+    cluster.partition_nodes(&backups, &cluster.list_node_names("controller")?)
+}
+
+#[test]
+fn start_no_import_whose_mark_the_backups_lack() -> Result<()> {
+    let (cluster, _client, request) = prepare_import()?;
+    partition_backups_from_controllers(&cluster)?;
+    let response = send_import_step(&cluster, "PUT", "", &request)?;
+    ensure!(response.contains("to enforce the start of the import"), "response={response}");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn confirm_no_end_of_import_that_only_the_primary_has() -> Result<()> {
+    let (cluster, _client, request) = prepare_import()?;
+    wait_until(TIMEOUT, || {
+        let response = send_import_step(&cluster, "PUT", "", &request)?;
+        ensure!(response.starts_with("HTTP/1.1 200"), "response={response}");
+        Ok(())
+    })?;
+    partition_backups_from_controllers(&cluster)?;
+    let completion = json!({ "attachment_generation": request["attachment_generation"], "snapshot": null });
+    let response = send_import_step(&cluster, "POST", "/completion", &completion)?;
+    ensure!(response.contains("to enforce the end of the import"), "response={response}");
     cluster.close();
     Ok(())
 }

@@ -80,9 +80,13 @@ impl Simulation {
 
     /// Starts to attach a volume. The gateway must be running.
     pub fn request_attachment(&mut self, gateway: usize, volume: usize, is_forced: bool) -> Client {
+        self.request_export(gateway, volume, ExportMode::Plain, is_forced)
+    }
+
+    pub fn request_export(&mut self, gateway: usize, volume: usize, mode: ExportMode, is_forced: bool) -> Client {
         let process =
             ClientProcess { id: build_default_process(gateway, self.gateways[gateway].boot_id), parent_id: None };
-        let name = ExportName::new(&get_volume_name(volume), ExportMode::Plain);
+        let name = ExportName::new(&get_volume_name(volume), mode);
         self.open_export(gateway, volume, ExportRequest { name, peer: ClientPeer::Process(process), is_forced })
     }
 

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use tervol_api::{FinishImportRequest, StartImportRequest, WriteLoss};
 use tervol_controller::{AdminRequest, ImportCommand, ImportStep, SnapshotCommandKind as Kind, VolumeUpdate};
-use tervol_protocol::{BLOCK_BYTES, ControlRequest, Message, RepairMessage};
-use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, WriteId};
+use tervol_protocol::{AttachmentGeneration, BLOCK_BYTES, ControlRequest, ExportMode, Message, RepairMessage};
+use tervol_sim::{
+    Address, Client, CrashKind, LinkFault, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, WriteId,
+};
 use tervol_storage::{DiskOperation, FileName};
 
 use crate::support::*;
@@ -24,7 +26,10 @@ define_tests!(
     sole_survivor_discards_damage_in_branch_point,
     keep_side_snapshot_despite_damage_in_branch_point,
     delete_snapshot_that_successor_has_taken_again,
-    keep_volume_incomplete_whose_survivor_lacks_end_of_import
+    keep_volume_incomplete_whose_survivor_lacks_end_of_import,
+    keep_volume_incomplete_whose_survivor_has_missed_config_of_resumed_import,
+    keep_backup_that_gets_config_of_resumed_import_late,
+    send_no_write_of_import_to_former_backup_without_its_mark
 );
 
 /// C has missed writes when A and B are cut off. They go on saving writes, with stamps that C reuses, and return.
@@ -368,34 +373,44 @@ fn delete_snapshot_that_successor_has_taken_again(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// C fails during an import, and returns when that has ended and both other replicas are lost.
-fn keep_volume_incomplete_whose_survivor_lacks_end_of_import(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) =
-        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
-    let attachment_generation = simulation.get_volume_config(0).attachment.expect("the client is attached").generation;
+fn execute_import_step(simulation: &mut Simulation, step: ImportStep) -> Outcome {
+    let update = VolumeUpdate::Import(ImportCommand { import_token: 1, step });
+    assert!(simulation.submit_admin_request(AdminRequest::UpdateVolume { name: "volume-0".into(), update }));
+    simulation.run_for(TIMEOUT / 10)
+}
+
+fn get_attachment_generation(simulation: &Simulation) -> AttachmentGeneration {
+    simulation.get_volume_config(0).attachment.expect("the client is attached").generation
+}
+
+/// Calls `prepare_start` just before the start.
+fn start_import(
+    seed: u64,
+    prepare_start: impl FnOnce(&mut Simulation, [usize; 3]) -> Outcome,
+) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
+    config.replication_limits.rejoin_bytes = 1 << 20;
+    let (mut simulation, client, members) = start_cluster(config)?;
     simulation.change_snapshots(0, Kind::Create, "base")?;
     simulation.run_for(SETTLE_DURATION)?;
-    let (volume_id, size_bytes) =
-        (simulation.get_volume_config(0).volume_id, simulation.get_volume_config(0).size_bytes);
-    let base_snapshot_id = Some(simulation.list_snapshots(0)[0].id.0);
-    let execute_step = |simulation: &mut Simulation, step| {
-        let update = VolumeUpdate::Import(ImportCommand { import_token: 1, step });
-        assert!(simulation.submit_admin_request(AdminRequest::UpdateVolume { name: "volume-0".into(), update }));
-        simulation.run_for(TIMEOUT / 10)
-    };
+    prepare_start(&mut simulation, members)?;
     let start = StartImportRequest {
-        volume_id,
-        attachment_generation: Some(attachment_generation),
-        size_bytes,
-        base_snapshot_id,
+        volume_id: simulation.get_volume_config(0).volume_id,
+        attachment_generation: Some(get_attachment_generation(&simulation)),
+        size_bytes: simulation.get_volume_config(0).size_bytes,
+        base_snapshot_id: Some(simulation.list_snapshots(0)[0].id.0),
         should_roll_back: false,
         snapshot_name: "target".into(),
     };
-    execute_step(&mut simulation, ImportStep::Start(start))?;
-    assert!(simulation.get_replica(c).header.has_unfinished_import);
-    simulation.crash_server(c, CrashKind::Process);
+    execute_import_step(&mut simulation, ImportStep::Start(start))?;
+    Ok((simulation, client, members))
+}
+
+/// C is down, and returns when the import has ended and both other replicas are lost.
+fn recover_from_partial_import(simulation: &mut Simulation, client: Client, [a, b, c]: [usize; 3]) -> Outcome {
     simulation.write_block(client, 1)?;
-    execute_step(&mut simulation, ImportStep::Finish(FinishImportRequest { attachment_generation, snapshot: None }))?;
+    let attachment_generation = get_attachment_generation(simulation);
+    execute_import_step(simulation, ImportStep::Finish(FinishImportRequest { attachment_generation, snapshot: None }))?;
     assert!([a, b].iter().all(|server| !simulation.get_replica(*server).header.has_unfinished_import));
     [a, b].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
     simulation.start_server(c);
@@ -404,5 +419,63 @@ fn keep_volume_incomplete_whose_survivor_lacks_end_of_import(seed: u64) -> Outco
     assert!(simulation.get_replica(c).header.has_unfinished_import);
     assert!(simulation.recover_volume("volume-0")?.expect("two replicas are lost").has_partial_import);
     assert!(simulation.get_volume_config(0).has_unfinished_import);
+    Ok(())
+}
+
+fn keep_volume_incomplete_whose_survivor_lacks_end_of_import(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [.., c]) = start_import(seed, |_, _| Ok(()))?;
+    assert!(simulation.get_replica(c).header.has_unfinished_import);
+    simulation.crash_server(c, CrashKind::Process);
+    recover_from_partial_import(&mut simulation, client, members)
+}
+
+/// Detaches the volume, cuts the controller's link to `server`, and writes through a new attachment of the import.
+fn resume_import_without_config(simulation: &mut Simulation, client: Client, server: usize) -> Outcome<Client> {
+    simulation.release_client(client);
+    simulation.wait_until(TIMEOUT, "the volume is detached", |simulation| {
+        simulation.get_volume_config(0).attachment.is_none()
+    })?;
+    simulation.cut_link(Address::Controller, Address::Server(server), LinkFault::Drop);
+    let client = simulation.request_export(0, 0, ExportMode::Lock(1), false);
+    simulation.wait_until(TIMEOUT, "the import is attached", |simulation| simulation.is_attached(client))?;
+    simulation.write_block(client, 0)?;
+    simulation.run_for(SETTLE_DURATION / 10)?;
+    Ok(client)
+}
+
+fn keep_volume_incomplete_whose_survivor_has_missed_config_of_resumed_import(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [.., c]) = start_import(seed, |_, _| Ok(()))?;
+    let client = resume_import_without_config(&mut simulation, client, c)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.restore_link(Address::Controller, Address::Server(c));
+    recover_from_partial_import(&mut simulation, client, members)
+}
+
+fn keep_backup_that_gets_config_of_resumed_import_late(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, _, c]) = start_import(seed, |_, _| Ok(()))?;
+    let client = resume_import_without_config(&mut simulation, client, c)?;
+    simulation.restore_link(Address::Controller, Address::Server(c));
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    assert_eq!(simulation.get_replica(c).last_position, simulation.get_replica(a).last_position);
+    assert_eq!(simulation.get_server_counters(a).evictions_proposed, 0);
+    Ok(())
+}
+
+/// C was evicted before the start, which therefore has not waited for it.
+fn send_no_write_of_import_to_former_backup_without_its_mark(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, _, c]) = start_import(seed, |simulation, [.., c]| {
+        simulation.isolate_node(Address::Server(c));
+        simulation.wait_until(TIMEOUT, "C may rejoin", |simulation| {
+            simulation.get_volume_config(0).learners.iter().any(|learner| learner.can_rejoin)
+        })
+    })?;
+    let start_position = simulation.get_replica(a).last_position;
+    simulation.restore_link(Address::Server(a), Address::Server(c));
+    simulation.restore_link(Address::Server(c), Address::Server(a));
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    let replica = simulation.get_replica(c);
+    assert!(!replica.header.has_unfinished_import && replica.last_position <= start_position);
     Ok(())
 }

@@ -51,6 +51,10 @@ pub(super) struct AffectedVolumes {
     pub attached: Vec<String>,
     /// Every replica serves snapshots.
     pub with_snapshot_reader: Vec<String>,
+    /// A replica that gets an import's writes without its mark would count as complete.
+    pub with_started_import: Vec<String>,
+    /// A controller recovery may leave out one server.
+    pub with_ended_import: Vec<String>,
     /// Its primary confirms its snapshots to a gateway that is cut off from the controllers.
     pub deleted: Option<DeletedVolume>,
     /// The servers and gateways that enforce a revocation, whatever their volumes.
@@ -134,6 +138,9 @@ impl AffectedVolumes {
                         reader.is_deletion_delivered(volume.volume_id, &volume.server_ids, commit_time)
                     });
                     self.with_snapshot_reader.retain(|name| !list_stale_ids(name).is_empty());
+                    self.with_started_import
+                        .retain(|name| !reader.is_config_on_all_followers(name, &list_stale_ids(name)));
+                    self.with_ended_import.retain(|name| !reader.is_config_redundant(name, &list_stale_ids(name)));
                     let is_stale = |gateway_id| lacks_revocation(NodeId::Gateway(gateway_id));
                     let is_any_stale =
                         LazyCell::new(|| locked.core.get_state().list_known_gateways().into_iter().any(is_stale));
@@ -189,6 +196,8 @@ impl AffectedVolumes {
         (self.attached.first().map(|name| format!("the primary of volume={name}")))
             .or_else(|| self.deleted.as_ref().map(|volume| format!("the replicas of volume={}", volume.name)))
             .or_else(|| self.with_snapshot_reader.first().map(|name| format!("all replicas of volume={name}")))
+            .or_else(|| self.with_started_import.first().map(|name| format!("all members of volume={name}")))
+            .or_else(|| self.with_ended_import.first().map(|name| format!("two members of volume={name}")))
             .or_else(|| self.node_ids.first().map(describe_node))
             .or_else(|| self.member_ids.first().map(|id| format!("controller={}", context.members.get_name(*id))))
     }

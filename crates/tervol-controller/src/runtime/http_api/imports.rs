@@ -22,17 +22,22 @@ pub(super) fn build_routes() -> Routes {
 
 async fn execute_step(State(context): SharedContext, name: String, import_token: u64, step: ImportStep) -> ApiResult {
     let is_finish = matches!(step, ImportStep::Finish(_));
+    // Without a base, the volume has been incomplete since its creation.
+    let is_first_mark = matches!(step, ImportStep::Start(StartImportRequest { base_snapshot_id: Some(_), .. }));
     let update = VolumeUpdate::Import(ImportCommand { import_token, step });
     let result = execute_request(&context, AdminRequest::UpdateVolume { name: name.clone(), update }).await;
     if is_finish && result.is_ok() || matches!(result, Err(ApiError::ImportFinished { .. })) {
         wait_for_completion(&context, vec![name]).await?;
+    } else if is_first_mark && result.is_ok() {
+        let volumes = AffectedVolumes { with_started_import: vec![name], ..AffectedVolumes::default() };
+        volumes.wait_for_enforcement(&context, "start of the import").await?;
     }
     result
 }
 
 /// A controller recovery without a directory learns only from the replicas that a volume is complete.
 async fn wait_for_completion(context: &Context, names: Vec<String>) -> Result<(), ApiError> {
-    let volumes = AffectedVolumes { attached: names, ..AffectedVolumes::default() };
+    let volumes = AffectedVolumes { attached: names.clone(), with_ended_import: names, ..AffectedVolumes::default() };
     volumes.wait_for_enforcement(context, "end of the import").await
 }
 
