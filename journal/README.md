@@ -141,6 +141,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A catch-up promoted a damaged replica](bugs/catch-up-promoted-damaged-replica.md)
 - [A catch-up used a full server's whole reserve](bugs/catch-up-used-whole-reserve.md)
 - [The checker expected no snapshots after a forced recovery](bugs/checker-expected-no-snapshots.md)
+- [The simulator took a repeated snapshot report for a new acknowledgment](bugs/checker-took-repeated-report-for-new.md)
 - [The client configuration accepted paths that need a shell](bugs/client-accepted-unexpanded-paths.md)
 - [A client was refused during a long rollback](bugs/client-refused-during-long-rollback.md)
 - [A new leader served a client without recording it](bugs/client-served-before-its-record.md)

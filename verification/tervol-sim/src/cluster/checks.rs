@@ -103,7 +103,7 @@ impl Simulation {
         match &envelope.message {
             Message::GuestReply(reply) => {
                 if let GuestReplyBody::Completed { result: Ok(OperationOutput::Saved(position)), .. } = reply.body
-                    && let Err(violation) = self.check_acknowledgment(reply.volume_id, position)
+                    && let Err(violation) = self.check_acknowledgment(reply.volume_id, position, false)
                 {
                     self.report_violation(violation);
                 }
@@ -178,7 +178,13 @@ impl Simulation {
 
     /// The write at `position` must be flushed on two members of the committed in-sync set. The acknowledgment of a
     /// superseded primary may be so late that the set has since shrunk to one member, which must then hold it.
-    pub(super) fn check_acknowledgment(&mut self, volume_id: VolumeId, position: Position) -> Result<(), Violation> {
+    /// So may one that `is_repeated`, after an earlier one has passed this check.
+    pub(super) fn check_acknowledgment(
+        &mut self,
+        volume_id: VolumeId,
+        position: Position,
+        is_repeated: bool,
+    ) -> Result<(), Violation> {
         let Some(config) = self.get_cluster_state().get_volumes().get(&volume_id).map(|record| record.config.clone())
         else {
             return Ok(());
@@ -205,7 +211,7 @@ impl Simulation {
             self.servers[self.find_server(location)].get_disk(volume_id).has_flushed(location.replica_id, position)
         };
         let iter_members = || config.members.iter().map(|member| &member.location);
-        let required_count = if is_superseded { config.members.len().min(2) } else { 2 };
+        let required_count = if is_superseded || is_repeated { config.members.len().min(2) } else { 2 };
         if !is_audited && iter_members().filter(has_flushed).count() >= required_count {
             return Ok(());
         }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tervol_api::{CloneRequest, SnapshotRequest};
 use tervol_controller::{AdminRequest, Command, GroupRequest, SnapshotCommandKind, SnapshotRecord};
 use tervol_protocol::{
-    AttachmentGeneration, Epoch, Revision, Sharing, SnapshotAction, SnapshotId, SnapshotOperation, SnapshotRef,
-    SnapshotReport, VolumeConfig, VolumeId,
+    AttachmentGeneration, Epoch, Position, Revision, Sharing, SnapshotAction, SnapshotId, SnapshotOperation,
+    SnapshotRef, SnapshotReport, VolumeConfig, VolumeId,
 };
 
 use super::{Simulation, get_volume_name, parse_volume_name};
@@ -26,6 +26,8 @@ pub(super) struct SnapshotChecker {
     /// The history's tick at the start of each operation.
     start_ticks: BTreeMap<Revision, u64>,
     reported_operations: BTreeSet<(Epoch, Revision)>,
+    /// The last snapshot record of each volume that a report has confirmed.
+    confirmed_records: BTreeMap<VolumeId, Position>,
     /// The first report of each snapshot of a group.
     creation_reports: BTreeMap<Revision, SnapshotReport>,
     /// The last report of each operation. The hidden snapshots of a group's rollback take effect with the report of only one.
@@ -107,7 +109,9 @@ impl Simulation {
         let is_first = self.checker.snapshots.reported_operations.insert((report.epoch, report.operation_id));
         let Some(position) = position.filter(|_| is_first) else { return Ok(()) };
         self.observe_accepted_record(report.volume_id, position);
-        self.check_acknowledgment(report.volume_id, position)
+        // An operation without a record of its own, such as the release of a barrier, repeats an earlier confirmation.
+        let is_repeated = self.checker.snapshots.confirmed_records.insert(report.volume_id, position) == Some(position);
+        self.check_acknowledgment(report.volume_id, position, is_repeated)
     }
 
     pub(super) fn check_snapshot_change(
@@ -149,9 +153,10 @@ impl Simulation {
                     id,
                     action: SnapshotAction::CreateWithBarrier(_) | SnapshotAction::ReleaseBarrier(_),
                 }),
-                _,
+                next,
             ) => {
-                self.checker.snapshots.reported_operations.insert((config.epoch, id));
+                let has_ended = next.is_none_or(|next| next.id != id);
+                self.checker.snapshots.reported_operations.extend(has_ended.then_some((config.epoch, id)));
             }
             // The rollback of a group is aborted.
             (
