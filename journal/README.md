@@ -140,6 +140,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [After a rolling restart, two intact members could not outvote a third](bugs/catch-up-counted-as-unconfirmed-copy.md)
 - [A catch-up promoted a damaged replica](bugs/catch-up-promoted-damaged-replica.md)
 - [A catch-up used a full server's whole reserve](bugs/catch-up-used-whole-reserve.md)
+- [The simulator dated a lost write from its submission](bugs/checker-dated-lost-write-from-submission.md)
 - [The checker expected no snapshots after a forced recovery](bugs/checker-expected-no-snapshots.md)
 - [The simulator took a repeated snapshot report for a new acknowledgment](bugs/checker-took-repeated-report-for-new.md)
 - [The client configuration accepted paths that need a shell](bugs/client-accepted-unexpanded-paths.md)

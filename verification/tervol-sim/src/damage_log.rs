@@ -14,6 +14,8 @@ pub(crate) struct DamageLog {
     read_error_times: BTreeMap<FileName, Duration>,
     /// The pages that have lost a write of the bytes which the volatile cache already had. No proof can detect that.
     hidden_pages: BTreeSet<(FileName, u64)>,
+    /// The lost data writes whose completion is outstanding, by boot count and request ID.
+    pending_writes: BTreeMap<(u64, u64), (FileName, Range<u64>)>,
 }
 
 fn get_pages(bytes: Range<u64>) -> Range<u64> {
@@ -23,6 +25,17 @@ fn get_pages(bytes: Range<u64>) -> Range<u64> {
 impl DamageLog {
     pub fn record_damage(&mut self, now: Duration, file: FileName, bytes: Range<u64>) {
         self.damage_times.extend(get_pages(bytes).map(|page| ((file, page), now)));
+    }
+
+    /// Until its completion, the store reads the blocks of a write from memory, so the loss dates from then.
+    pub fn record_pending_write(&mut self, request_key: (u64, u64), file: FileName, bytes: Range<u64>) {
+        self.pending_writes.insert(request_key, (file, bytes));
+    }
+
+    pub fn record_completion(&mut self, now: Duration, request_key: (u64, u64)) {
+        if let Some((file, bytes)) = self.pending_writes.remove(&request_key) {
+            self.record_damage(now, file, bytes);
+        }
     }
 
     pub fn record_hidden_damage(&mut self, file: FileName, bytes: Range<u64>) {
@@ -56,6 +69,16 @@ impl DamageLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn date_lost_write_from_its_completion_in_the_same_boot() {
+        let (mut log, proof_time) = (DamageLog::default(), Duration::from_secs(1));
+        log.record_pending_write((0, 7), FileName::Wal, 0..1);
+        log.record_completion(proof_time, (1, 7));
+        assert!(!log.has_byte_damage(proof_time, FileName::Wal, 0..1));
+        log.record_completion(proof_time, (0, 7));
+        assert!(log.has_byte_damage(proof_time, FileName::Wal, 0..1));
+    }
 
     #[test]
     fn count_hidden_damage_at_any_time_until_its_page_is_replaced() {

@@ -313,7 +313,7 @@ impl Simulation {
         }
     }
 
-    fn record_write_damage(&mut self, server: usize, shard: usize) {
+    fn record_write_damage(&mut self, server: usize, shard: usize, request_id: u64) {
         while let Some(DamagedRange { file, byte_range, is_misdirected }) =
             self.servers[server].disks[shard].new_damage.pop()
         {
@@ -324,6 +324,9 @@ impl Simulation {
             }
             if is_misdirected {
                 self.record_crc_collisions(server, shard, file, &byte_range);
+            } else if matches!(file, FileName::Data { .. }) {
+                let Server { boot_count, disks, .. } = &mut self.servers[server];
+                disks[shard].damage_log.record_pending_write((*boot_count, request_id), file, byte_range.clone());
             }
             self.servers[server].disks[shard].damage_log.record_damage(self.now, file, byte_range);
             self.servers[server].is_corrupted = true;
@@ -437,7 +440,8 @@ impl Simulation {
                 disk.damage_log.record_damage(self.now, file, byte_range);
             }
             state.core.as_mut().expect("a crash ends the boot").complete_disk_request(shard, completion);
-            self.record_write_damage(server, shard);
+            self.record_write_damage(server, shard, request_id);
+            self.servers[server].disks[shard].damage_log.record_completion(self.now, (boot_count, request_id));
             self.schedule_batch(Address::Server(server));
             self.check_replica_deletions(server, shard);
         }
@@ -476,7 +480,7 @@ impl Simulation {
             disk.submit_request(&mut self.random, request, |replica_id, record| {
                 records.push((replica_id, record.clone()))
             });
-            self.record_write_damage(server, shard);
+            self.record_write_damage(server, shard, request_id);
             records.iter().for_each(|(replica_id, record)| self.observe_record(*replica_id, record));
             self.schedule_disk_completion(server, shard, request_id, service_time);
         }
