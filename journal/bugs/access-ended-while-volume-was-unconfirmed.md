@@ -23,4 +23,11 @@ A confirmation by the gateway was not built, because the gateway may be the reas
 
 **Second cost.** The commands time out during such a recovery even if every server has reported, because nothing proves that.
 
+**Regression of the second fix.** Its error advised a repetition after `recovery finish`. A third model tester followed that after issuing new credentials, which the repetition revoked too.
+The advice is gone, and a revocation that times out says that a repetition needs `--older-than`.
+
+**Still open.** After `recovery finish`, the commands succeed although a running server that has never reported still serves the gateway. The controllers' state and all their messages then equal those of a cluster without
+that server, so the only alternative is to confirm no removal ever again. Requiring an admission of the gateway would not help after a leak. The procedure now stops such servers first.
+`wait_for_unreported_volume_after_recovery_has_finished` is an expected failure.
+
 **Tests.** `restore_no_holder_that_has_lost_its_access_while_the_volume_was_unconfirmed`, and `wait_for_unreported_volume_before_acknowledging_grant_removal` on real processes.

@@ -182,7 +182,8 @@ impl CredentialsCommand {
                 let Client { api, credentials, .. } = load_client()?;
                 let authority = find_authority(authority.as_deref(), &credentials)?;
                 if !has_file {
-                    return revoke_generation(&api, &identity, &entry, authority, force).await;
+                    let is_own = *credentials.get_identity() == identity;
+                    return revoke_generation(&api, &identity, &entry, authority, force, is_own).await;
                 }
                 let revocation = match api.revoke_credentials(&entry, false, force).await {
                     // The file proves that the name exists, and no guest depends on an unknown one.
@@ -207,21 +208,28 @@ impl CredentialsCommand {
     }
 }
 
-/// Revokes all credentials of `identity`.
+/// Revokes all credentials of `identity`. `is_own` says that `api` uses one of them.
 async fn revoke_generation(
     api: &ApiClient,
     identity: &Identity,
     entry: &RevocationEntry,
     authority: Option<&Path>,
     is_forced: bool,
+    is_own: bool,
 ) -> Result<()> {
     let issued_serial = authority.map_or(Ok(0), |path| CertificateAuthority::read_issued_serial(path, identity))?;
     let entry = api.plan_revocation(entry, issued_serial, is_forced).await?;
+    let code = format_generation_code(identity, SerialFields::decode_serial(entry.min_serial).generation);
     let mut execution = std::pin::pin!(api.execute_revocation(&entry, issued_serial, is_forced));
     // The command may be interrupted while it waits for the nodes, so the authority must know the next generation by then.
     let early_result = tokio::select! {
         result = &mut execution => match result {
             Ok(_) | Err(ClientError::Api(ApiError::Timeout { .. })) => Some(result),
+            Err(ref error) if is_own && error.to_string().contains("CertificateRevoked") => Some(result),
+            Err(error) if is_own => {
+                let advice = format!("repeat the revocation. If that fails with CertificateRevoked, issue new credentials with --generation {code}");
+                return Err(error).context(advice);
+            }
             // A later revocation would miss the credentials of a generation that the controllers do not know.
             Err(error) => return Err(error).context("repeat the revocation before you issue new credentials"),
         },
@@ -234,7 +242,6 @@ async fn revoke_generation(
     } else if matches!(authority.map(record_revocation), Some(Ok(true))) {
         None
     } else {
-        let code = format_generation_code(identity, SerialFields::decode_serial(entry.min_serial).generation);
         Some(format!("Issue its next credentials with --generation {code}"))
     };
     let result = match early_result {
@@ -245,6 +252,9 @@ async fn revoke_generation(
         print_line(format_args!("Revoked the credentials of {identity}"))?;
     }
     advice.map(|advice| print_line(format_args!("{advice}"))).transpose()?;
+    if matches!(result, Err(ClientError::Api(ApiError::Timeout { .. }))) {
+        print_line(format_args!("A repetition revokes new credentials too, unless it names them with --older-than"))?;
+    }
     Ok(result.map(drop)?)
 }
 

@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use tervol_nbd::client::NbdClient;
+use tervol_protocol::Revocation;
 use tervol_transport::rustls::{ServerConnection, StreamOwned};
 use tervol_transport::{Credentials, compute_generation_end};
 
@@ -324,52 +325,70 @@ fn refuse_replacement_that_serial_log_cannot_order() {
     assert!(workspace.read_json("credentials show new.pem")[0]["serial"].as_u64() > Some(future_serial));
 }
 
-/// Answers one request as a controller that plans a revocation, but refuses to store it.
-fn answer_revocation(socket: TcpStream, credentials: &Credentials) -> std::io::Result<()> {
+/// Answers one request as a controller that plans the revocation of the admin `name`. With `is_stored`, it stores that
+/// revocation and loses the response. Otherwise it refuses it.
+fn answer_revocation(socket: TcpStream, credentials: &Credentials, name: &str, is_stored: bool) -> std::io::Result<()> {
     let connection = ServerConnection::new(credentials.build_server_config().into()).unwrap();
     let mut stream = BufReader::new(StreamOwned::new(connection, socket));
-    let mut request_line = String::new();
-    stream.read_line(&mut request_line)?;
-    let (status, body) = match request_line.contains("is_dry_run=true") {
-        true => (200, serde_json::json!({"name": "alice", "role": "admin", "min_serial": compute_generation_end(0)})),
-        false => (403, serde_json::json!(tervol_api::ApiError::Forbidden)),
-    };
-    let body = body.to_string();
-    write!(
-        stream.get_mut(),
-        "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
-        body.len()
-    )?;
-    stream.get_mut().flush()?;
+    let (mut request_line, min_serial) = (String::new(), compute_generation_end(0));
+    if stream.read_line(&mut request_line).is_ok() {
+        let (status, body) = if request_line.contains("is_dry_run=true") {
+            (200, serde_json::json!({"name": name, "role": "admin", "min_serial": min_serial}).to_string())
+        } else if is_stored {
+            credentials.merge_revocations([Revocation { holder: format!("{name}.admin"), min_serial, version: 1 }], 1);
+            return Ok(());
+        } else {
+            (403, serde_json::json!(tervol_api::ApiError::Forbidden).to_string())
+        };
+        write!(
+            stream.get_mut(),
+            "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        )?;
+        stream.get_mut().flush()?;
+    }
     // A close with unread data would reset the connection.
-    std::io::copy(&mut stream, &mut std::io::sink()).map(drop)
+    std::io::copy(&mut stream.get_mut().sock, &mut std::io::sink()).map(drop)
 }
 
-#[test]
-fn start_no_generation_after_revocation_that_was_not_stored() {
+/// Runs the revocation of `answer_revocation` as the admin `admin`. Returns its error, and the serial of the next credentials.
+fn issue_after_failed_revocation(name: &'static str, is_stored: bool) -> (String, u64) {
     let workspace = Workspace::new(".");
     workspace.run_command("credentials create-authority --output authority.pem");
-    let issue_credentials = |name: &str, role: &str| {
-        workspace.run_command(&format!(
-            "credentials issue {name} --role {role} --authority authority.pem --output {name}.pem"
-        ));
-        Credentials::load(&workspace.root.path().join(format!("{name}.pem"))).unwrap()
+    let issue_credentials = |name: &str, role: &str, file: &str| {
+        workspace
+            .run_command(&format!("credentials issue {name} --role {role} --authority authority.pem --output {file}"));
+        Credentials::load(&workspace.root.path().join(file)).unwrap()
     };
-    issue_credentials("admin", "admin");
-    let (controller, listener) = (issue_credentials("mock", "controller"), TcpListener::bind("127.0.0.1:0").unwrap());
+    issue_credentials("admin", "admin", "admin.pem");
+    let controller = issue_credentials("mock", "controller", "mock.pem");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let config = format!("credentials = 'admin.pem'\ncontrollers = ['{}']", listener.local_addr().unwrap());
     fs::write(workspace.root.path().join("client.toml"), config).unwrap();
     std::thread::spawn(move || {
         for socket in listener.incoming().flatten() {
             let controller = controller.clone();
-            std::thread::spawn(move || answer_revocation(socket, &controller));
+            std::thread::spawn(move || answer_revocation(socket, &controller, name, is_stored));
         }
     });
-    let output =
-        workspace.create_command("credentials revoke alice --role admin --authority authority.pem").output().unwrap();
-    let serial = issue_credentials("alice", "admin").get_certificate().serial;
-    assert!(serial < compute_generation_end(0), "the serial log has a generation that the controllers lack");
-    assert!(String::from_utf8_lossy(&output.stderr).contains("repeat the revocation"), "output={output:?}");
+    let arguments = format!("credentials revoke {name} --role admin --authority authority.pem");
+    let message = String::from_utf8(workspace.create_command(&arguments).output().unwrap().stderr).unwrap();
+    (message, issue_credentials(name, "admin", "next.pem").get_certificate().serial)
+}
+
+#[test]
+fn start_no_generation_after_revocation_that_was_not_stored() {
+    for name in ["alice", "admin"] {
+        let (message, serial) = issue_after_failed_revocation(name, false);
+        assert!(serial < compute_generation_end(0), "the serial log has a generation that the controllers lack");
+        assert!(message.contains("repeat the revocation"), "message={message:?}");
+    }
+}
+
+#[test]
+fn start_next_generation_after_own_revocation_whose_response_was_lost() {
+    let (message, serial) = issue_after_failed_revocation("admin", true);
+    assert!(serial >= compute_generation_end(0), "the new credentials are revoked: message={message:?}");
 }
 
 /// The outdated log equals that of an authority which has issued nothing since.

@@ -391,9 +391,8 @@ fn refuse_guest_of_volume_that_is_accepted_after_admission() -> Result<()> {
     Ok(())
 }
 
-/// The recovery has no directory, and leaves out the gateway and all servers of `db`.
-#[test]
-fn wait_for_unreported_volume_before_acknowledging_grant_removal() -> Result<()> {
+/// The recovery has no directory, and leaves out the gateway and all servers of `db`. Returns the guest of `db` too.
+fn start_recovery_without_volume() -> Result<(LocalCluster, NbdClient)> {
     let cluster = start_with_nodes(6, 1)?;
     let mut guest = cluster.create_volume("db", MIB)?.connect()?;
     guest.write_at(0, &[1; 4096])?;
@@ -405,6 +404,25 @@ fn wait_for_unreported_volume_before_acknowledging_grant_removal() -> Result<()>
     cluster.partition_nodes(&omitted_nodes, &controllers)?;
     controllers.iter().try_for_each(|name| cluster.start_node(name))?;
     run_line(&cluster, &format!("recovery start --server-count {}", spare_servers.len()))?;
+    Ok((cluster, guest))
+}
+
+#[test]
+fn wait_for_unreported_volume_after_recovery_has_finished() -> Result<()> {
+    let (cluster, mut guest) = start_recovery_without_volume()?;
+    run_line(&cluster, "recovery finish")?;
+    let is_revoked = run_line(&cluster, "credentials revoke gateway-1 --role gateway --force").is_ok();
+    let has_written = guest.write_at(0, &[2; 4096]).is_ok();
+    cluster.close();
+    tervol_harness::known_issue::expect_known_failure("the revoked gateway has written", || {
+        ensure!(!(is_revoked && has_written), "the revoked gateway has written");
+        Ok(())
+    })
+}
+
+#[test]
+fn wait_for_unreported_volume_before_acknowledging_grant_removal() -> Result<()> {
+    let (cluster, mut guest) = start_recovery_without_volume()?;
     run_line(&cluster, "grant add gateway-1 *")?;
     let revocation = "credentials revoke gateway-1 --role gateway --force";
     map_in_parallel(&["grant remove gateway-1 * --force", revocation, NBD_CLIENT_REVOCATION], |line| {

@@ -11,7 +11,7 @@ use crate::{ClusterState, VolumeRecord};
 use tervol_api::ApiError;
 
 const UNREPORTED_SERVERS: &str =
-    "any server that the controller recovery has left out (repeat the request after `tervol recovery finish`)";
+    "any server that the controller recovery has left out (stop those before `tervol recovery finish`)";
 
 /// The access that a request removes. It waits for every end of such access, whichever command has caused that.
 pub(super) enum AccessScope {
