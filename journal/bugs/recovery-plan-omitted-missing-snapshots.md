@@ -7,9 +7,12 @@
 The simulator had the same gap: it excused every snapshot after the survivor's last record.
 
 **Fix.** The inspection reports the replica's snapshots. The plan adds each registered snapshot that is not among them with the same LSN to `damaged_snapshots`, so older clients print it too.
-A snapshot that is registered after the plan outdates it. A server of 0.3.0 reports no list, so the plan then names each snapshot that it may lack: all if it is incomplete or a later primary has existed,
-and otherwise those after its last record. No clone is lost: it has its own replicas, and a pending one has not been confirmed. The simulator now excuses only the named snapshots.
+A snapshot that is registered after the plan outdates it. No clone is lost: it has its own replicas, and a pending one has not been confirmed. The simulator now excuses only the named snapshots.
 
-**Cost.** `recovery resume` leaves a volume that would lose a snapshot to `volume recover`. One optional field in a control message. With a server of 0.3.0, a plan may name a snapshot that then remains.
+**Mistakes.** A second model tester found two during a rolling upgrade. The new command line had dropped that sentence, so the plan of a controller of 0.3.0 said nothing about snapshots. And for a server of 0.3.0, which reports no list,
+the plan announced the deletion of every snapshot that it might lack. Only those after its last record are now certain. If a later primary has existed, the others are `uncertain_snapshots`. Without that field, the sentence is printed again.
 
-**Tests.** `name_each_snapshot_that_the_survivor_lacks`, `refuse_plan_that_precedes_a_snapshot`, and every forced recovery of the simulator.
+**Cost.** `recovery resume` leaves a volume that may lose a snapshot to `volume recover`. One optional field in a control message, and one in the API.
+
+**Tests.** `name_each_snapshot_that_the_survivor_lacks`, `refuse_plan_that_precedes_a_snapshot`, `separate_missing_from_uncertain_snapshots_of_survivor_that_lists_none`,
+`state_loss_of_snapshots_that_an_earlier_release_cannot_prove`, and every forced recovery of the simulator.

@@ -56,6 +56,10 @@ pub struct RecoveryPlan {
     pub damaged_byte_ranges: Vec<Range<u64>>,
     /// Snapshots that are unreadable on that replica, or that it lacks. They will be deleted.
     pub damaged_snapshots: Vec<String>,
+    /// Other snapshots that the replica may lack, if its server is of release 0.3.0. Absent from controllers of that release,
+    /// whose `damaged_snapshots` omits those that the replica lacks.
+    #[serde(default)]
+    pub uncertain_snapshots: Option<Vec<String>>,
     /// The snapshot of a rollback that has not ended. The volume gets its content if that replica has received it.
     #[serde(default)]
     pub pending_rollback: Option<String>,

@@ -410,10 +410,15 @@ impl PlannedRecovery {
             is_ahead: is_ahead(location),
         };
         let snapshots = &view.record.registry.snapshots;
-        let damaged_snapshots = snapshots.iter().filter(|snapshot| {
-            damage.snapshot_ids.contains(&snapshot.id.into())
-                || write_loss != WriteLoss::None && is_snapshot_missing(view.record, report, snapshot)
-        });
+        let check_loss = |snapshot: &SnapshotRecord| match write_loss {
+            _ if damage.snapshot_ids.contains(&snapshot.id.into()) => Some(true),
+            WriteLoss::None => Some(false),
+            _ => is_snapshot_missing(view.record, report, snapshot),
+        };
+        let list_snapshot_names = |is_lost| {
+            let snapshots = snapshots.iter().filter(|snapshot| check_loss(snapshot) == is_lost);
+            snapshots.map(|snapshot| snapshot.name.clone()).collect()
+        };
         let plan = RecoveryPlan {
             server,
             epoch: report.position.epoch,
@@ -421,7 +426,8 @@ impl PlannedRecovery {
             complete_lsn: report.complete_lsn,
             write_loss,
             damaged_byte_ranges: convert_to_byte_ranges(&damage.blocks),
-            damaged_snapshots: damaged_snapshots.map(|snapshot| snapshot.name.clone()).collect(),
+            damaged_snapshots: list_snapshot_names(Some(true)),
+            uncertain_snapshots: Some(list_snapshot_names(None)),
             dropped_replicas: config
                 .iter_locations()
                 .filter(|other| *other != survivor)
@@ -450,18 +456,16 @@ impl PlannedRecovery {
     }
 }
 
-/// Returns whether the inspected replica lacks `snapshot` although no deletion of it was requested. If `report` lists no
-/// snapshots, returns whether it may lack it.
-fn is_snapshot_missing(record: &VolumeRecord, report: &InspectionReport, snapshot: &SnapshotRecord) -> bool {
+/// Returns whether the inspected replica lacks `snapshot` although no deletion of it was requested, or `None` if `report`
+/// lists no snapshots and does not prove either.
+fn is_snapshot_missing(record: &VolumeRecord, report: &InspectionReport, snapshot: &SnapshotRecord) -> Option<bool> {
     let action = record.config.snapshot_operation.map(|operation| operation.action);
     match &report.snapshots {
-        _ if action == Some(SnapshotAction::Delete(snapshot.id)) => false,
-        Some(snapshots) => !snapshots.iter().any(|saved| saved.id == snapshot.id && saved.lsn == snapshot.lsn),
-        None => {
-            !report.is_complete
-                || snapshot.lsn > report.position.lsn
-                || record.iter_replaceable_snapshots(report.position).any(|other| other.id == snapshot.id)
-        }
+        _ if action == Some(SnapshotAction::Delete(snapshot.id)) => Some(false),
+        Some(snapshots) => Some(!snapshots.iter().any(|saved| saved.id == snapshot.id && saved.lsn == snapshot.lsn)),
+        None if snapshot.lsn > report.position.lsn => Some(true),
+        None if record.iter_replaceable_snapshots(report.position).any(|other| other.id == snapshot.id) => None,
+        None => Some(false),
     }
 }
 

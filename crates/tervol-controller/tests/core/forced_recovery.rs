@@ -287,13 +287,29 @@ fn name_each_snapshot_that_the_survivor_lacks() {
         (Some(vec![first]), true, &["second"]),
         (Some(vec![first, other_history]), true, &["second"]),
         (Some(Vec::new()), false, &["first", "second"]),
-        (None, true, &[]),
-        (None, false, &["first", "second"]),
     ] {
         let modify_report = |report| InspectionReport { position, snapshots, is_complete, ..report };
         let (_, outcome) = inspect_with_report(&mut fixture, survivor, Some(server.clone()), modify_report);
         let Some(RecoveryOutcome::Planned(plan)) = outcome else { panic!("outcome={outcome:?}") };
         assert_eq!(plan.damaged_snapshots, expected);
+    }
+}
+
+#[test]
+fn separate_missing_from_uncertain_snapshots_of_survivor_that_lists_none() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    for name in ["first", "second"] {
+        change_snapshots(&mut fixture, Kind::Create, name).unwrap();
+    }
+    let (first_epoch, lsn) = (fixture.get_config().epoch, list_registered_snapshots(&fixture)[0].lsn);
+    fixture.suspect_primary(NodeId::Server(fixture.find_primary().unwrap()));
+    let last_epoch = fixture.get_config().epoch;
+    let [.., survivor] = kill_two_servers(&mut fixture);
+    for (epoch, expected) in [(first_epoch, vec!["first".to_owned()]), (last_epoch, Vec::new())] {
+        let modify_report = |report| InspectionReport { position: Position { epoch, lsn }, snapshots: None, ..report };
+        let (_, outcome) = inspect_with_report(&mut fixture, survivor, None, modify_report);
+        let Some(RecoveryOutcome::Planned(plan)) = outcome else { panic!("outcome={outcome:?}") };
+        assert_eq!((plan.damaged_snapshots, plan.uncertain_snapshots), (vec!["second".to_owned()], Some(expected)));
     }
 }
 

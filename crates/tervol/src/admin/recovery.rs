@@ -129,6 +129,18 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
         let command = "tervol replica export --salvage --snapshot-id ID";
         lines.push(format!("\tTo keep what is left of a snapshot, first stop {server} and run `{command}` there"));
     }
+    let uncertain_snapshots = plan.uncertain_snapshots.iter().flatten();
+    lines.extend(
+        uncertain_snapshots.map(|name| {
+            format!("Snapshot:\t{name} MAY BE LOST. {server} must be upgraded to report whether it has it")
+        }),
+    );
+    if plan.uncertain_snapshots.is_none() && plan.write_loss != WriteLoss::None {
+        lines.push(
+            "Snapshots:\tThose taken after the first lost write are lost with it. These controllers cannot name them"
+                .into(),
+        );
+    }
     lines.extend(plan.dropped_replicas.iter().map(format_dropped_replica));
     if !plan.dropped_replicas.is_empty() {
         lines.push(format!("\tTheir files stay until `tervol volume discard-replicas {name}`"));
@@ -176,4 +188,23 @@ fn format_dropped_replica(
     };
     let warning = if *is_ahead { format!(", IS AHEAD: compare the plan of `--from {server}`") } else { String::new() };
     format!("Dropped:\t{server}{state}{warning}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn state_loss_of_snapshots_that_an_earlier_release_cannot_prove() {
+        let plan = serde_json::json!({
+            "server": "server-1", "epoch": 1, "lsn": 1, "write_loss": { "kind": "recent" }, "damaged_byte_ranges": [],
+            "damaged_snapshots": [], "dropped_replicas": [], "is_attached": false,
+        });
+        let mut plan: RecoveryPlan = serde_json::from_value(plan).unwrap();
+        assert!(format_plan("db", 1, &plan).contains("Those taken after the first lost write are lost"));
+        plan.uncertain_snapshots = Some(vec!["nightly".into()]);
+        assert!(format_plan("db", 1, &plan).contains("nightly MAY BE LOST"));
+        plan.uncertain_snapshots = Some(Vec::new());
+        assert!(!format_plan("db", 1, &plan).contains("Snapshot"));
+    }
 }

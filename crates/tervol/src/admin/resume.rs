@@ -210,11 +210,12 @@ async fn recover_volume(client: &Client, name: &str) -> Result<String> {
     let is_member =
         replicas.iter().any(|replica| replica.server == plan.server && replica.state == ReplicaState::InSync);
     ensure!(is_member && plan.write_loss != WriteLoss::Arbitrary, "its replica on {} was not in sync", plan.server);
+    let lost_snapshots = [plan.damaged_snapshots, plan.uncertain_snapshots.unwrap_or_default()].concat();
     ensure!(
-        plan.damaged_snapshots.is_empty(),
-        "its replica on {} lacks or cannot read the snapshots [{}]: see `tervol volume recover {name}`",
+        lost_snapshots.is_empty(),
+        "its replica on {} may lose the snapshots [{}]: see `tervol volume recover {name}`",
         plan.server,
-        plan.damaged_snapshots.join(" ")
+        lost_snapshots.join(" ")
     );
     ensure!(
         plan.damaged_byte_ranges.is_empty() && plan.pending_rollback.is_none(),
