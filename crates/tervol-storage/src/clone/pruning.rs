@@ -13,7 +13,7 @@ use tervol_protocol::{Lsn, StampSet};
 use super::maintenance::Pruner;
 use crate::geometry::{Region, get_region};
 use crate::io::IoClass;
-use crate::replica::{DiskReplica, ReplicaState};
+use crate::replica::DiskReplica;
 use crate::table::{ALL_INDEXES, ShadowedBlocks, StoredRegion, get_block_index};
 
 /// The result of scanning some regions of a source.
@@ -37,15 +37,6 @@ fn list_blocks(contents: &[StoredRegion], is_selected: impl Fn(Lsn) -> bool) -> 
         });
     }
     blocks
-}
-
-impl ReplicaState {
-    /// Returns the snapshots that the replica keeps only for its clones.
-    pub(super) fn list_deleted_cloned_snapshots(&self) -> Vec<Arc<StampSet>> {
-        let mut snapshots = self.get_retention().cloned_stamps;
-        snapshots.retain(|stamps| !self.has_snapshot(stamps));
-        snapshots
-    }
 }
 
 impl Pruner {

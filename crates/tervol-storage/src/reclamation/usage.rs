@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tervol_protocol::{BLOCK_BYTES, Lsn, SpaceUsage, StampSet, Timestamp};
+use tervol_protocol::{BLOCK_BYTES, SpaceUsage, Timestamp};
 
 use crate::context::StoreContext;
 use crate::error::StoreError;
@@ -23,16 +23,6 @@ impl ReplicaState {
         self.last_census.start_time.is_some_and(|time| time > self.checkpoint.get_last_change_time())
             && self.get_referenced_bytes() == self.last_census.referenced_bytes
             && self.clones.count_clones() == self.last_census.clone_count
-    }
-
-    /// A snapshot's content is constant, so its size as of the census is not scaled to later writes.
-    fn find_cloned_bytes(&self, snapshot_lsn: Lsn) -> Option<u64> {
-        let CensusResult { census, referenced_bytes, .. } = &self.last_census;
-        Some(census.find_cloned_bytes(snapshot_lsn, *referenced_bytes)?.min(self.get_referenced_bytes()))
-    }
-
-    pub fn estimate_cloned_bytes(&self, stamps: &StampSet) -> u64 {
-        self.find_cloned_bytes(stamps.get_last_stamp()).unwrap_or_else(|| self.get_referenced_bytes())
     }
 
     /// The merges of a retired replica may drop the versions of all its snapshots.

@@ -338,6 +338,23 @@ impl ReplicaState {
         self.map.count_referenced_blocks().saturating_mul(BLOCK_BYTES)
     }
 
+    /// Returns the snapshots that the replica keeps only for its clones.
+    pub fn list_deleted_cloned_snapshots(&self) -> Vec<Arc<StampSet>> {
+        let mut snapshots = self.get_retention().cloned_stamps;
+        snapshots.retain(|stamps| !self.has_snapshot(stamps));
+        snapshots
+    }
+
+    /// A snapshot's content is constant, so its size as of the census is not scaled to later writes.
+    pub fn find_cloned_bytes(&self, snapshot_lsn: Lsn) -> Option<u64> {
+        let CensusResult { census, referenced_bytes, .. } = &self.last_census;
+        Some(census.find_cloned_bytes(snapshot_lsn, *referenced_bytes)?.min(self.get_referenced_bytes()))
+    }
+
+    pub fn estimate_cloned_bytes(&self, stamps: &StampSet) -> u64 {
+        self.find_cloned_bytes(stamps.get_last_stamp()).unwrap_or_else(|| self.get_referenced_bytes())
+    }
+
     /// Yields the bytes that each snapshot reads, but no later snapshot, no clone and not the head.
     pub fn iter_snapshot_bytes(&self) -> impl Iterator<Item = (SnapshotId, u64)> {
         let snapshot_ids =
