@@ -41,6 +41,7 @@ define_tests!(
     promote_former_member_whose_damage_another_one_has_restored,
     catch_up_former_member_once_two_members_are_compared,
     force_recovery_beside_former_member_that_has_missed_a_block,
+    refuse_stale_block_that_has_repaired_the_other_member,
     read_unconverted_block_beside_slow_backup,
     refuse_stale_block_that_only_a_slow_backup_contradicts,
     drain_member_before_its_conversion,
@@ -471,6 +472,19 @@ fn force_recovery_beside_former_member_that_has_missed_a_block(seed: u64) -> Out
     let plan = simulation.recover_volume("volume-0")?.expect("no former member can confirm A");
     assert!(plan.has_unconfirmed_blocks && plan.write_loss == WriteLoss::None, "{plan:?}");
     simulation.wait_until(TIMEOUT, "the set has two members", |simulation| simulation.list_members(0).len() == 2)
+}
+
+/// A known issue: B is repaired from A, and then confirms it.
+fn refuse_stale_block_that_has_repaired_the_other_member(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    simulation.crash_server(6 - a - b - c, CrashKind::Process);
+    evict_server(&mut simulation, c)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    assert!(simulation.corrupt_block(b, 0, 0));
+    let read = simulation.submit_read(client, 0..512);
+    let outcome = simulation.run_for(TIMEOUT / 6).map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("corrupt read", || outcome.map(|()| assert_eq!(simulation.get_result(read), None))).unwrap();
+    Ok(())
 }
 
 /// A known issue: C has confirmed the block, but the read also waits for B's disk.
