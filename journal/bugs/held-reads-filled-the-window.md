@@ -7,6 +7,14 @@
 **Fix.** A read that is unanswered for 1 s leaves the window. That covers blocks without an intact copy too. Failing held reads at once was rejected, because a hold can end by itself.
 
 **Limit.** They still count toward the stream's 32 MiB, which bounds the primary's memory. On a disk that takes over 1 s per read, the window grows toward that bound.
-Raising that bound would not help the guest: the gateway also stops reading its connection at 32 MiB, and its write is behind the reads in the socket. `send_write_beside_many_reads_of_unreadable_block` is an expected failure.
+Raising that bound would not help the guest: the gateway also stops reading its connection beyond 32 MiB, and its write is behind the reads in the socket.
 
-**Test.** `send_write_while_reads_of_held_region_fill_the_window`.
+**Second fix.** A model tester's 32 reads of one unreadable block also delayed another connection, because only 2 MiB of them left the queue each second. A queued read that overlaps a blocked one now goes behind the other requests,
+counts as blocked once it is sent, and leaves a sixteenth of the stream free. It costs a scan of the queue at each tick while a read is blocked, and the other requests can wait for one tick, 200 ms.
+
+**Failed attempt.** Exempting the blocked reads from the stream's bound did not pass the test: the write still waited for its turn in the queue.
+
+**Open.** The limit of the connection remains, and so do reads that overlap no blocked one. Lifting it needs reads that give up their reservation before their data exists.
+`start_write_behind_33_mib_of_unanswered_reads` is an expected failure.
+
+**Tests.** `send_write_while_reads_of_held_region_fill_the_window` and `send_write_beside_many_reads_of_unreadable_block`.

@@ -18,7 +18,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tervol_protocol::{
-    GuestActivity, LatencyKind, LineageId, MAX_STREAM_REQUESTS, Operation, OperationError, OperationOutput, Timestamp,
+    GuestActivity, LatencyKind, LineageId, MAX_STREAM_BYTES, MAX_STREAM_REQUESTS, Operation, OperationError,
+    OperationOutput, Timestamp,
 };
 
 pub(crate) use self::saved_state::SavedMutations;
@@ -29,6 +30,8 @@ use crate::{ClientId, IoError, IoOutput, IoRequest};
 
 /// Corruption in transit is transient. This many mismatches of one part indicate faulty memory instead.
 const MAX_TRANSFER_ATTEMPTS: u32 = 16;
+/// Deferred reads leave one of this many shares of the stream's limits to the other parts.
+const STREAM_SHARE_COUNT: usize = 16;
 
 struct PendingRequest {
     client_id: ClientId,
@@ -53,6 +56,8 @@ struct PendingPart {
     successors: Vec<usize>,
     mismatch_count: u32,
     send_time: Timestamp,
+    /// It is a read that overlaps an old one in flight, so it will probably wait as long.
+    is_deferred: bool,
     /// The requests of the writes that this part replaced, oldest first.
     covered_request_keys: Vec<usize>,
     /// The requests and the bytes that the replacements add to [`RequestQueue::find_next_cost`].
@@ -83,11 +88,29 @@ impl RequestQueue {
         self.in_flight_bytes
     }
 
-    /// Returns the bytes of the reads in flight that were sent at least `min_age` ago.
-    pub fn sum_old_read_bytes(&self, now: Timestamp, min_age: std::time::Duration) -> u64 {
+    /// Returns the reads in flight that were deferred, or sent at least `min_age` ago.
+    fn iter_old_reads(&self, now: Timestamp, min_age: std::time::Duration) -> impl Iterator<Item = &Part> {
         let parts = self.in_flight_parts.values().map(|&key| &self.parts[key]);
-        let old_reads = parts.filter(|pending| !pending.part.is_mutation() && now - pending.send_time >= min_age);
-        old_reads.map(|pending| pending.part.get_transfer_bytes()).sum()
+        let old_parts = parts.filter(move |pending| pending.is_deferred || now - pending.send_time >= min_age);
+        old_parts.map(|pending| &pending.part).filter(|part| !part.is_mutation() && part.get_transfer_bytes() > 0)
+    }
+
+    pub fn sum_old_read_bytes(&self, now: Timestamp, min_age: std::time::Duration) -> u64 {
+        self.iter_old_reads(now, min_age).map(Part::get_transfer_bytes).sum()
+    }
+
+    /// Moves the ready reads that overlap an old one behind the other ready parts.
+    pub fn defer_overlapping_reads(&mut self, now: Timestamp, min_age: std::time::Duration) {
+        let old_ranges = Vec::from_iter(self.iter_old_reads(now, min_age).map(|part| part.range.clone()));
+        if old_ranges.is_empty() {
+            return;
+        }
+        for &key in &self.ready_parts {
+            let PendingPart { part, is_deferred, .. } = &mut self.parts[key];
+            *is_deferred = !part.is_mutation()
+                && old_ranges.iter().any(|range| range.start < part.range.end && part.range.start < range.end);
+        }
+        self.ready_parts.make_contiguous().sort_by_key(|key| self.parts[*key].is_deferred);
     }
 
     pub fn count_ready_parts(&self) -> usize {
@@ -230,6 +253,7 @@ impl RequestQueue {
             successors: Vec::new(),
             mismatch_count: 0,
             send_time: Timestamp::default(),
+            is_deferred: false,
             covered_request_keys: Vec::new(),
             covered_cost: (0, 0),
         })
@@ -266,9 +290,12 @@ impl RequestQueue {
     /// Marks the next ready part as in flight under `sequence`, if the stream limits allow.
     pub fn start_operation(&mut self, now: Timestamp, sequence: u64) -> Option<Operation> {
         let part_key = *self.ready_parts.front()?;
-        let PendingPart { part, send_time, .. } = &mut self.parts[part_key];
+        let PendingPart { part, send_time, is_deferred, .. } = &mut self.parts[part_key];
         let in_flight_bytes = self.in_flight_bytes + part.get_transfer_bytes();
-        if self.in_flight_parts.len() >= MAX_STREAM_REQUESTS || in_flight_bytes > self.byte_limit {
+        let share_count = STREAM_SHARE_COUNT - usize::from(*is_deferred);
+        let byte_limit = self.byte_limit.min(MAX_STREAM_BYTES / STREAM_SHARE_COUNT as u64 * share_count as u64);
+        let part_limit = MAX_STREAM_REQUESTS / STREAM_SHARE_COUNT * share_count;
+        if self.in_flight_parts.len() >= part_limit || in_flight_bytes > byte_limit {
             return None;
         }
         self.ready_parts.pop_front();

@@ -110,6 +110,7 @@ impl AttachedVolume {
     }
 
     pub(super) fn exclude_blocked_reads(&mut self, now: Timestamp) {
+        self.queue.defer_overlapping_reads(now, BLOCKED_READ_AGE);
         self.flow.blocked_read_bytes = self.queue.sum_old_read_bytes(now, BLOCKED_READ_AGE);
     }
 

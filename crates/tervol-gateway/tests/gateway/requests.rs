@@ -336,20 +336,26 @@ fn drop_queued_reads_of_released_client() {
 
 /// The primary answers a read of an unreadable block only after 30 s.
 #[test]
-#[should_panic(expected = "the write waits behind the reads")]
 fn send_write_beside_many_reads_of_unreadable_block() {
     let (mut scenario, client_id) = Scenario::create_attached();
     (0..32).for_each(|tag| {
         scenario.gateway.submit_request(client_id, tag, IoRequest::Read { offset: 0, length: 1 << 20 })
     });
-    scenario.gateway.submit_request(client_id, 32, build_write(1 << 30, 4096, 1));
-    let mut is_write_sent = false;
-    while scenario.now.0 < FAILURE_TIMEOUT * 3 {
-        let requests = scenario.take_requests();
-        is_write_sent |= get_operations(&requests).iter().any(|operation| matches!(operation, Operation::Write { .. }));
-        scenario.now = scenario.now + FAILURE_TIMEOUT / 10;
+    let mut read_count = 0;
+    // The later writes find the stream as full as the reads can make it.
+    for index in 0..3 {
+        scenario.gateway.submit_request(client_id, 32 + index, build_write((1 << 30) + index * 4096, 4096, 1));
+        let (deadline, mut is_write_sent) = (scenario.now + FAILURE_TIMEOUT * 3, false);
+        while scenario.now < deadline {
+            for operation in get_operations(&scenario.take_requests()) {
+                is_write_sent |= matches!(operation, Operation::Write { .. });
+                read_count += u32::from(matches!(operation, Operation::Read { .. }));
+            }
+            scenario.now = scenario.now + FAILURE_TIMEOUT / 10;
+        }
+        assert!(is_write_sent, "the write with index={index} waits behind the reads");
     }
-    assert!(is_write_sent, "the write waits behind the reads");
+    assert_eq!(read_count, 29, "the reads and the unanswered writes fill all but 2 MiB of the stream");
 }
 
 #[test]

@@ -35,3 +35,26 @@ async fn close_export_at_hangup_without_a_timer() {
     }
     assert_eq!(backend.lock_disk().open_count, 0);
 }
+
+/// The primary answers a read of an unreadable block only after 30 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write waits behind the reads")]
+async fn start_write_behind_33_mib_of_unanswered_reads() {
+    const READ_COUNT: usize = 33;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("nbd.sock");
+    let backend = MemoryBackend::new(2 << 20);
+    backend.lock_disk().is_stalled = true;
+    tokio::spawn(Server::serve_listener(Listener::bind(&path).await.unwrap(), Arc::new(backend.clone())));
+    let mut stream = UnixStream::connect(path).await.unwrap();
+    stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x02db").await.unwrap();
+    let reads = encode_request(CMD_READ, 0, 0, 1 << 20).repeat(READ_COUNT);
+    stream.write_all(&[reads, encode_request(CMD_WRITE, 0, 1 << 20, 1), vec![1]].concat()).await.unwrap();
+    let deadline = std::time::Instant::now() + Duration::from_secs(60);
+    while backend.lock_disk().command_count < READ_COUNT {
+        assert!(std::time::Instant::now() < deadline, "the reads have not started");
+        yield_now().await;
+    }
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert!(backend.lock_disk().command_count > READ_COUNT, "the write waits behind the reads");
+}
