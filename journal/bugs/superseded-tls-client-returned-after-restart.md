@@ -16,6 +16,10 @@ lost connection ends every TLS guest at each restart of its gateway. Each takes 
 So a connection is marked, durably, when a later one with its name replaces it. The mark ends if the peer closes or resets that connection, or stops answering. If the gateway ends it instead, by a crash, a restart, a reload or
 a revocation, the name is refused the token. That stops both clients until `volume attach`. The test therefore no longer expects the successor with the same name to write, and it checks the new token.
 
+**Two regressions.** A second model tester found both on real processes. The gateway did not read a replaced connection whose requests waited for an unavailable volume, so it missed the end of a killed
+guest, and a restart then refused that guest's successor. A superseded connection is now read regardless of its limits, and its further requests fail at once, so a closed socket answers with a reset.
+And a reconnection beside its own open connection was refused if the mark could not be saved. That error is now only logged, so an unwritable disk leaves two clients with one name unprotected, as before.
+
 The mark is not kept after a reset or a timeout, because every reconnection after a network fault looks like that. Two such clients then remain one writer, as the guarantees state.
 
 **Log.** A model tester could not tell from the gateway's log why a token was refused. The gateway now logs each refusal of a token over TLS with its reason.
@@ -27,5 +31,5 @@ So a power loss just after a client has connected can lose its entry; a crash of
 The file keeps 8,192 lost connections.
 A reconnection beside its own open connection waits for one flush. A sole guest needs a new token if its gateway restarts before it has noticed the end of the guest's earlier connection: for up to 30 s, or as long as a proxy keeps that open.
 
-**Tests.** `refuse_superseded_client_after_gateway_restart`, `refuse_superseded_tls_client_without_ending_its_successor`, `refuse_superseded_token_after_reboot_unless_its_client_has_closed`,
+**Tests.** `notice_end_of_superseded_connection_whose_requests_wait`, `refuse_only_superseding_client_while_file_is_unwritable`, `refuse_superseded_client_after_gateway_restart`, `refuse_superseded_tls_client_without_ending_its_successor`, `refuse_superseded_token_after_reboot_unless_its_client_has_closed`,
 `refuse_superseded_client_with_same_credentials_after_gateway_restart` and `refuse_credentials_name_only_if_gateway_has_ended_its_replaced_connection`.

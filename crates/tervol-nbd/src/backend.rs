@@ -65,7 +65,7 @@ pub trait Export: Send + 'static {
     }
 
     /// Whether all commands fail, because a later client has replaced this one. The server then keeps a TCP connection open: its
-    /// client would reconnect, and replace that later one.
+    /// client would reconnect, and replace that later one. A change to true wakes the task of [`Self::poll_completion`].
     fn is_superseded(&self) -> bool {
         false
     }

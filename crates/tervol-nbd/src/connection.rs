@@ -226,6 +226,8 @@ struct Transmission<S, E> {
     peer_check: PeerCheck,
     memory_bytes: u64,
     is_disconnecting: bool,
+    /// Every further request fails without memory, and whatever the requests in flight.
+    is_refusing: bool,
     eviction: Eviction,
 }
 
@@ -245,6 +247,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             in_flight: Slab::new(),
             memory_bytes: 0,
             is_disconnecting: false,
+            is_refusing: false,
             eviction: Eviction::default(),
         }
     }
@@ -266,7 +269,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         if self.replies.get_reply_count() > reply_count {
             context.waker().wake_by_ref();
         }
-        if self.is_disconnecting && self.get_request_count() == 0 && is_flushed {
+        // The requests in flight of a superseded client may wait for an unavailable export.
+        if self.is_disconnecting
+            && self.replies.get_reply_count() == 0
+            && is_flushed
+            && (self.in_flight.is_empty() || self.must_stay_open())
+        {
             Poll::Ready(Ok(()))
         } else {
             Poll::Pending
@@ -334,6 +342,24 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         self.peer_check.is_tcp() && self.export.is_superseded()
     }
 
+    /// Ends the backpressure of a superseded connection, and returns whether it has. Its client may have closed it, which only the
+    /// end of its input or the reset after a reply shows.
+    fn start_refusing(&mut self) -> bool {
+        let is_started = !self.is_refusing && self.must_stay_open();
+        if is_started {
+            self.is_refusing = true;
+            self.admission.cancel_wait();
+        }
+        is_started
+    }
+
+    fn is_at_limit(&self) -> bool {
+        if self.is_refusing {
+            return self.replies.get_reply_count() >= MAX_CONNECTION_REQUESTS;
+        }
+        self.get_request_count() >= MAX_CONNECTION_REQUESTS || self.memory_bytes > MAX_CONNECTION_BYTES
+    }
+
     fn check_payload_stall(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
         let Some(reservation) = &self.reservation else { return Ok(()) };
         let Err(error) = self.payload_timer.check_stall(context, reservation) else { return Ok(()) };
@@ -353,7 +379,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         let mut has_checked_mutation = false;
         let sent_bytes = self.replies.get_sent_bytes();
         while !self.is_disconnecting {
-            if self.get_request_count() >= MAX_CONNECTION_REQUESTS || self.memory_bytes > MAX_CONNECTION_BYTES {
+            if self.is_at_limit() {
+                if self.start_refusing() {
+                    continue;
+                }
                 self.peer_check.record_backpressure(sent_bytes);
                 break;
             }
@@ -361,15 +390,26 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
                 break;
             }
             self.parser.refresh_size(|| self.export.get_size_bytes());
-            if let Some(header) = self.parser.peek_valid_header() {
+            if let Some(header) = self.parser.peek_valid_header().filter(|_| !self.is_refusing) {
                 let is_idle = self.get_request_count() == 0;
                 let Poll::Ready(reservation) = self.admission.poll_admission(context, header, is_idle) else {
+                    if self.start_refusing() {
+                        continue;
+                    }
                     self.peer_check.record_backpressure(sent_bytes);
                     break;
                 };
                 self.reservation = reservation;
             }
-            match self.parser.parse_request()? {
+            let request = self.parser.parse_request()?;
+            if self.is_refusing {
+                self.parser.discard_payload(build_refusal());
+                self.reservation = None;
+            }
+            match request {
+                Some(Request::Valid(header, _)) if self.is_refusing => {
+                    self.replies.push_reply(header, Err(build_refusal()), 0, None)
+                }
                 Some(Request::Valid(header, command)) => {
                     let is_first_mutation = header.is_mutation() && !std::mem::replace(&mut has_checked_mutation, true);
                     self.peer_check.check_peer(sent_bytes, is_first_mutation && self.export.has_other_clients())?;
@@ -396,6 +436,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         }
         Ok(Poll::Pending)
     }
+}
+
+fn build_refusal() -> CommandError {
+    CommandError { code: ErrorCode::Io, message: "a later client has superseded this connection".into() }
 }
 
 /// Reschedules the task after the runtime has polled its sockets, so that a backlog does not delay other connections.

@@ -288,6 +288,7 @@ impl VolumeBackend {
         if export.is_read_only {
             self.reader_file.record_client(export.client_id, entry).await.map_err(convert_control_error)?;
         } else if let Some(token) = name.find_token() {
+            export.shared.lock_state().wake_fenced_clients();
             let is_multi_writer = export.shared.lock_state().core.is_multi_writer(export.client_id);
             let record =
                 self.reader_file.record_token_client(export.client_id, entry, token, &name.volume, is_multi_writer);

@@ -122,6 +122,12 @@ impl AsRef<GatewayCore> for State {
 }
 
 impl State {
+    /// A superseded client gets no completion while its earlier requests wait.
+    pub fn wake_fenced_clients(&mut self) {
+        let mailboxes = self.mailboxes.iter_mut().filter(|(client_id, _)| self.core.is_client_fenced(**client_id));
+        mailboxes.filter_map(|(_, mailbox)| mailbox.waker.take()).for_each(Waker::wake);
+    }
+
     pub fn get_counters(&self) -> Counters {
         Counters { guest_latency: self.guest_latency, ..self.core.get_counters() }
     }

@@ -352,7 +352,7 @@ impl ReaderFile {
         is_multi_writer: bool,
     ) -> Result<(), ControlError> {
         let is_remote = entry.is_remote();
-        let has_superseded_client = {
+        let (has_superseded_client, has_replaced_connection) = {
             let mut state = self.lock_state();
             // Another handshake may have finished since this client's admission began.
             if !is_multi_writer && state.is_token_superseded(token, entry.reader_id) {
@@ -362,11 +362,10 @@ impl ReaderFile {
                 lost.ids == entry.ids && lost.token_use.is_some_and(|other| other.token.revision < token.revision)
             };
             state.lost_entries.retain(|lost| !has_ended_token(lost));
-            let has_superseded_client = !is_multi_writer
-                && (state.supersede_other_clients(token, entry.reader_id)
-                    | state.replace_open_connections(token, entry.reader_id));
+            let has_superseded_client = !is_multi_writer && state.supersede_other_clients(token, entry.reader_id);
+            let has_replaced_connection = !is_multi_writer && state.replace_open_connections(token, entry.reader_id);
             state.open_entries.extend(is_remote.then_some((client_id, entry)));
-            has_superseded_client
+            (has_superseded_client, has_replaced_connection)
         };
         if has_superseded_client {
             return self
@@ -375,9 +374,11 @@ impl ReaderFile {
                 .map_err(|error| ControlError::StateNotSaved { reason: error.to_string() });
         }
         if is_remote {
-            // A guest's reconnection does not wait for a flush.
+            // A guest's reconnection is never refused for this, and waits for a flush only beside its open connection.
             self.removals.notify_one();
-            self.save_entries(false).await.unwrap_or_else(|error| tracing::error!(%error, "cannot record a writer"));
+            self.save_entries(has_replaced_connection)
+                .await
+                .unwrap_or_else(|error| tracing::error!(%error, "cannot record a writer"));
         }
         Ok(())
     }
@@ -558,6 +559,7 @@ mod tests {
         let remote_path = directory.path().join("missing/remote");
         let file = ReaderFile::load(&directory.path().join("nbd.sock"), Some(remote_path), Vec::new());
         open_token(&file, 1, 5).await.unwrap();
+        open_token_as_client(&file, ClientId(3), 1, 5).await.unwrap();
         assert!(matches!(open_token(&file, 2, 5).await, Err(ControlError::StateNotSaved { .. })));
     }
 

@@ -35,6 +35,10 @@ impl Admission {
         !matches!(self.state, State::Open)
     }
 
+    pub fn cancel_wait(&mut self) {
+        self.state = State::Open;
+    }
+
     pub fn record_send(&mut self) {
         if let State::AwaitingSend = self.state {
             self.state = State::Open;

@@ -74,3 +74,33 @@ async fn fail_stalled_write_of_superseded_client() {
     connection.stream.write_all(&vec![1; (4 << 20) - 1]).await.unwrap();
     assert_eq!(receive_structured_reply(&mut connection.stream).await, EIO);
 }
+
+#[tokio::test(start_paused = true)]
+async fn notice_end_of_superseded_connection_whose_requests_wait() {
+    let write = [encode_request(CMD_WRITE, 0, 0, 1 << 20), vec![1; 1 << 20]].concat();
+    // The connection's limit, and a disconnection that waits for the reads.
+    for (read_count, has_disconnect) in [(2, false), (1, true)] {
+        let backend = MemoryBackend::new(1 << 30);
+        backend.lock_disk().is_stalled = true;
+        let mut connection = ScriptedConnection::open_export(&backend, true).await;
+        let mut requests = encode_request(CMD_READ, 0, 0, MAX_PAYLOAD_BYTES).repeat(read_count);
+        requests.extend(has_disconnect.then(|| encode_request(CMD_DISC, 0, 0, 0)).into_iter().flatten());
+        connection.stream.write_all(&requests).await.unwrap();
+        advance_clock().await;
+        assert!(!connection.server_task.is_finished());
+        backend.lock_disk().is_superseded = true;
+        // This wakes the connection, whose reads stay unanswered.
+        backend.lock_disk().resume_completions();
+        backend.lock_disk().is_stalled = true;
+        let end_connection = async {
+            if !has_disconnect {
+                connection.stream.write_all(&write).await.unwrap();
+                assert_eq!(receive_structured_reply(&mut connection.stream).await, EIO);
+                connection.stream.shutdown().await.unwrap();
+            }
+            connection.server_task.await.unwrap().unwrap();
+        };
+        tokio::time::timeout(Duration::from_secs(10), end_connection).await.expect("the connection stays open");
+        assert_eq!(backend.lock_disk().command_count, read_count);
+    }
+}
