@@ -11,4 +11,7 @@ The gateway's own file of writers could stand in for the record, but a failed sa
 Requiring that save for an unrecorded worker is not enough. If the file is lost with the socket's directory, and the parent exits, the gateway releases the volume, and the worker's resent writes overwrite its successor.
 Today the controllers' record prevents that, so the change would trade a refusal for lost data.
 
+**Failed attempt.** A model fixer admitted the worker as soon as its parent was recorded, which passed the test. In a scenario on the gateway's core, the gateway then restarted without its file and the parent exited.
+Another process became the writer, and after it the worker could write again. It was reverted.
+
 **Cost.** One round trip before such a detach. **Tests.** `readmit_token_while_controllers_are_silent`, and `admit_worker_of_connected_writer_while_controllers_are_down` as an expected failure.
