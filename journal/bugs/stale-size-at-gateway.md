@@ -25,16 +25,15 @@ because it created its volume before a restarted server had registered. It now w
 the controllers. Now only a committed size is ever reported. The controllers commit a resize only after the primary's report, so a primary that has sequenced the
 record and not reported it knows that the old size holds. It reports only after a leader's message that follows the save;
 another model tester showed that a merely recent message is not enough. The test now restarts the controllers and compares the sizes.
-If they fail between the report and its result, nobody else knows the size, and new connections are refused until they return
-(`connect_after_controllers_fail_during_commit_of_resize`, an expected failure).
+If they failed between the report and its result, nobody else knew the size, and new connections were refused until they returned.
 
-No further fix was attempted. The primary sees the same messages whether or not the controllers have committed the size and reported success, so either answer
-can be wrong. A further round trip only moves that window. Acknowledging the resize only after the primary has the committed size was considered too, so that the primary could always
-report its last one. But `volume show` already has the new size then, so a caller that checks it after a timeout would start a guest with the old one.
-That could be closed by also showing the old size until the primary has confirmed the commit. It needs that confirmation in the replicated state, and servers that know whether their controllers
-wait for it, and was not built.
+**Fifth fix.** The primary sees the same messages whether or not the controllers have committed the size, and a further round trip only moves that window. So from cluster version 7, a commit alone ends no resize.
+The state keeps the previous size until a heartbeat shows that the primary has the committed config, and a second command then removes it. Until then the request waits, and the status has the previous size and
+`pending_size_bytes`. The size in the primary's config is therefore never below one that a client of the API has seen, and the primary always reports it. The start of an import waits in the same way.
 
-**Cost.** A resize takes 0.3 s instead of 0.04 s. Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
+Delaying only the response was rejected: `volume show` would already have the new size, so a caller that checks it after a timeout could start a guest with the old one.
 
-**Tests.** `get_new_size_from_primary`, `request_config_after_controller_disconnects`, `get_new_size_while_gateway_is_partitioned_from_controllers`,
+**Cost.** A resize takes 0.3 s instead of 0.04 s, and from cluster version 7 up to one heartbeat and one log entry more. Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
+
+**Tests.** `connect_after_controllers_fail_during_commit_of_resize`, `show_resize_as_pending_until_the_primary_has_the_committed_size`, `get_new_size_from_primary`, `request_config_after_controller_disconnects`, `get_new_size_while_gateway_is_partitioned_from_controllers`,
 `get_new_size_from_controller_*`, `report_no_stale_size_from_isolated_gateway` and `report_no_stale_size_from_deposed_primary`.

@@ -34,6 +34,7 @@ mod registration;
 mod repair;
 mod requests;
 mod resend_budget;
+mod resizes;
 mod resumption;
 mod retention;
 mod server_gate;
@@ -55,7 +56,7 @@ mod volume_search;
 mod volumes;
 mod witnesses;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tervol_protocol::{AttachError, ControlCommand, NetworkOutput, NodeId, Revision, ServerId, Timestamp, VolumeId};
 
@@ -98,6 +99,8 @@ pub(crate) struct Leader {
     activity: activity::ActivityTable,
     gateways: gateways::GatewayTable,
     ended_access: ended_access::EndedAccessTable,
+    /// When each unconfirmed resize was committed, or its confirmation was last proposed.
+    resize_times: BTreeMap<VolumeId, Timestamp>,
     /// For single configs and for whole assignments, so that neither starves the other.
     config_budget: ResendBudget,
     assignment_budget: ResendBudget,
@@ -127,6 +130,7 @@ impl Leader {
             activity: Default::default(),
             gateways: Default::default(),
             ended_access: Default::default(),
+            resize_times: BTreeMap::new(),
             config_budget: ResendBudget::default(),
             assignment_budget: ResendBudget::default(),
             guest_latency: Default::default(),
@@ -234,6 +238,7 @@ impl Leader {
             self.mark_server_dirty(state, *server_id);
         }
         self.balancer.record_command(now, command);
+        self.record_resize(now, command);
         self.operations.record_update(state, command);
         self.operations.release_operation(&mut self.servers, command);
         for change in &applied.changes {
@@ -283,6 +288,7 @@ impl Leader {
             self.outbox.propose(command);
         }
         self.propose_purges(now, state);
+        self.propose_resize_confirmations(now, state);
         let Self { timeouts, servers, outbox, .. } = self;
         let context = &mut LeaderContext { now, timeouts, state, servers, outbox };
         self.volumes.reconcile_due_volumes(context);

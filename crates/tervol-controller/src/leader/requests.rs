@@ -306,7 +306,10 @@ impl Leader {
             ControlRequest::SizeSaved { volume_id, size_bytes }
                 if is_primary && config.pending_size_bytes == Some(size_bytes) =>
             {
-                self.outbox.propose(Command::FinishResize { volume_id, size_bytes });
+                self.outbox.propose(match state.has_corrected_transitions() {
+                    true => Command::CommitResize { volume_id, size_bytes },
+                    false => Command::FinishResize { volume_id, size_bytes },
+                });
             }
             ControlRequest::CloneReport { volume_id, report } => {
                 if record.is_changed_by(report) {

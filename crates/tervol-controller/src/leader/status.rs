@@ -326,8 +326,9 @@ impl<'a> StatusReader<'a> {
         VolumeStatus {
             name: config.name.to_string(),
             volume_id: config.volume_id,
-            size_bytes: config.size_bytes,
-            pending_size_bytes: config.pending_size_bytes,
+            size_bytes: self.state.get_confirmed_size_bytes(config),
+            pending_size_bytes: Some(config.get_target_size_bytes())
+                .filter(|size_bytes| *size_bytes > self.state.get_confirmed_size_bytes(config)),
             // What a clone inherits counts for its parent. Any other volume inherits from its own earlier files.
             used_bytes: view.find_space().map(|space| {
                 if config.origin.is_none() { space.get_copy_bytes() } else { space.usage.get_referenced_bytes() }

@@ -43,7 +43,9 @@ impl DeferredRequest {
     fn find_reported(command: &Command) -> Option<(VolumeId, Self)> {
         match command {
             Command::FinishSnapshotOperation(report) => Some((report.volume_id, Self::Snapshot)),
-            Command::FinishResize { volume_id, .. } => Some((*volume_id, Self::Resize)),
+            Command::FinishResize { volume_id, .. } | Command::CommitResize { volume_id, .. } => {
+                Some((*volume_id, Self::Resize))
+            }
             Command::RecordCloneReport { volume_id, .. } => Some((*volume_id, Self::Flatten)),
             _ => None,
         }

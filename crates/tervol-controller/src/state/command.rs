@@ -172,6 +172,22 @@ pub enum Command {
         #[n(1)]
         size_bytes: u64,
     },
+    /// Like `FinishResize`, but the API shows the resize as pending until `ConfirmResize`. Needs cluster version 7.
+    #[n(191)]
+    CommitResize {
+        #[n(0)]
+        volume_id: VolumeId,
+        #[n(1)]
+        size_bytes: u64,
+    },
+    /// No primary reports less than `size_bytes` any more. Needs cluster version 7.
+    #[n(190)]
+    ConfirmResize {
+        #[n(0)]
+        volume_id: VolumeId,
+        #[n(1)]
+        size_bytes: u64,
+    },
     #[n(18)]
     SetRebuildLimits {
         #[n(0)]

@@ -195,7 +195,7 @@ impl ClusterState {
                     );
                     return Err(ApiError::MalformedRequest { reason });
                 }
-                let is_done = !is_busy && config.size_bytes >= request.size_bytes;
+                let is_done = !is_busy && self.get_confirmed_size_bytes(config) >= request.size_bytes;
                 let has_rollback = request.should_roll_back && request.base_snapshot_id.is_some();
                 if is_done && has_rollback && !has_completed(tokens.start) {
                     return Err(ApiError::ImportSuperseded { name });

@@ -151,6 +151,9 @@ pub struct ClusterState {
     expired_tokens: expired_tokens::ExpiredTokens,
     #[cbor(n(46), default, skip_if = "Vec::is_empty")]
     offline_gateway_ids: Vec<GatewayId>,
+    /// The size that the primary may still report, for each volume whose committed size it is not known to have.
+    #[cbor(n(47), default, skip_if = "BTreeMap::is_empty")]
+    unconfirmed_resizes: BTreeMap<VolumeId, u64>,
 }
 
 impl ClusterState {

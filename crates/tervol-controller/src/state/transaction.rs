@@ -151,7 +151,9 @@ impl Transaction<'_> {
                 self.state.validate_gateway(&self.state.volumes.get(volume_id)?.config.name, update).ok()?;
                 self.update_volume(*volume_id, [*previous_token, *token], update)
             }
-            Command::FinishResize { volume_id, size_bytes } => self.finish_resize(*volume_id, *size_bytes),
+            Command::FinishResize { volume_id, size_bytes } => self.finish_resize(*volume_id, *size_bytes, false),
+            Command::CommitResize { volume_id, size_bytes } => self.finish_resize(*volume_id, *size_bytes, true),
+            Command::ConfirmResize { volume_id, size_bytes } => self.confirm_resize(*volume_id, *size_bytes),
             Command::Detach { volume_id, generation } => {
                 let record = self.end_attachment(*volume_id, *generation)?;
                 self.publish_volume(record)

@@ -2,10 +2,10 @@
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{GatewayId, IoLimits, VolumeId};
+use tervol_protocol::{GatewayId, IoLimits, VolumeConfig, VolumeId};
 
 use super::recovery::RecoveryOrder;
-use super::{TokenScope, Transaction, VolumeRecord, validate_name, validate_volume};
+use super::{ClusterState, TokenScope, Transaction, VolumeRecord, validate_name, validate_volume};
 use tervol_api::{ApiError, EventKind};
 
 const UPDATE_HISTORY_CAPACITY: usize = 64;
@@ -263,6 +263,17 @@ impl VolumeRecord {
     }
 }
 
+impl ClusterState {
+    /// Returns the size that every new connection gets at least.
+    pub(crate) fn get_confirmed_size_bytes(&self, config: &VolumeConfig) -> u64 {
+        self.unconfirmed_resizes.get(&config.volume_id).copied().unwrap_or(config.size_bytes)
+    }
+
+    pub(crate) fn iter_unconfirmed_resizes(&self) -> impl Iterator<Item = VolumeId> {
+        self.unconfirmed_resizes.keys().copied()
+    }
+}
+
 impl Transaction<'_> {
     pub(super) fn update_volume(
         &mut self,
@@ -383,12 +394,31 @@ impl Transaction<'_> {
         if record.import_token.is_some() { self.publish_volume(record) } else { self.publish_with_fences(record) }
     }
 
-    pub(super) fn finish_resize(&mut self, volume_id: VolumeId, size_bytes: u64) -> Option<()> {
+    pub(super) fn finish_resize(
+        &mut self,
+        volume_id: VolumeId,
+        size_bytes: u64,
+        needs_confirmation: bool,
+    ) -> Option<()> {
         let mut record = self.copy_volume(volume_id)?;
         record.config.pending_size_bytes.take_if(|pending_bytes| *pending_bytes == size_bytes)?;
         let previous_bytes = std::mem::replace(&mut record.config.size_bytes, size_bytes);
         let detail = format!("size_bytes={size_bytes} previous_bytes={previous_bytes}");
         self.log_event(EventKind::VolumeResized, Some(&record.config.name), None, detail);
+        if needs_confirmation {
+            self.state.unconfirmed_resizes.entry(volume_id).or_insert(previous_bytes);
+        }
         self.publish_volume(record)
+    }
+
+    pub(super) fn confirm_resize(&mut self, volume_id: VolumeId, size_bytes: u64) -> Option<()> {
+        let confirmed_bytes = self.state.unconfirmed_resizes.get_mut(&volume_id)?;
+        *confirmed_bytes = size_bytes.max(*confirmed_bytes);
+        if self.state.volumes.get(&volume_id).is_none_or(|record| record.config.size_bytes <= size_bytes) {
+            self.state.unconfirmed_resizes.remove(&volume_id);
+        }
+        // A witness stores only revisions.
+        self.allocate_id();
+        Some(())
     }
 }

@@ -19,6 +19,7 @@ mod performance;
 mod registration;
 mod repair;
 mod replay;
+mod resizes;
 mod retention;
 mod scale;
 mod shards;

@@ -371,7 +371,7 @@ impl Primary {
         };
         self.frontend.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
         self.standby.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
-        let committed_size_bytes = self.size.find_committed_size_bytes(local);
+        let committed_size_bytes = self.size.find_committed_size_bytes(local, context);
         self.size_queries.send_replies(local, context, committed_size_bytes, confirmed_probe_sequence);
         self.size.report_saved_size(local, context, self.saved_lsn, is_heartbeat);
         self.advance_handover(local, context, is_heartbeat);

@@ -31,9 +31,12 @@ impl VolumeSize {
         }
     }
 
-    /// Returns `None` if the controllers may have committed a pending resize, which they do only after its report.
-    pub fn find_committed_size_bytes(&self, local: &LocalState) -> Option<u64> {
-        let is_uncertain = local.config.pending_size_bytes.is_some() && (self.is_reported || self.is_inherited);
+    /// Returns `None` if the controllers may have committed a pending resize, which they do only after its report. From cluster
+    /// version 7, that resize stays pending for their clients until this config has it.
+    pub fn find_committed_size_bytes(&self, local: &LocalState, context: &Context) -> Option<u64> {
+        let is_uncertain = !context.server.settings.has_corrected_transitions
+            && local.config.pending_size_bytes.is_some()
+            && (self.is_reported || self.is_inherited);
         (!is_uncertain).then_some(local.config.size_bytes)
     }
 

@@ -5,7 +5,6 @@ use std::thread;
 
 use anyhow::Result;
 use tervol_harness::faults::FaultOptions;
-use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::process::ChildGuard;
 use tervol_nbd::client::ClientError;
 use tervol_protocol::{ControlRequest, Message};
@@ -55,7 +54,7 @@ fn resize_with_replica_down_and_during_rebuild() -> Result<()> {
     scenario.finish()
 }
 
-/// Only the controllers know whether they have committed the size that the primary has reported.
+/// The controllers may have committed the size that the primary has reported, but they cannot have shown it.
 #[test]
 fn connect_after_controllers_fail_during_commit_of_resize() -> Result<()> {
     let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
@@ -68,9 +67,7 @@ fn connect_after_controllers_fail_during_commit_of_resize() -> Result<()> {
     wait_for_condition("the primary has reported the size", || Ok(!rule.list_matches().is_empty()))?;
     let controllers = scenario.list_node_names("controller")?;
     controllers.iter().try_for_each(|name| scenario.kill_node(name))?;
-    expect_intermittent_failure("neither the primary nor a controller confirmed the size", || {
-        scenario.volume.connect().map(drop)
-    })?;
+    assert_eq!(scenario.volume.connect()?.get_size_bytes(), 32 * MIB);
     drop(rule);
     controllers.iter().try_for_each(|name| scenario.start_node(name))?;
     scenario.finish()

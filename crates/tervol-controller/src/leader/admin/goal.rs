@@ -224,7 +224,11 @@ impl Goal {
                         let command = Command::UpdateVolume { volume_id, previous_token, token, update };
                         Step::Propose(command, reservations)
                     }
-                    VolumeUpdate::Resize { size_bytes } if record.config.size_bytes < size_bytes => Step::Wait,
+                    VolumeUpdate::Resize { size_bytes }
+                        if cluster.state.get_confirmed_size_bytes(&record.config) < size_bytes =>
+                    {
+                        Step::Wait
+                    }
                     VolumeUpdate::SetProtection(true) if record.has_pending_rollback() => Step::Wait,
                     VolumeUpdate::ResolveDivergence { ref server } if !record.check_resolution(server)? => Step::Wait,
                     _ => finish_with_volume(record),

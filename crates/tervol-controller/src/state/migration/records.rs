@@ -41,6 +41,7 @@ convert_structs! {
         witnesses: Default::default(),
         expired_tokens: Default::default(),
         offline_gateway_ids: Vec::new(),
+        unconfirmed_resizes: Default::default(),
         volume_locks: Default::default(),
     };
 
