@@ -35,6 +35,9 @@ beside the ended attachments, and a request waits only for what is recorded ther
 - The substitute token. The CSI driver ends it before a publish on another node, and before a deletion, unless an operator had issued the lost one. That publish fails once with `UNAVAILABLE`, because continuing with
   the `update_id` of the detach could hide an unpublish that has overtaken it. The same leftover could arise before, from an unpublish that no server had seen.
 
+A model tester then found a regression: until that release, a publish on the same node returned the ended token, which its gateway refused. A publish now waits while the token that it would keep is unconfirmed
+(`keep_no_restored_token_for_a_publish_until_its_gateway_has_confirmed_it`). Replacing it instead would end the token of a running pod.
+
 A new leader still waits for the primary, because it cannot know whether its predecessor has ended an attachment by force. If the old gateway never returns after a recovery, its restored attachment needs `volume detach --force`.
 
 **Rejected.** Taking the gateway's `Detach` or `GetVolume` for the confirmation: it repeats a `Detach` whose response was lost, and a pushed config ends its `GetVolume`.

@@ -19,9 +19,10 @@ Refusing an unknown token only while it has a connection was rejected, because i
 
 **Fourth fix.** An unpublish still ended an operator's token from before the finalization, because it might be that of a pod of 0.3.0. The earlier fixes assumed that this release stores the same for both. Its record is the same, but
 its event is not, and that event has the token's revision. The leader now reads it, at any cluster version. The finalization copies the result into the volume's record, because events expire.
+A second model tester found that a controller recovery dropped that copy. It now keeps it if the directory has the restored token (`keep_origin_of_token_from_before_finalization_only_if_the_directory_has_that_token`).
 If a pod of 0.3.0 shares an operator's token, its unpublish now leaves that token, and the volume moves only after a `volume detach`.
 
-**Still open.** The origin is unknown if over 10,000 administrative events separate the token from the finalization, or if a controller recovery without a directory does. An unpublish then ends the token. Leaving every such token would
+**Still open.** The origin is unknown if over 10,000 administrative events separate the token from the finalization, or after a controller recovery without a directory of the finalized cluster. An unpublish then ends the token. Leaving every such token would
 keep the volumes of all long-running pods of 0.3.0 on their nodes.
 Taking a refused publish for the proof that no pod has the token was considered. But the token may be the driver's own, from a publish whose response was lost, and it would then reserve the volume for good.
 

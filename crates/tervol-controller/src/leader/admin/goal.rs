@@ -96,6 +96,9 @@ impl Goal {
             Goal::Update { update: VolumeUpdate::ResolveDivergence { server }, is_applied: true, .. } => {
                 format!("volume {name:?} to serve the content of server {server:?}; the choice stays pending")
             }
+            Goal::Update { update: VolumeUpdate::EnsureToken { gateway }, .. } => format!(
+                "the update of volume {name:?}; after a controller recovery, gateway {gateway:?} must first confirm or release its token"
+            ),
             Goal::Update { .. } => format!("the update of volume {name:?}"),
             Goal::SetMode { mode, .. } => format!("the commit of mode={mode} for server {name:?}"),
             Goal::SetSpaceLimits(_) => "the commit of the space limits".into(),
@@ -203,6 +206,10 @@ impl Goal {
                         cluster.state.validate_gateway(&record.config.name, update)?;
                         let keeps_token =
                             matches!(update, VolumeUpdate::EnsureToken { .. }) && record.has_token_to_keep();
+                        // The token may have ended before a controller recovery, or may be that of a running guest.
+                        if keeps_token && record.config.writer.is_token_unconfirmed() {
+                            return Ok(Step::Wait);
+                        }
                         let is_late = update_id.is_some_and(|id| id != record.get_update_id()) && !keeps_token;
                         if is_late || record.is_update_obsolete(update) {
                             return Ok(finish_with_volume(record));

@@ -405,6 +405,10 @@ impl Transaction<'_> {
             .insert(volume_id, ResolvedVolume { history, claimed_ids: replica_ids, configured_ids });
         if let Some(surviving) = reconstruction.surviving_volumes.remove(&volume_id) {
             record.creation_token = surviving.creation_token;
+            // A token that the directory lacks may be from `VolumeUpdate::EnsureToken`.
+            let issued = record.config.writer.token.or(lost_token);
+            record.first_exclusive_token = (surviving.first_exclusive_token)
+                .filter(|_| issued.is_some_and(|issued| surviving.config.writer.has_token(issued.token)));
             record.is_protected = surviving.is_protected;
             record.registry.snapshots = surviving.registry.snapshots;
             // A pending operation may be a rollback that the replicas have executed.

@@ -398,6 +398,50 @@ fn list_attachments_without_a_request_until_the_restored_token_is_resolved() {
     }
 }
 
+#[test]
+fn keep_no_restored_token_for_a_publish_until_its_gateway_has_confirmed_it() {
+    let mut lost = create_cluster();
+    lost.commit(FINALIZATION);
+    let issued = issue_token(&mut lost, true);
+    let gateway = NodeId::Gateway(issued.gateway_id);
+    let generation = lost.attach(gateway, 1, false).unwrap().unwrap().generation;
+    let volume_id = lost.get_config().volume_id;
+    for is_confirmed in [false, true] {
+        let fixture = &mut recover_volume(&lost, None, &list_entries(&lost));
+        let name = String::from("hypervisor");
+        fixture.commit(Command::AddGrant { gateway_id: issued.gateway_id, gateway: name.clone(), pattern: "*".into() });
+        let update = VolumeUpdate::EnsureToken { gateway: name };
+        fixture.submit(AdminRequest::UpdateVolume { name: "db".into(), update }).unwrap();
+        assert_eq!(fixture.core.poll_admin_reply(), None);
+        let update = WriterUpdate { confirms_token: true, ..WriterUpdate::default() };
+        fixture.commit(match is_confirmed {
+            true => Command::UpdateWriter { volume_id, generation, update },
+            false => Command::Detach { volume_id, generation },
+        });
+        fixture.core.poll_admin_reply().unwrap().1.unwrap();
+        assert_eq!(fixture.get_config().writer.has_token(issued.token), is_confirmed);
+        assert_ne!(fixture.get_status().token.unwrap().origin, Some(tervol_api::TokenOrigin::Recovery));
+    }
+}
+
+#[test]
+fn keep_origin_of_token_from_before_finalization_only_if_the_directory_has_that_token() {
+    let mut lost = create_cluster();
+    issue_token(&mut lost, true);
+    lost.commit(FINALIZATION);
+    let directory = lost.core.get_state().clone();
+    let is_exclusive = |lost: &Fixture| {
+        recover_volume(lost, Some(&directory), &list_entries(lost)).get_status().token.unwrap().is_exclusive
+    };
+    assert!(is_exclusive(&lost));
+    update_volume(&mut lost, VolumeUpdate::Detach { is_forced: false });
+    let update = VolumeUpdate::EnsureToken { gateway: "hypervisor".into() };
+    // The API gives this tag to each request with `keeps_token`.
+    lost.execute(AdminRequest::UpdateVolumeOnce { name: "db".into(), update, idempotency_token: 0x6b_6570 << 40 })
+        .unwrap();
+    assert!(!is_exclusive(&lost));
+}
+
 /// A request that ends a token is acknowledged only once its volume has no unenforced `AccessKind::Attachment`.
 /// Before the finalization, the gateway may be unable to confirm a restored token.
 #[test]
