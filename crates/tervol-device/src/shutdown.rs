@@ -1,6 +1,7 @@
 //! Removes this machine's devices while their gateway still runs. Afterwards, an unmount would wait for ever.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::{self, Scope, ScopedJoinHandle};
@@ -115,9 +116,27 @@ fn read_counter(device: &Device, file_name: &str, field_index: usize) -> Option<
 
 /// One `sync` can leave the data of a loop device in the page cache of its backing file, whose file system it has already visited.
 fn flush_stacked_file_systems() {
-    let has_backing_file = |name: &&String| locate_device(name).join("loop/backing_file").exists();
-    let loop_count = list_entry_names(Path::new("/sys/block")).iter().filter(has_backing_file).count();
-    (0..=loop_count.min(MAX_LOOP_DEPTH)).for_each(|_| rustix::fs::sync());
+    rustix::fs::sync();
+    let read_attribute = |name: &str, attribute| fs::read_to_string(locate_device(name).join(attribute)).ok();
+    let mut names = list_entry_names(Path::new("/sys/block"));
+    names.retain(|name| name.starts_with("nbd") || name.starts_with("loop"));
+    let stacked_names = Vec::from_iter(names.iter().flat_map(|name| list_stacked_devices(name)));
+    let writable_names = names.iter().filter(|name| read_attribute(name, "ro").as_deref() != Some("1\n"));
+    let backing_files = writable_names.filter_map(|name| read_attribute(name, "loop/backing_file"));
+    // Each further `sync` also waits for whatever the users of the devices have written meanwhile.
+    let loop_count =
+        backing_files.filter(|path| !is_stored_elsewhere(Path::new(path.trim_end()), &stacked_names)).count();
+    (0..loop_count.min(MAX_LOOP_DEPTH)).for_each(|_| rustix::fs::sync());
+}
+
+/// Whether `path` is a regular file that is known to be on none of `device_names`. A file of btrfs or of an overlay names no device.
+fn is_stored_elsewhere(path: &Path, device_names: &[String]) -> bool {
+    let Some(metadata) = fs::metadata(path).ok().filter(fs::Metadata::is_file) else { return false };
+    let (major, minor) = (rustix::fs::major(metadata.dev()), rustix::fs::minor(metadata.dev()));
+    match fs::read_link(format!("/sys/dev/block/{major}:{minor}")) {
+        Ok(device_path) => !device_names.iter().any(|name| device_path.ends_with(name)),
+        Err(_) => rustix::fs::statfs(path).is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC),
+    }
 }
 
 /// A service may need a mount that it has no file open on, so an unmount that succeeds does not prove that its users have stopped.
@@ -199,6 +218,17 @@ mod tests {
             });
             assert_eq!(stall_seconds, Some(25 + STALL_TIMEOUT.as_secs()), "is_idle={is_idle}");
         }
+    }
+
+    #[test]
+    fn skip_only_backing_files_that_are_known_to_be_on_no_mapped_device() -> Result<()> {
+        let file = rustix::fs::memfd_create("image", rustix::fs::MemfdFlags::CLOEXEC)?;
+        let tmpfs_path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
+        let cases = [(&*tmpfs_path, true), ("/dev/null", false), ("/proc/version", false), ("/image (deleted)", false)];
+        for (path, expected) in cases {
+            assert_eq!(is_stored_elsewhere(Path::new(path), &[]), expected, "path={path:?}");
+        }
+        Ok(())
     }
 
     #[test]
