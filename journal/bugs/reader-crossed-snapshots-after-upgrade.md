@@ -30,7 +30,8 @@ and the leader marks replacements at every version.
 | A snapshot is retaken before the gateway's first start | The leader dates the snapshots of migrated volumes by their IDs |
 | A volume with an old snapshot is restored under the name | The volume of a snapshot is compared with the listing too. The leader marks a restored volume while its event is in the log |
 
-The leader knows only the last 1,024 deleted names, so a name that is first opened after more deletions counts as new.
+The leader knows only the last 1,024 deleted names, so a name that is first opened after more deletions counts as new. Marking every later volume once that list is full
+would refuse each earlier client every new disk in a busy cluster. `mark_replacement_in_listing_after_1024_deletions` is an expected failure.
 
 **Open.** 5c46859 leaves no file, and detaches its volumes when it stops, so the finalization does not wait for it. Its first start then equals that of a new gateway. Treating every new gateway of a migrated cluster as upgraded
 would restrict all credentials from before its start, for good. `refuse_replaced_volume_on_gateway_of_5c46859_that_starts_after_finalization` is an expected failure.
