@@ -14,6 +14,7 @@ a barrier then reads. The same marks suffice here. They also thought that no ser
 **Wrong first version.** The marked regions counted as reclaimable, although most free nothing. A full disk would then have admitted writes, as in [an earlier regression](partial-trims-failed-on-full-disks.md). That was found by reading.
 
 **Side effect.** A forced recovery no longer discards the snapshots of a side branch to remove a damaged version that they do not read.
+A second model tester showed that it still did if the recovery itself deleted the first branch point, because the record waited for a deleted one. It now follows any branch point (`keep_side_snapshot_despite_damage_in_named_branch_point`).
 
 **Cost.** While a volume has a deleted branch point, each deletion and rollback reads the table pages of its overwritten regions once. The catalog has a new field, and its encoding in messages a new variant.
 

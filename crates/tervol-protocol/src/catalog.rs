@@ -287,6 +287,11 @@ impl SnapshotCatalog {
         self.layers.iter().filter_map(|(layer_id, layer)| Some((*layer_id, layer.parent?)))
     }
 
+    /// Returns whether some layer has several children.
+    pub fn has_branch_point(&self) -> bool {
+        !self.iter_parents().is_sorted_by(|(previous_id, _), (_, parent_id)| previous_id == parent_id)
+    }
+
     /// Yields the layers of deleted snapshots, which stay while they have several children.
     pub fn iter_deleted_branch_points(&self) -> impl Iterator<Item = LayerId> {
         self.layers.range(..HEAD_LAYER).filter(|(_, layer)| layer.snapshot.is_none()).map(|(layer_id, _)| *layer_id)

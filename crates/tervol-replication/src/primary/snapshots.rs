@@ -59,12 +59,12 @@ pub(super) fn release_image(local: &mut LocalState, context: &mut Context) {
     }
 }
 
-/// Lets all replicas free what only a deleted rollback target has read.
+/// Lets all replicas free what only a deleted rollback target has read. A forced recovery may delete one too, so any branch point suffices.
 fn free_shadowed_versions(local: &mut LocalState, context: &mut Context) {
     let catalog = &local.log.get_applied_state().catalog;
     if context.server.settings.has_corrected_transitions
         && !catalog.frees_shadowed_versions()
-        && catalog.iter_deleted_branch_points().next().is_some()
+        && catalog.has_branch_point()
         && local.log.iter_unapplied().all(|record| record.body != RecordBody::FreeShadowedVersions)
     {
         local.log.sequence_record(context, local.header.sealed_epoch, RecordBody::FreeShadowedVersions);

@@ -25,6 +25,7 @@ define_tests!(
     heal_after_crash_of_survivor_during_rewrite_of_its_index,
     sole_survivor_discards_damage_in_branch_point,
     keep_side_snapshot_despite_damage_in_branch_point,
+    keep_side_snapshot_despite_damage_in_named_branch_point,
     delete_snapshot_that_successor_has_taken_again,
     keep_volume_incomplete_whose_survivor_lacks_end_of_import,
     keep_volume_incomplete_whose_survivor_has_missed_config_of_resumed_import,
@@ -269,7 +270,11 @@ fn keep_side_snapshot_despite_damage_in_branch_point(seed: u64) -> Outcome {
     recover_from_damage_in_branch_point(SimulationConfig::new(seed), &[])
 }
 
-/// The damaged version belongs to a deleted snapshot with two children. The snapshot on the other branch reads a newer one.
+fn keep_side_snapshot_despite_damage_in_named_branch_point(seed: u64) -> Outcome {
+    recover_from_damage_in_branch_point(SimulationConfig::new(seed), &["branch-point"])
+}
+
+/// The damaged version belongs to a snapshot with two children, which is deleted unless `expected_snapshots` has it. The snapshot on the other branch reads a newer one.
 fn recover_from_damage_in_branch_point(config: SimulationConfig, expected_snapshots: &[&str]) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
     simulation.change_snapshots(0, Kind::Create, "branch-point")?;
@@ -277,7 +282,9 @@ fn recover_from_damage_in_branch_point(config: SimulationConfig, expected_snapsh
     simulation.change_snapshots(0, Kind::Create, "side")?;
     simulation.release_client(client);
     simulation.change_snapshots(0, Kind::Rollback, "branch-point")?;
-    simulation.change_snapshots(0, Kind::Delete, "branch-point")?;
+    if !expected_snapshots.contains(&"branch-point") {
+        simulation.change_snapshots(0, Kind::Delete, "branch-point")?;
+    }
     simulation.run_for(TIMEOUT)?;
     [b, c].into_iter().for_each(|server| simulation.wipe_disk(server));
     assert!(simulation.corrupt_block(a, 0, INITIAL_BLOCKS[1]));
