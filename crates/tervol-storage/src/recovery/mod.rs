@@ -137,7 +137,10 @@ impl LoadedStore {
         }
 
         for file in open_files.list_files() {
-            if matches!(file, FileName::Manifest { .. }) && !self.copies.contains(&file) {
+            let has_parked_wal = || self.engine.manifest.modify_manifest(|manifest| manifest.parked_wal.is_some());
+            if matches!(file, FileName::Manifest { .. }) && !self.copies.contains(&file)
+                || file == FileName::ParkedWal && !has_parked_wal()
+            {
                 open_files.remove_file(file);
                 disk.execute(DiskOperation::Remove { file }).await?;
             }
