@@ -51,7 +51,7 @@ until its server reconnects, and waits for another former member or a forced rec
 
 The first version restricted only the members. In the scenario with a damaged block, the former member was then repaired by the new replica that had copied the sole member, so that one is restricted too.
 Migrated seed 323 then showed a session that waited for a repair which only the primary could end, although another former member had restored the block. Such a session now ends, and the next one passes.
-In seeds 451 and 632, the only remaining former member lacked old blocks, so the simulator's operator forces a recovery then too.
+In seeds 451, 632 and 1501, the only remaining former member lacked old blocks, so the simulator's operator forces a recovery then too.
 
 | Rejected without being built | Reason |
 |---|---|

@@ -124,8 +124,10 @@ impl Simulation {
             let report =
                 config.find_primary_location().and_then(|primary| self.inspect_location(primary)?.primary_report);
             let mut confirming_learners = config.learners.iter().filter(|learner| {
-                let server = &self.servers[self.find_server(&learner.location)];
-                let is_lost = server.is_destroyed || server.replacement_time.is_some() && !learner.was_member;
+                let index = self.find_server(&learner.location);
+                let server = &self.servers[index];
+                let is_lost = server.is_destroyed
+                    || server.replacement_time.is_some() && self.is_omitted_from_advice(&name, index);
                 self.checker.member_ids.contains(&learner.location.replica_id) && !is_lost
             });
             let is_unconfirmable = self.checker.is_migrated
@@ -163,6 +165,15 @@ impl Simulation {
             is_recovered = true;
         }
         Ok(is_recovered)
+    }
+
+    /// Returns whether the volume's status advises a forced recovery, and does not ask for `server`.
+    fn is_omitted_from_advice(&self, name: &str, server: usize) -> bool {
+        let now = self.get_local_time(Address::Controller);
+        let status =
+            self.controllers.leader.as_ref().and_then(|leader| leader.read_status(now).ok()?.get_volume(name).ok());
+        let advice = status.and_then(|status| status.placement_error).unwrap_or_default();
+        advice.contains("volume recover") && !advice.contains(&Address::Server(server).to_string())
     }
 
     /// Returns the server that the plan for `server` names as furthest ahead, or else `server`.
