@@ -22,6 +22,9 @@
 
 **Remains.** Only a gap between two intervals of one layer can be closed. A volume that switches about 4,000 times between two branches, and extends and keeps both, still reaches the limit until one is deleted. The manual lists that limit.
 
+**Regression.** A second model tester showed that a refused replica is retained until its volume has three voters, so a server without room for two copies gets no new one (`replace_old_disk_without_space_for_a_second_copy`, an expected failure).
+Deleting it earlier would break the rule that keeps the last copies, so that was not built. The fix stays, because this needs a restored disk, or an absence while the catalog is full, and `volume discard-replicas` ends it.
+
 **Cost.** Per 1,024 rollbacks, each replica reads its table and rewrites its index once. The records, the catalog, the manifest and the reasons for a session's end have new variants or fields, all unused before version 7.
 
 **Tests.** The scenarios in `rollbacks.rs`, first `accept_snapshot_after_many_rollbacks`. The store's `tests/store/rollbacks.rs` has three seeded properties with crashes, clones, full disks and rebuilds, and

@@ -9,6 +9,9 @@ The damage is logged but not listed, because no block is affected, and the repli
 
 **Rejected.** A check at the first digest would also run every two seconds for a held first region.
 
+**Remains.** A second model tester showed two limits, and no fix was built for them. The WAL is still unread (`find_damaged_wal_in_verification`): a checkpoint of the verified replica would not suffice, because other replicas keep the damaged batch in use.
+And the wait for a rewrite has no end without free space (`end_verification_of_damaged_index_on_exhausted_disk`), where the command used to report a false success.
+
 **Cost.** A verification reads each member's index once more. On a disk without a free byte, it waits for the rewrite of a damaged one.
 
 **Test.** The scenario `repair_index_logs_during_verification`.

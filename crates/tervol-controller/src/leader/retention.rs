@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tervol_protocol::{ReplicaSpace, ServerId, Timestamp};
+use tervol_protocol::{ReplicaSpace, ServerId, Sharing, Timestamp};
 
 use super::StatusReader;
 use super::admin::Step;
@@ -25,6 +25,8 @@ const MAX_BLOCKED_VOLUME_COUNT: usize = 8;
 const MAX_STALLED_ROUND_COUNT: u32 = 60;
 /// The rounds in which a server can delete a snapshot and report what that frees.
 const MEASUREMENT_ROUND_COUNT: u32 = 3;
+/// The rounds in which the next clone of a purged snapshot can find that it has overwritten its image. It reports nothing otherwise.
+const IMAGE_ROUND_COUNT: u32 = 30;
 
 /// The space that an exhausted server is about to free.
 #[derive(Clone, Copy)]
@@ -48,12 +50,14 @@ pub(super) struct Purger {
     backlogs: BTreeMap<ServerId, Backlog>,
     /// Until when each server's report may lack the effect of a purged snapshot of unknown size.
     measurement_deadlines: BTreeMap<ServerId, Timestamp>,
+    /// For those of them on which a source of clones was purged, the orphaned images in the last round.
+    image_counts: BTreeMap<ServerId, usize>,
 }
 
 impl Purger {
     pub fn new(now: Timestamp) -> Self {
-        let (retaining_servers, backlogs, measurement_deadlines) = Default::default();
-        Self { next_round_at: now, last_tick_at: now, retaining_servers, backlogs, measurement_deadlines }
+        let (retaining_servers, backlogs, measurement_deadlines, image_counts) = Default::default();
+        Self { next_round_at: now, last_tick_at: now, retaining_servers, backlogs, measurement_deadlines, image_counts }
     }
 
     /// Returns the commands of a round, if one is due. No server can take a replica of `blocked_volumes`.
@@ -81,7 +85,15 @@ impl Purger {
         let server_ids = state.get_servers().keys().copied();
         self.backlogs =
             server_ids.clone().filter_map(|id| Some((id, self.measure_backlog(state, servers, id)?))).collect();
+        for (&server_id, previous_count) in &mut self.image_counts {
+            let image_count = count_orphaned_images(state, &servers.get_observation(server_id).space);
+            if std::mem::replace(previous_count, image_count) != image_count {
+                let round_count = if image_count > 0 { IMAGE_ROUND_COUNT } else { MEASUREMENT_ROUND_COUNT };
+                self.measurement_deadlines.insert(server_id, now + timeouts.purge_interval * round_count);
+            }
+        }
         self.measurement_deadlines.retain(|_, deadline| now < *deadline);
+        self.image_counts.retain(|server_id, _| self.measurement_deadlines.contains_key(server_id));
         let filling_items = server_ids
             .map(|server_id| (server_id, list_filling_items(state, servers, server_id, self.backlogs.get(&server_id))));
         let blocking_items = blocked_volumes
@@ -104,6 +116,8 @@ impl Purger {
                 |item: &RetainedItem| is_unmeasured_snapshot(state, item, space) || has_clones(state, item, space);
             if items.last().is_some_and(|item| is_purgeable(state, item) && is_report_delayed(item)) {
                 self.measurement_deadlines.insert(server_id, now + timeouts.purge_interval * MEASUREMENT_ROUND_COUNT);
+                self.image_counts
+                    .extend(items.iter().any(|item| has_clones(state, item, space)).then_some((server_id, 0)));
             }
             let items = items.iter().filter(|item| is_purgeable(state, item));
             causes.extend(items.map(|item| (item.retention.id, PurgeCause::LowSpace)));
@@ -217,6 +231,12 @@ fn has_clones(state: &ClusterState, item: &RetainedItem, space: &SpaceAccount) -
         item.snapshot.is_none_or(|snapshot| Some(snapshot.id) == origin_id)
             && space.find_replica(clone.config.volume_id).is_some()
     })
+}
+
+/// Counts the live clones on the server that keep the image of a deleted snapshot.
+fn count_orphaned_images(state: &ClusterState, space: &SpaceAccount) -> usize {
+    let records = space.get_report().replicas.iter().filter_map(|replica| state.get_volumes().get(&replica.volume_id));
+    records.filter(|record| !record.is_deleted() && record.config.sharing == Sharing::OrphanedImage).count()
 }
 
 /// Returns what the deleted clone `item` reads from other files, unless a replica on the server still has its origin.

@@ -305,6 +305,24 @@ fn purge_shared_blocks_for_a_rebuild_only_if_no_live_clone_reads_them() {
 }
 
 #[test]
+fn wait_for_the_clones_of_a_purged_source_to_sample_their_images() {
+    let (mut fixture, [filling, .., spare]) = fill_three_servers(&[1, 79]);
+    set_mode(&mut fixture, spare, ServerMode::Cordoned).unwrap();
+    create_volume_with_clone(&mut fixture, 0);
+    let request = tervol_api::CloneRequest { name: "other".into(), snapshot: "base".into(), idempotency_token: None };
+    fixture.execute(AdminRequest::CloneVolume { source_name: "db".into(), request }).unwrap();
+    let query = tervol_api::DeleteVolumeQuery { with_snapshots: true, ..Default::default() };
+    fixture.execute(AdminRequest::DeleteVolume { name: "db".into(), query }).unwrap();
+    delete_volume(&mut fixture, "volume-0");
+    set_usable_percent(&mut fixture, filling, 81);
+    fixture.run_for(TIMEOUT * 20);
+    assert_eq!(list_retained_names(&fixture), ["volume-0"]);
+    // Neither clone has overwritten its image.
+    fixture.run_for(TIMEOUT * 15);
+    assert!(list_items(&fixture).is_empty());
+}
+
+#[test]
 fn purge_what_blocks_a_catch_up() {
     let (mut fixture, [servers @ .., spare]) = fill_three_servers(&[30]);
     set_mode(&mut fixture, spare, ServerMode::Cordoned).unwrap();

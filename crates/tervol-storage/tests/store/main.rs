@@ -10,6 +10,7 @@ mod driver;
 mod file_disk;
 mod fuzz_target;
 mod interrupted_merges;
+mod known_issues;
 mod leaked_space;
 mod learner_tables;
 mod lost_blocks;

@@ -1,6 +1,7 @@
 //! Long histories of rollbacks, whose gaps the primary closes.
 
 use tervol_controller::SnapshotCommandKind as Kind;
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::{ClusterVersion, Lsn, MAX_INTERVAL_COUNT};
 use tervol_sim::{CrashKind, Simulation, SimulationConfig, WriteId};
 
@@ -9,6 +10,7 @@ use crate::support::*;
 define_tests!(
     close_no_gap_that_an_evicted_replica_has_missed,
     replace_old_disk_that_has_missed_a_closed_gap,
+    replace_old_disk_without_space_for_a_second_copy,
     log_no_record_of_version_7_before_finalization,
 );
 
@@ -89,11 +91,10 @@ fn close_no_gap_that_an_evicted_replica_has_missed(seed: u64) -> Outcome {
     finish_without_discarded_write(simulation, c)
 }
 
-/// The copy of C's disk has a write that a later rollback discards.
-fn replace_old_disk_that_has_missed_a_closed_gap(seed: u64) -> Outcome {
-    let (mut simulation, [a, _, c]) = start_with_limit_of_one_gap(SimulationConfig::new(seed))?;
-    let (replica_id, mut disk_copy) = (simulation.find_replica_id(c, 0), None);
-    run_rollback_cycle(&mut simulation, |simulation| {
+/// Stops C, and gives it an earlier copy of its disk, which has a write that a later rollback has discarded.
+fn restore_disk_from_before_closure(simulation: &mut Simulation, [a, _, c]: [usize; 3]) -> Outcome {
+    let mut disk_copy = None;
+    run_rollback_cycle(simulation, |simulation| {
         write_discarded_block(simulation)?;
         simulation.run_for(SETTLE_DURATION)?;
         disk_copy = Some(simulation.snapshot_disk(c));
@@ -106,6 +107,40 @@ fn replace_old_disk_that_has_missed_a_closed_gap(seed: u64) -> Outcome {
     assert!(simulation.get_replica(a).catalog.get_gap_closure_lsn() > Lsn(0));
     simulation.crash_server(c, CrashKind::PowerLoss);
     simulation.restore_disk(c, &disk_copy.expect("the cycle has run"));
+    Ok(())
+}
+
+/// C keeps its refused replica until the volume has three voters again.
+fn replace_old_disk_without_space_for_a_second_copy(seed: u64) -> Outcome {
+    const DATA_BYTES: u64 = 4 << 20;
+    const WRITE_BYTES: u64 = 64 << 10;
+    let config = SimulationConfig { audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    let reserve_bytes = config.store.wal_bytes + config.store.reserve_margin_bytes;
+    let (mut simulation, members @ [_, _, c]) = start_with_limit_of_one_gap(config)?;
+    let client = simulation.attach_volume(0, 0, false)?;
+    for offset in (DATA_BYTES..2 * DATA_BYTES).step_by(WRITE_BYTES as usize) {
+        simulation.write_bytes(client, offset..offset + WRITE_BYTES)?;
+    }
+    simulation.release_client(client);
+    simulation.run_for(TIMEOUT / 4)?;
+    restore_disk_from_before_closure(&mut simulation, members)?;
+    simulation.set_free_space(c, Some(reserve_bytes + DATA_BYTES / 2));
+    simulation.start_server(c);
+    simulation.run_for(TIMEOUT)?;
+    let is_blocked = !simulation.is_healthy(0) && !simulation.get_volume_config(0).retained_replicas.is_empty();
+    let check_replacement = || {
+        anyhow::ensure!(!is_blocked, "the retained replica blocks its replacement");
+        Ok(())
+    };
+    expect_known_failure("the retained replica blocks its replacement", check_replacement).unwrap();
+    simulation.set_free_space(c, None);
+    finish_without_discarded_write(simulation, c)
+}
+
+fn replace_old_disk_that_has_missed_a_closed_gap(seed: u64) -> Outcome {
+    let (mut simulation, members @ [_, _, c]) = start_with_limit_of_one_gap(SimulationConfig::new(seed))?;
+    let replica_id = simulation.find_replica_id(c, 0);
+    restore_disk_from_before_closure(&mut simulation, members)?;
     simulation.start_server(c);
     simulation.wait_until(TIMEOUT, "C has a new replica", |simulation| {
         simulation.find_replica_id(c, 0).is_some_and(|id| Some(id) != replica_id)
