@@ -396,6 +396,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A reader reconnected to a later volume or bitmap base of the same name](bugs/reader-reconnects-to-later-object.md)
 - [A reader whose identity had changed reconnected to a later snapshot](bugs/reader-with-changed-identity.md)
 - [A gateway that ran as `nobody` in a user namespace isolated no user](bugs/overflow-uid-reached-all-volumes.md)
+- [The canary of the power loss test survived every round](bugs/power-loss-canary-was-flushed.md)
 - [The reads of closed connections blocked a throttled volume](bugs/reads-of-closed-connections-blocked-volume.md)
 - [A probe with another lock token released an absent writer](bugs/reattachment-forgets-absent-writer.md)
 - [An interrupted rebuild sent its unproved copy again](bugs/rebuild-resent-more-under-overload.md)

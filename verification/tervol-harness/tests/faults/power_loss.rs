@@ -172,7 +172,11 @@ fn lose_volatile_device_caches_under_load() -> Result<()> {
         scenario.set_config_value(server, "redirect_threshold", "32KiB")?;
         directories.push(scenario.get_node(server)?.data_directory);
     }
-    let canary_path = directories[0].join("canary");
+    // On a server's device, a flush that the killed process has left in flight would save the canary.
+    let canary_directory = scenario.get_scratch_directory().join("canary");
+    std::fs::create_dir(&canary_directory)?;
+    let canary_path = canary_directory.join("canary");
+    directories.push(canary_directory);
     let write_canary = |arguments: [&str; 2]| {
         let output = format!("of={}", canary_path.display());
         run_command(Command::new("dd").args(["bs=4096", "count=1", "oflag=direct", &output]).args(arguments))
