@@ -16,7 +16,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 |---|---|---|
 | P1 | Two members store a write durably before it counts as saved; one server's crash, pause or partition loses none | guarantees |
 | P2 | No read yields a value older than the block's last saved write | guarantees |
-| P3 | A learner answers no read and adds no durability; at its promotion it equals the primary at the target position: each block has the same stamp and checksum, and all that was copied is read back. A returning replica reads all its blocks too, unless its process has kept running and it rejoins from the log, or `catch_up_skips_old_blocks` is set | guarantees |
+| P3 | A learner answers no read and adds no durability; at its promotion it equals the primary at the target position: each block has the same stamp and checksum, and all that was copied is read back. Guest writes that are still in its WAL and memory are not. A returning replica reads all its blocks too, unless its process has kept running and it rejoins from the log, or `catch_up_skips_old_blocks` is set | guarantees |
 | P4 | An outdated epoch or session can neither write nor acknowledge | guarantees |
 | P5 | Pressure may delay or fail a write, but loses no acknowledged one | guarantees |
 | B1 | A dead server's replicas are recreated exactly on other servers while guests write | The brief |

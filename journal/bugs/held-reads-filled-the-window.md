@@ -12,6 +12,9 @@ Raising that bound would not help the guest: the gateway also stops reading its 
 **Second fix.** A model tester's 32 reads of one unreadable block also delayed another connection, because only 2 MiB of them left the queue each second. A queued read that overlaps a blocked one now goes behind the other requests,
 counts as blocked once it is sent, and leaves a sixteenth of the stream free. It costs a scan of the queue at each tick while a read is blocked, and the other requests can wait for one tick, 200 ms.
 
+**Regression.** A model tester showed that each tick moved those reads behind the newer requests again. On a volume with a backlog, a read of an intact block beside one blocked read took 30 s instead of 0.9 s.
+They now keep their position unless they would fill half of the stream (`keep_position_of_read_beside_few_blocked_reads`).
+
 **Failed attempt.** Exempting the blocked reads from the stream's bound did not pass the test: the write still waited for its turn in the queue.
 
 **Open.** The limit of the connection remains, and so do reads that overlap no blocked one. Lifting it needs reads that give up their reservation before their data exists.

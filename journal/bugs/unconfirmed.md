@@ -25,15 +25,9 @@ Model testers and model fixers noted these. None has a test.
 - In one simulation on an unmerged commit, a set of two elected no primary for 150 s, after its primary had restarted with an older disk during a change of the controllers' leader.
   A volume lock is the likely cause. Seed 71001090 no longer produces that run.
 
-## Seen on real processes, but not yet fixed or tested
-
-
 ## By reading
 
 These are the cases that fixes have left open, beyond the [known issues](../../docs/known-issues.md) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).
-
-### Stalls
-
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).
 
@@ -45,6 +39,16 @@ Model testers and fixers noted these, from reading unless stated.
 - On Linux 6.12, a request can still [enter a growing device](growth-deadlocked-devices.md) between its drain and its new size. A gateway's crash before the answer would deadlock the machine's devices.
 - `tervol-devices.service` starts after the local servers, whose start has no timeout, and before `remote-fs-pre.target`. A server that hangs at a boot may therefore delay logins and the kubelet. The shutdown needs that order.
 - At a shutdown, a loop device or an overlay above a mapped device is not removed. Its cached data is written, but its file system then needs its journal. A stop job of LVM that waits for a stalled device delays the removal by up to 15 minutes.
+- `recovery discard ID` deletes the replicas that are listed when it runs, so also one whose server has reported since the operator read `recovery status`.
+- A plain repetition of a revocation that has timed out also revokes the credentials that were issued in between. The error advises `--older-than`. Seen on real processes.
+- With one controller dead and flushes of 3 s on another, the first command after the election took over 60 s in 2 of 9 runs.
+- An emptied founder whose three servers are emptied too, and that reaches no other node, forms a new cluster.
+- `volume recover` waits for a replica whose file its server cannot open, until that server is stopped.
+- One TLS client may evict the gateway's records of other clients' lost connections. An unreadable serial log may block revocations.
+- On older kernels, the mapper may revive a device after `unmap --force`. It waits up to 60 s for its slowest device. On Linux 6.12, a device's setup may stall while it holds `INDEX_LOCK`.
+- A late commit of a `volume map` that has timed out may still make a later repetition refuse its own token.
+- Untested: a failover or `volume resolve` before the comparison after a differing read has ended, lost index writes on a learner, and a snapshot reader's damage timeout during an outage.
+- A full catalog refused a snapshot once, 0.2 s after `upgrade finalize` had returned. A sole member that restarts during a conversion's comparison may withhold later writes from a former member.
 - Not tried at a shutdown: btrfs and Kubernetes pods. The device tests reach the gateway through a relay, so the kernel never holds the gateway's own socket in them.
 
 A model's review found these gaps in the checks:

@@ -99,7 +99,8 @@ impl RequestQueue {
         self.iter_old_reads(now, min_age).map(Part::get_transfer_bytes).sum()
     }
 
-    /// Moves the ready reads that overlap an old one behind the other ready parts.
+    /// Marks the ready reads that overlap an old one. They go behind the other ready parts only if they would fill half of the
+    /// stream, because a backlog would otherwise starve a read of intact blocks.
     pub fn defer_overlapping_reads(&mut self, now: Timestamp, min_age: std::time::Duration) {
         let old_ranges = Vec::from_iter(self.iter_old_reads(now, min_age).map(|part| part.range.clone()));
         if old_ranges.is_empty() {
@@ -110,7 +111,13 @@ impl RequestQueue {
             *is_deferred = !part.is_mutation()
                 && old_ranges.iter().any(|range| range.start < part.range.end && part.range.start < range.end);
         }
-        self.ready_parts.make_contiguous().sort_by_key(|key| self.parts[*key].is_deferred);
+        let ready_reads = self.ready_parts.iter().map(|key| &self.parts[*key]).filter(|pending| pending.is_deferred);
+        let reads = ready_reads.map(|pending| &pending.part).chain(self.iter_old_reads(now, min_age));
+        let (read_count, read_bytes) =
+            reads.fold((0, 0), |(count, bytes), part| (count + 1, bytes + part.get_transfer_bytes()));
+        if read_count > MAX_STREAM_REQUESTS / 2 || read_bytes > MAX_STREAM_BYTES / 2 {
+            self.ready_parts.make_contiguous().sort_by_key(|key| self.parts[*key].is_deferred);
+        }
     }
 
     pub fn count_ready_parts(&self) -> usize {
@@ -423,5 +430,28 @@ impl RequestQueue {
         for (_, request) in self.requests {
             outputs.complete_request(request.client_id, request.tag, Err(error));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_position_of_read_beside_few_blocked_reads() {
+        let (mut queue, mut outputs) =
+            (RequestQueue { byte_limit: u64::MAX, ..Default::default() }, Outputs::default());
+        let now = Timestamp::default();
+        let mut push_read = |queue: &mut RequestQueue, offset: u64, length: u32| {
+            let (request, range) =
+                (IoRequest::Read { offset, length: length.into() }, offset..offset + u64::from(length));
+            queue.push_request(ClientId(1), offset, &request, range, LineageId(1), &mut outputs);
+        };
+        push_read(&mut queue, 0, 1 << 20);
+        queue.start_operation(now, 1).unwrap();
+        push_read(&mut queue, 4096, 4096);
+        push_read(&mut queue, 1 << 30, 8192);
+        queue.defer_overlapping_reads(now, std::time::Duration::ZERO);
+        assert_eq!(queue.find_next_cost(), Some((1, 4096)));
     }
 }

@@ -1,4 +1,4 @@
-//! Known issues of snapshots.
+//! Readers of snapshots beside partitions, deletions and other clients.
 
 use std::time::Duration;
 
