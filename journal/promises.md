@@ -383,12 +383,18 @@ These replace the rows above where they differ.
 | Groups | **Weaker:** a repeated attempt holds writes for up to 4 s | snapshot-groups |
 | Access | A removal of access also waits for that of earlier commands. A revoked gateway's link closes up to 3 s later, and nothing is accepted from it | security |
 | Retries | A late retry has its first result or is refused, also after a controller recovery. **Weaker:** after one without a current directory, a token needs the header `tervol-generation` | api |
-| Tokens | An attach or a detach succeeds only once the primary has seen it. **Weaker:** both then time out while the volume is unavailable | guests |
+| Tokens | An attach or a detach succeeds only once the primary has seen it, or has seen the release of the token that it ends. **Weaker:** both otherwise time out while the volume is unavailable | guests |
 | Controllers (X6) | An older copy of one directory loses no change; the controllers stay locked instead | guarantees |
 | Sole members | **Weaker:** during a conversion, a volume with one member waits for a former member or a forced recovery | guarantees |
 | Failover | **Weaker:** a paused primary is replaced after 0.2 to 0.25 s | failures |
 | Retention | Only a shortage or a live volume's blocked rebuild purges early, and no more than it needs | volumes |
 | Resolution | `volume resolve` succeeds once the chosen content is read, and only the operator can then cancel the choice while that replica keeps its disk | runbook |
+| Forced recovery | The plan names every snapshot that is lost, or that a server of 0.3.0 may lack | volumes |
+| Verification | `volume verify` starts its own run, and reads the index and the manifest from disk. It does not read the WAL | volumes |
+| Stops | A server is not safe to stop if a full disk would then fail a volume's writes. A SIGTERM during a start is a clean stop | operations, failures |
+| Imports | No replica has an import's writes without its mark, and two members have its end. **Weaker:** it fails while a member is cut off from the controllers | volumes |
+| Founders | **Weaker:** a sole controller answers only once three servers have registered | deployment |
+| Shared credentials | **Weaker:** after a gateway's restart, two TLS clients with one name and token are both refused, until a new token | guests |
 | Mapped devices (X62) | A device whose access has ended fails its requests, from cluster version 7 | block-devices |
 | Devices | `unmap` refuses every open device. A shutdown writes the cached data before the gateway stops | block-devices |
 

@@ -123,7 +123,7 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
     lines.extend(
         plan.damaged_snapshots
             .iter()
-            .map(|name| format!("Snapshot:\t{name} is damaged or missing on {server}, and WILL BE DELETED")),
+            .map(|name| format!("Snapshot:\t{name} is damaged and will be deleted: {server} lacks all or part of it")),
     );
     if !plan.damaged_snapshots.is_empty() {
         let command = "tervol replica export --salvage --snapshot-id ID";
