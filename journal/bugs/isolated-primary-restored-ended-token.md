@@ -38,7 +38,8 @@ beside the ended attachments, and a request waits only for what is recorded ther
 A model tester then found a regression: until that release, a publish on the same node returned the ended token, which its gateway refused. A publish now waits while the token that it would keep is unconfirmed
 (`keep_no_restored_token_for_a_publish_until_its_gateway_has_confirmed_it`). Replacing it instead would end the token of a running pod.
 
-A new leader still waits for the primary, because it cannot know whether its predecessor has ended an attachment by force. If the old gateway never returns after a recovery, its restored attachment needs `volume detach --force`.
+A new leader still waits for the primary, because it cannot know whether its predecessor has ended an attachment by force
+(`acknowledge_end_of_released_token_of_unavailable_volume_after_leader_change`, an expected failure). If the old gateway never returns after a recovery, its restored attachment needs `volume detach --force`.
 
 **Rejected.** Taking the gateway's `Detach` or `GetVolume` for the confirmation: it repeats a `Detach` whose response was lost, and a pushed config ends its `GetVolume`.
 

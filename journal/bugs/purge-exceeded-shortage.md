@@ -32,6 +32,7 @@ The suspicion that a deleted source of live clones is not reported during a slow
 In one of two runs, the tester's script for the sparse volume still lost the later items, but 20 s later and for a real shortage: the merges had given each of its 40,000 sparse regions a table page, which took 157 MiB.
 A further tester showed that several live clones need more than three rounds to sample and drop their images. The purger now waits until none is left, or their number has been constant for 30 rounds
 (`wait_for_the_clones_of_a_purged_source_to_sample_their_images`). A full server's guests can get ENOSPC meanwhile, and a single sample that takes longer, or a new leader, still ends the wait early.
+Both are expected failures: `keep_later_item_during_sample_of_over_30_seconds` and `keep_later_item_if_leader_changes_during_samples`.
 A blocked rebuild still purges no source of a live clone for the blocks that the clone may have overwritten: their number is unknown, and the purge might be in vain.
 
 **Rejected, without being built.** Remembering the purges in the leader: a new leader would forget them, and a snapshot that the operator deletes has the same effect.

@@ -20,7 +20,8 @@
 - Dropping the intervals without a live version. That is safe without any rule, but a file system leaves some block in nearly every interval.
 - A confirmation by all members that they have merged the gaps, which three earlier model fixers had considered. One clone of a dropped branch would block it for as long as it exists.
 
-**Remains.** Only a gap between two intervals of one layer can be closed. A volume that switches about 4,000 times between two branches, and extends and keeps both, still reaches the limit until one is deleted. The manual lists that limit.
+**Remains.** Only a gap between two intervals of one layer can be closed. A volume that switches about 4,000 times between two branches, and extends and keeps both, still reaches the limit until one is deleted. The manual lists that limit, and
+`accept_snapshot_after_many_switches_between_two_branches` is its expected failure.
 
 **Regression.** A second model tester showed that a refused replica is retained until its volume has three voters, so a server without room for two copies gets no new one (`replace_old_disk_without_space_for_a_second_copy`, an expected failure).
 Deleting it earlier would break the rule that keeps the last copies, so that was not built. The fix stays, because this needs a restored disk, or an absence while the catalog is full, and `volume discard-replicas` ends it.

@@ -433,4 +433,23 @@ mod tests {
         side_snapshots.into_iter().for_each(|id| catalog.delete_snapshot(id));
         assert_eq!((catalog.iter_branch_intervals().count(), catalog.find_layer(Lsn(1))), (0, Some(LayerId(Lsn(40)))));
     }
+
+    /// A known issue. Each switch replaces the snapshot of one branch, and rolls back to that of the other.
+    #[test]
+    #[should_panic(expected = "no snapshot is accepted after switch_count=4094")]
+    fn accept_snapshot_after_many_switches_between_two_branches() {
+        let mut catalog = SnapshotCatalog::default();
+        let build_snapshot =
+            |number| Snapshot { id: SnapshotId(number).into(), lsn: Lsn(10 * number), size_bytes: 4096 };
+        catalog.create_snapshot(build_snapshot(1));
+        for switch_count in 0..MAX_INTERVAL_COUNT as u64 {
+            let number = switch_count + 2;
+            catalog.close_gaps(Lsn(10 * number - 1));
+            assert!(catalog.can_create_snapshot(), "no snapshot is accepted after switch_count={switch_count}");
+            catalog.create_snapshot(build_snapshot(number));
+            catalog.delete_snapshot(SnapshotId(number - 2).into());
+            catalog.roll_back(SnapshotId(number - 1), Lsn(10 * number + 5));
+            assert_eq!(catalog.iter_named_snapshots().count(), 2);
+        }
+    }
 }

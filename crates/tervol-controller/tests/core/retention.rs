@@ -304,8 +304,8 @@ fn purge_shared_blocks_for_a_rebuild_only_if_no_live_clone_reads_them() {
     }
 }
 
-#[test]
-fn wait_for_the_clones_of_a_purged_source_to_sample_their_images() {
+/// Returns a fixture and its server with a shortage. The retained items are "db", which has two live clones, and then "volume-0".
+fn create_shortage_with_deleted_source() -> (Fixture, ServerId) {
     let (mut fixture, [filling, .., spare]) = fill_three_servers(&[1, 79]);
     set_mode(&mut fixture, spare, ServerMode::Cordoned).unwrap();
     create_volume_with_clone(&mut fixture, 0);
@@ -315,11 +315,50 @@ fn wait_for_the_clones_of_a_purged_source_to_sample_their_images() {
     fixture.execute(AdminRequest::DeleteVolume { name: "db".into(), query }).unwrap();
     delete_volume(&mut fixture, "volume-0");
     set_usable_percent(&mut fixture, filling, 81);
+    (fixture, filling)
+}
+
+#[test]
+fn wait_for_the_clones_of_a_purged_source_to_sample_their_images() {
+    let (mut fixture, _) = create_shortage_with_deleted_source();
     fixture.run_for(TIMEOUT * 20);
     assert_eq!(list_retained_names(&fixture), ["volume-0"]);
     // Neither clone has overwritten its image.
     fixture.run_for(TIMEOUT * 15);
     assert!(list_items(&fixture).is_empty());
+}
+
+/// Calls `wait_for_samples` after the purge of the clones' source. The samples then end the shortage.
+fn verify_retention_during_samples(wait_for_samples: impl FnOnce(&mut Fixture)) {
+    let (mut fixture, filling) = create_shortage_with_deleted_source();
+    fixture.run_for(TIMEOUT * 5);
+    assert_eq!(list_retained_names(&fixture), ["volume-0"]);
+    wait_for_samples(&mut fixture);
+    set_usable_percent(&mut fixture, filling, 100);
+    fixture.run_for(TIMEOUT * 40);
+    assert!(!list_items(&fixture).is_empty(), "the later item is purged");
+}
+
+#[test]
+fn keep_later_item_if_samples_end_the_shortage() {
+    verify_retention_during_samples(|fixture| fixture.run_for(TIMEOUT * 15));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the later item is purged")]
+fn keep_later_item_if_leader_changes_during_samples() {
+    verify_retention_during_samples(|fixture| {
+        fixture.replace_leader();
+        fixture.run_for(TIMEOUT * 15);
+    });
+}
+
+/// A known issue. No report distinguishes a running sample from one that has kept its image.
+#[test]
+#[should_panic(expected = "the later item is purged")]
+fn keep_later_item_during_sample_of_over_30_seconds() {
+    verify_retention_during_samples(|fixture| fixture.run_for(TIMEOUT * 35));
 }
 
 #[test]

@@ -101,6 +101,24 @@ fn wait_for_primary_of_held_volume_only_if_its_token_has_changed() {
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the new leader waits for the unavailable volume")]
+fn acknowledge_end_of_released_token_of_unavailable_volume_after_leader_change() {
+    let fixture = &mut start_with_token(build_attach());
+    fixture.commit(FINALIZATION);
+    connect_gateway(fixture);
+    let config = fixture.get_config();
+    fixture.servers.values_mut().for_each(|server| server.is_running = false);
+    fixture.commit(Command::Detach { volume_id: config.volume_id, generation: config.attachment.unwrap().generation });
+    assert!(is_change_acknowledged(fixture), "the first leader waits");
+    fixture.replace_leader();
+    fixture.run_for(TIMEOUT * 5);
+    update_volume(fixture, "db", VolumeUpdate::Detach { is_forced: false });
+    fixture.run_for(TIMEOUT * 60);
+    assert!(is_change_acknowledged(fixture), "the new leader waits for the unavailable volume");
+}
+
 #[test]
 fn acknowledge_detach_although_every_heartbeat_crosses_a_change_of_another_volume() {
     let fixture = &mut start_with_token(build_attach());

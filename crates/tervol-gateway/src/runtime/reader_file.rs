@@ -553,6 +553,39 @@ mod tests {
         }
     }
 
+    /// Opens one token as two clients with one credentials name, calls `prepare_restart`, and restarts the gateway.
+    async fn verify_refusal_after_restart(directory: &Path, prepare_restart: impl FnOnce(&ReaderFile)) {
+        let load_file = || ReaderFile::load(&directory.join("nbd.sock"), Some(directory.join("remote")), Vec::new());
+        let file = load_file();
+        for client_id in [1, 2] {
+            open_token_as_client(&file, ClientId(client_id), 1, 5).await.unwrap();
+        }
+        prepare_restart(&file);
+        assert!(open_token(&load_file(), 1, 5).await.is_err(), "the superseded client is admitted");
+    }
+
+    /// A known issue. A sole client that reconnects after a network fault causes the same calls.
+    #[tokio::test]
+    #[should_panic(expected = "the superseded client is admitted")]
+    async fn refuse_superseded_client_with_same_credentials_after_connection_reset() {
+        let directory = tempfile::tempdir().unwrap();
+        let reset_connection = |file: &ReaderFile| {
+            file.mark_connection_lost(ClientId(1), LossCause::Peer);
+            file.save_files(true).unwrap();
+        };
+        verify_refusal_after_restart(directory.path(), reset_connection).await;
+    }
+
+    /// A known issue.
+    #[tokio::test]
+    #[should_panic(expected = "the superseded client is admitted")]
+    async fn refuse_superseded_client_with_same_credentials_after_failed_save() {
+        let directory = tempfile::tempdir().unwrap();
+        let state_directory = directory.path().join("missing");
+        let create_directory = |_: &ReaderFile| std::fs::create_dir(&state_directory).unwrap();
+        verify_refusal_after_restart(&state_directory, create_directory).await;
+    }
+
     #[tokio::test]
     async fn refuse_only_superseding_client_while_file_is_unwritable() {
         let directory = tempfile::tempdir().unwrap();
