@@ -522,7 +522,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Full servers kept replicas that share their data with a clone](bugs/shared-data-stayed-on-full-servers.md)
 - [A shutdown stopped the gateway before it unmounted its devices](bugs/shutdown-lost-cached-data.md)
 - [A change of the leader locked volumes, which then did not fail over](bugs/silent-peer-locked-volumes.md)
-- [The simulator accepted three kinds of failure](bugs/simulator-excuses.md)
+- [The simulator accepted several kinds of failure](bugs/simulator-excuses.md)
 - [Four false alarms of the simulator](bugs/simulator-false-alarms-of-faulty-disks.md)
 - [The simulator did not recognize a disk that had lost its ID](bugs/simulator-missed-a-lost-disk-id.md)
 - [One slow backup delays every read during a checksum conversion (open)](bugs/slow-backup-delays-unconverted-reads.md)

@@ -62,7 +62,10 @@ In seeds 451, 632 and 1501, the only remaining former member lacked old blocks, 
 The cost is availability again. A sole member whose returning former member lacks one old block needs the other one, or the operator. Until then, the blocks that it has missed have a second copy only if a spare server exists.
 In the phase `Comparing`, a primary that has restarted takes all versions before its restart for old ones. A former member's catch-up in a conversion is sent by the primary alone.
 
-**Remains.** A repair between two members also copies an unconfirmed version. The same fixer showed that in the simulator, with a block that is stale on one member and damaged on the other while the third is absent.
+**Remains.** That bound in `Comparing` refuses a former member that lacks only new versions. The fixer had expected that to be rare, but the simulator's first excuse had hidden it in two of 100 migrated seeds.
+The exact LSN must be stored, which changes the replica's header or state, and was not built. Refusing nothing there would bring back the wrong read. `promote_former_member_after_restart_during_last_comparison` is the expected failure.
+
+A repair between two members also copies an unconfirmed version. The same fixer showed that in the simulator, with a block that is stale on one member and damaged on the other while the third is absent.
 No fix was built. The source cannot refuse, because a cross-check uses the same request. If the damaged member refused, one damaged old block beside an absent server would be unreadable until that server returns, with no command to accept it.
 A fix needs a stored mark on the repaired version. `refuse_stale_block_that_has_repaired_the_other_member` is the expected failure.
 

@@ -29,7 +29,7 @@ Model testers and model fixers noted these. None has a test.
 
 These are the cases that fixes have left open, beyond the [known issues](../../docs/known-issues.md) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).
 
-The simulator still [accepts three kinds of failure](simulator-excuses.md).
+The simulator still [accepts four kinds of failure](simulator-excuses.md).
 
 ## Leads after the corrections of 0.3.1
 

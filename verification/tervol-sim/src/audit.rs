@@ -61,6 +61,17 @@ impl Audit {
         Err(Difference::Detected(reason.to_owned()))
     }
 
+    /// Applies the replica's whole log, and returns whether it then has that version of `block`.
+    pub fn has_version(&mut self, replica_id: ReplicaId, block: u64, stamp: Lsn) -> bool {
+        let Some(replica) = self.recovery.replicas.iter().find(|replica| replica.replica_id == replica_id) else {
+            return false;
+        };
+        let last = replica.unapplied.last().map_or(replica.applied, |record| record.position);
+        self.store.apply_through(replica_id, last.lsn);
+        let read = self.store.read_versions(replica_id, block..block + 1, stamp..=stamp);
+        self.disk.run_until(&self.queue, read).is_ok_and(|versions| versions.runs.iter().any(|run| run.has_data))
+    }
+
     pub fn locate_block(&mut self, replica_id: ReplicaId, block: u64) -> Option<(FileName, u64)> {
         self.disk.run_until(&self.queue, self.store.locate_block(replica_id, block))
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tervol_protocol::{BLOCK_SIZE, Epoch, Lsn, Position, Record, RecordBody, SnapshotRef};
+use tervol_protocol::{BLOCK_SIZE, ChecksumPhase, Epoch, Lsn, Position, Record, RecordBody, SnapshotRef};
 
 /// The blocks that hold data, with the LSN that wrote each.
 pub(crate) type Image = BTreeMap<u64, (Lsn, Bytes)>;
@@ -84,6 +84,19 @@ impl Ledger {
 
     pub fn find_last_snapshot_record(&self, epoch: Epoch) -> Option<Position> {
         self.snapshot_lsns.get(&epoch).map(|&lsn| Position { epoch, lsn })
+    }
+
+    /// Returns the highest stamp that a primary whose log ends at `last` may take for one from before the checksum conversion.
+    /// A known issue: one that was elected in the phase `Comparing` may have lost the exact value.
+    pub fn find_last_unconverted_stamp(&self, last: Position) -> Option<Lsn> {
+        let find_lsn = |record: &Arc<Record>| match record.body {
+            RecordBody::SetChecksumPhase(ChecksumPhase::Converting { last_crc_lsn }) => Some(last_crc_lsn),
+            RecordBody::SetChecksumPhase(ChecksumPhase::Comparing) if record.position.epoch < last.epoch => {
+                Some(last.lsn)
+            }
+            _ => None,
+        };
+        self.records.values().filter_map(find_lsn).max()
     }
 
     pub fn record_election(&mut self, epoch: Epoch, predecessor: Position) {

@@ -123,19 +123,12 @@ impl Simulation {
             let last_server = config.iter_locations().last().map(|location| self.find_server(location));
             let report =
                 config.find_primary_location().and_then(|primary| self.inspect_location(primary)?.primary_report);
-            let mut confirming_learners = config.learners.iter().filter(|learner| {
-                let index = self.find_server(&learner.location);
-                let server = &self.servers[index];
-                let is_lost = server.is_destroyed
-                    || server.replacement_time.is_some() && self.is_omitted_from_advice(&name, index);
-                self.checker.member_ids.contains(&learner.location.replica_id) && !is_lost
-            });
+            let former_locations = config.learners.iter().map(|learner| &learner.location);
+            let mut former_locations =
+                former_locations.filter(|location| self.checker.member_ids.contains(&location.replica_id));
             let is_unconfirmable = self.checker.is_migrated
-                && report.is_some_and(|report| {
-                    report.requires_former_member
-                        && confirming_learners
-                            .all(|learner| report.unconfirming_learners.contains(&learner.location.replica_id))
-                });
+                && report.is_some_and(|report| report.requires_former_member)
+                && former_locations.all(|location| self.may_lack_unconverted_version(config, location));
             if !matches!(&members[..], [member] if is_unconfirmable || self.servers[self.find_server(&member.location)].is_corrupted)
             {
                 continue;
@@ -167,13 +160,22 @@ impl Simulation {
         Ok(is_recovered)
     }
 
-    /// Returns whether the volume's status advises a forced recovery, and does not ask for `server`.
-    fn is_omitted_from_advice(&self, name: &str, server: usize) -> bool {
-        let now = self.get_local_time(Address::Controller);
-        let status =
-            self.controllers.leader.as_ref().and_then(|leader| leader.read_status(now).ok()?.get_volume(name).ok());
-        let advice = status.and_then(|status| status.placement_error).unwrap_or_default();
-        advice.contains("volume recover") && !advice.contains(&Address::Server(server).to_string())
+    /// Returns whether a fault has hit the former member's disk, or that disk lacks a version of the reference model from before
+    /// the conversion.
+    fn may_lack_unconverted_version(&self, config: &VolumeConfig, location: &ReplicaLocation) -> bool {
+        let server = &self.servers[self.find_server(location)];
+        if server.is_destroyed || server.is_corrupted || server.replacement_time.is_some() {
+            return true;
+        }
+        let ledger = &self.checker.ledgers[&config.volume_id];
+        let member = self.inspect_location(&config.members[0].location).expect("the sole member is the primary");
+        let model = ledger.compute_model_of_known_records(member.last_position);
+        let images = std::iter::once(&model.head).chain(model.snapshots.values().map(|snapshot| &*snapshot.blocks));
+        let last_crc_lsn = ledger.find_last_unconverted_stamp(member.last_position);
+        let mut versions = images.flatten().filter(|(_, (stamp, _))| Some(*stamp) <= last_crc_lsn);
+        let audit = Audit::open(server.get_disk(config.volume_id).content.clone(), &self.config.store);
+        let mut audit = audit.expect("no fault has hit that disk");
+        versions.any(|(block, (stamp, _))| !audit.has_version(location.replica_id, *block, *stamp))
     }
 
     /// Returns the server that the plan for `server` names as furthest ahead, or else `server`.

@@ -41,6 +41,7 @@ define_tests!(
     promote_former_member_whose_damage_another_one_has_restored,
     catch_up_former_member_once_two_members_are_compared,
     force_recovery_beside_former_member_that_has_missed_a_block,
+    promote_former_member_after_restart_during_last_comparison,
     refuse_stale_block_that_has_repaired_the_other_member,
     read_unconverted_block_beside_slow_backup,
     refuse_stale_block_that_only_a_slow_backup_contradicts,
@@ -472,6 +473,31 @@ fn force_recovery_beside_former_member_that_has_missed_a_block(seed: u64) -> Out
     let plan = simulation.recover_volume("volume-0")?.expect("no former member can confirm A");
     assert!(plan.has_unconfirmed_blocks && plan.write_loss == WriteLoss::None, "{plan:?}");
     simulation.wait_until(TIMEOUT, "the set has two members", |simulation| simulation.list_members(0).len() == 2)
+}
+
+/// A known issue: after its restart, the primary takes the write that C has missed for one from before the conversion.
+fn promote_former_member_after_restart_during_last_comparison(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [a, b, c]) = start_migrated_cluster(seed)?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Digest);
+    start_conversion(&mut simulation, &members);
+    simulation.wait_until(TIMEOUT, "the members are being compared", |simulation| {
+        find_conversion(simulation).is_some_and(|conversion| conversion.is_comparing)
+    })?;
+    evict_server(&mut simulation, c)?;
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 2)?;
+    [a, b].into_iter().for_each(|server| simulation.restart_server(server, CrashKind::Process));
+    simulation.run_for(TIMEOUT / 10)?;
+    let primary = simulation.find_primary(0).expect("both members have restarted");
+    simulation.crash_server(a + b - primary, CrashKind::Process);
+    simulation.disable_rule(rule);
+    simulation.start_server(c);
+    let outcome = simulation.wait_until(TIMEOUT, "C is a member", |simulation| simulation.list_members(0).contains(&c));
+    let report = simulation.get_replica(primary).primary_report.expect("no election has occurred");
+    assert!(outcome.is_ok() || !report.unconfirming_learners.is_empty(), "{report:?}");
+    expect_known_failure("timeout: C is a member", || outcome.map_err(|violation| anyhow::anyhow!("{violation}")))
+        .unwrap();
+    Ok(())
 }
 
 /// A known issue: B is repaired from A, and then confirms it.
