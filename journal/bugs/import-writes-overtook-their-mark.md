@@ -17,11 +17,7 @@ but an attachment after the stored config counts as a guest's, and so as the end
 
 | Rejected without being built | Reason |
 |---|---|
-<<<<<<< HEAD
 | A record or a message that carries the mark | Servers of 0.3.0 cannot decode it, so a cluster would be unprotected until its finalization |
-=======
-| A record or a message that carries the mark | Servers of 0.3.0 cannot decode it, so it would protect no cluster before its finalization |
->>>>>>> 8961056f (Excuse a refused former member only on the checker's own evidence)
 | Trust the mark despite a later attachment | A backup that has missed the end would make a volume incomplete that guests have used since |
 | Let the leader delay the attachment | A link can fail between its check and the delivery |
 
