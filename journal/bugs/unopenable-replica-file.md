@@ -14,18 +14,20 @@ It retries the file every 5 s meanwhile, and exits if that succeeds, so that its
 - Without the reported stall, the waiting server answered pings, so its peers evicted it only after ten failure timeouts.
 - The waiting server first exited after 20 failure timeouts. A model tester's script restarted it as systemd does, and each registration restarted the delay before the replacement of its other replicas.
 - A model tester showed that a clean stop stored the provisional quarantine's flag with the replica's own stop record, so an intact replica lost its vote. Such a replica now gets no record (`keep_vote_after_clean_stop_with_unopenable_file`).
+- A second fix let the server run its other volumes after 20 failure timeouts. It copied the used part of the WAL to a file of its own, and kept the affected replicas silent and unchanged. Its scenarios and a seeded crash test passed.
+  It was reverted, because model testers found three bugs in it on real processes, none of which lost data:
+  - The quarantines were confirmed all together, so one needed replica kept an expendable one silent on a server that counted as online. That volume's catch-ups stalled, which delayed its rebuild on a spare server.
+    Confirming each quarantine singly passed a new scenario, but did not cover replicas that share a clone source, and was not run on real processes.
+  - A silent replica lost the proof of its clean stop at the next stop, so its volume needed `recovery resume`.
+  - After a crash under load, a checkpoint round started before the copy and waited forever for that replica. The shard hung once its WAL was full, while it counted as online.
 
-**Second fix.** If the replica was retained, or its volume had one other member, the server still ran nothing, because the replica's entries kept the shared WAL from being reused. After 20 failure timeouts it now copies the used part of the WAL to
-`wal.parked`, and runs its other replicas. It withholds these: they stay silent and keep their votes, and a later start that opens the file finds them intact. Each change of their configs causes a full list, which may make them expendable.
+  The server also still waited without space for the copy, and if a second such replica appeared while a copy existed.
+- Running only evicted replicas, as quarantined learners, failed its scenario, because a set of two never evicts its backup.
 
-The first version of it ran only evicted replicas, as quarantined learners. Its scenario failed, because a set of two never evicts its backup. Running a member that way would have cost it its vote for a transient error.
-Logging the entries again in the WAL, or as unapplied records in the index, was rejected: a replay would apply them twice, or read chunks that later writes have changed.
-
-**Remains.** The server sends no inventory, because it cannot describe or seal the replica, so it stalls a controller recovery that counts it. Leaving the replica out would pass it off as lost.
-Without the copy, the server still waits: before finalization, without space, and if a second such replica appears while a copy exists. `volume recover` waits for a withheld replica until its server is stopped.
+**Remains.** The waiting server sends no inventory, so it stalls a controller recovery that counts it. If the volume may need the replica, the server cannot run its other volumes either: the replica's entries keep the shared WAL from being reused. Moving them to a file of their own needs a new format; see the reverted attempt.
 The start also fails if the quarantine itself would write to that file, which is true of the last data file and of a later generation of the index.
 
-**Cost.** Such a start takes about one failure timeout longer, and the copy takes up to one WAL of space. The file stays until a start can open it. `replica export` treats the replica as incomplete, and no longer refuses the others of its shard.
+**Cost.** Such a start takes about one failure timeout longer. The file stays until a start can open it. `replica export` treats the replica as incomplete, and no longer refuses the others of its shard.
 
 **Tests.** `start_although_one_replica_file_cannot_be_opened`, and the scenarios `rebuild_replica_with_unopenable_file` and `keep_last_copy_with_unopenable_file`.
-For the copy, the scenarios `start_beside_unopenable_file_of_degraded_volume` and `replace_withheld_replica_once_its_volume_has_two_other_members`, and `tests/store/parked_wal.rs`, with a seeded crash test. `recover_controllers_beside_unopenable_file` is an expected failure.
+`start_beside_unopenable_file_of_degraded_volume` is an expected failure.

@@ -40,10 +40,6 @@ pub(crate) struct Assignments {
     unclaimed_ids: BTreeSet<ReplicaId>,
     /// The unclaimed replicas that ran until this server got another replica of their volume. Only a restart can run them.
     displaced: BTreeMap<ReplicaId, InventoryEntry>,
-    /// The replicas in `recovered` that must be neither run nor deleted, because a file of theirs cannot be opened.
-    pub withheld_ids: BTreeSet<ReplicaId>,
-    /// The configs of the last full list that name those. A later one differs in its fingerprint, so it causes another list.
-    withheld_configs: Vec<VolumeConfig>,
     /// The WAL ends with the stop record of the previous boot, so it has everything that was ever acknowledged.
     pub is_log_complete: bool,
     pub previous_boot_id: Option<BootId>,
@@ -74,8 +70,6 @@ impl Assignments {
             awaited_revision: None,
             unclaimed_ids: BTreeSet::new(),
             displaced: BTreeMap::new(),
-            withheld_ids: BTreeSet::new(),
-            withheld_configs: Vec::new(),
             is_log_complete: false,
             previous_boot_id: None,
         }
@@ -206,7 +200,7 @@ impl Assignments {
 
     /// An unclaimed replica keeps the config of an earlier generation, which the controllers do not have.
     pub fn compute_fingerprint(&self, set: &ReplicaSet) -> u64 {
-        let configs = set.replicas.values().map(Replica::get_config).chain(&self.withheld_configs);
+        let configs = set.replicas.values().map(Replica::get_config);
         let current = configs.filter(|config| config.revision.get_generation() == self.max_revision.get_generation());
         current.fold(0, |fingerprint, config| fingerprint ^ config.compute_fingerprint())
     }
@@ -238,15 +232,6 @@ impl Assignments {
             .map(|location| location.replica_id)
     }
 
-    /// Returns whether a full list at `position` would be ignored.
-    pub fn is_outdated(&self, position: TimelinePosition) -> bool {
-        self.revision > Some(position.revision)
-    }
-
-    pub fn iter_withheld_volumes(&self) -> impl Iterator<Item = VolumeId> {
-        self.withheld_configs.iter().map(|config| config.volume_id)
-    }
-
     pub fn apply_full_list(
         &mut self,
         set: &mut ReplicaSet,
@@ -255,12 +240,9 @@ impl Assignments {
         unclaimed_ids: Vec<ReplicaId>,
     ) {
         let revision = position.revision;
-        if self.is_outdated(position) {
+        if self.revision > Some(revision) {
             return;
         }
-        let is_withheld =
-            |config: &&VolumeConfig| self.find_assigned_id(config).is_some_and(|id| self.withheld_ids.contains(&id));
-        self.withheld_configs = configs.iter().filter(is_withheld).cloned().collect();
         self.store_position(set, position);
         self.unclaimed_ids = unclaimed_ids.into_iter().collect();
         self.waiting_clones.retain(|_, config| config.revision > revision);
@@ -292,7 +274,6 @@ impl Assignments {
         self.max_removed_id = max_id;
         let is_obsolete = |replica_id: &ReplicaId, stored: &mut StoredReplica| {
             !self.unclaimed_ids.contains(replica_id)
-                && !self.withheld_ids.contains(replica_id)
                 && set
                     .replicas
                     .get(&stored.header.volume_id)
@@ -355,11 +336,7 @@ impl Assignments {
             // A delayed older config would otherwise recreate the replica without its sealed epoch, and an older list delete it.
             self.revision = self.revision.max(Some(config.revision));
         }
-        let Some(replica_id) =
-            assigned_id.filter(|id| !self.displaced.contains_key(id) && !self.withheld_ids.contains(id))
-        else {
-            return;
-        };
+        let Some(replica_id) = assigned_id.filter(|id| !self.displaced.contains_key(id)) else { return };
         for peer in config.iter_locations().filter(|location| location.server_id != self.server_id) {
             let node_id = NodeId::Server(peer.server_id);
             let address = peer.address.clone();

@@ -201,7 +201,7 @@ impl RunningServer {
     fn new(options: &ServerOptions, store: Store, recovery: Recovery, now: Timestamp) -> Self {
         let Recovery { disk_id, boot_generation, recent_boot_ids, wal_position, replicas, provisional_quarantine } =
             recovery;
-        let quarantine_gate = provisional_quarantine.map(|quarantine| QuarantineGate::new(quarantine, &replicas, now));
+        let quarantine_gate = provisional_quarantine.map(|quarantine| QuarantineGate::new(quarantine, &replicas));
         let controller_position = store.get_durable_controller_position();
         tracing::info!(%disk_id, boot_generation, wal_position, replica_count = replicas.len(), "store opened");
         let mut server = ServerState::new(options.boot_id, options.failure_timeout, options.limits);
@@ -243,16 +243,12 @@ impl RunningServer {
             ControlCommand::Assignments { boot_id, position, configs, unclaimed_ids, .. }
                 if boot_id == options.boot_id =>
             {
-                if let Some(gate) = self.quarantine_gate.as_mut().filter(|_| !self.assignments.is_outdated(position)) {
-                    if gate.are_replicas_expendable(position.revision, &configs, &unclaimed_ids) {
-                        self.quarantine_gate = None;
-                        self.assignments.withheld_ids.clear();
-                        self.set.effects.store.confirm_quarantines();
-                    } else if gate.poll_opening(&self.set) {
-                        self.assignments.withheld_ids = gate.list_replica_ids();
-                    } else {
+                if let Some(gate) = &self.quarantine_gate {
+                    if !gate.are_replicas_expendable(position.revision, &configs, &unclaimed_ids) {
                         return;
                     }
+                    self.quarantine_gate = None;
+                    self.set.effects.store.confirm_quarantines();
                 }
                 self.assignments.apply_full_list(&mut self.set, position, configs, unclaimed_ids);
             }
@@ -311,8 +307,7 @@ impl RunningServer {
         let is_reserve_low = status.is_disk_full && status.free_bytes < status.reserved_bytes / 2;
         self.set.server.set_low_reserve(is_reserve_low.then_some(status.free_bytes));
         // A server that waits for evictions must look failed to its peers, and get no new replica.
-        self.is_store_stalled =
-            status.stall_duration > disk_stall || self.quarantine_gate.as_ref().is_some_and(|gate| !gate.is_open);
+        self.is_store_stalled = status.stall_duration > disk_stall || self.quarantine_gate.is_some();
         let is_disk_stalled = self.is_store_stalled || other_load.is_disk_stalled;
         if now >= self.next_tick_time {
             self.next_tick_time = now + tick_interval;

@@ -62,10 +62,7 @@ pub(crate) fn send_heartbeat(
         is_disk_stalled,
         telemetry: set.telemetry.take_telemetry(&set.server, performance, set.effects.replica_delays.drain().collect()),
         volumes: reports.filter(is_abnormal).collect(),
-        unconfirmed_volumes: unconfirmed_members
-            .map(|(volume_id, _)| *volume_id)
-            .chain(assignments.iter_withheld_volumes())
-            .collect(),
+        unconfirmed_volumes: unconfirmed_members.map(|(volume_id, _)| *volume_id).collect(),
     };
     set.effects.send_to_controller(ControlRequest::Heartbeat(heartbeat));
 }

@@ -267,9 +267,6 @@ impl Checkpointer {
     }
 
     fn is_checkpoint_due(&self, replica_id: ReplicaId, state: &ReplicaState) -> bool {
-        if state.is_parked {
-            return false;
-        }
         if state.is_rewrite_due(&self.map_budget) {
             return true;
         }

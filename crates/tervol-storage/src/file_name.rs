@@ -8,7 +8,6 @@ use tervol_protocol::ReplicaId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum FileName {
     Wal,
-    ParkedWal,
     Manifest { copy: u8 },
     Data { replica_id: ReplicaId, segment: u8 },
     Table { replica_id: ReplicaId },
@@ -20,7 +19,6 @@ impl FileName {
     pub fn parse(name: &str) -> Option<Self> {
         let file = match name.split('.').collect::<Vec<_>>()[..] {
             ["wal"] => Self::Wal,
-            ["wal", "parked"] => Self::ParkedWal,
             ["manifest", copy] => Self::Manifest { copy: copy.parse().ok()? },
             ["replica", id, "data", segment] => {
                 Self::Data { replica_id: ReplicaId(id.parse().ok()?), segment: segment.parse().ok()? }
@@ -40,7 +38,7 @@ impl FileName {
 
     pub fn get_replica_id(self) -> Option<ReplicaId> {
         match self {
-            Self::Wal | Self::ParkedWal | Self::Manifest { .. } => None,
+            Self::Wal | Self::Manifest { .. } => None,
             Self::Data { replica_id, .. } | Self::Table { replica_id } | Self::Index { replica_id, .. } => {
                 Some(replica_id)
             }
@@ -52,7 +50,6 @@ impl fmt::Display for FileName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Wal => write!(formatter, "wal"),
-            Self::ParkedWal => write!(formatter, "wal.parked"),
             Self::Manifest { copy } => write!(formatter, "manifest.{copy}"),
             Self::Data { replica_id, segment } => write!(formatter, "replica.{replica_id}.data.{segment}"),
             Self::Table { replica_id } => write!(formatter, "replica.{replica_id}.table"),

@@ -26,7 +26,7 @@ pub enum FileKind {
 impl From<FileName> for FileKind {
     fn from(file: FileName) -> Self {
         match file {
-            FileName::Wal | FileName::ParkedWal => Self::Wal,
+            FileName::Wal => Self::Wal,
             FileName::Manifest { .. } => Self::Manifest,
             FileName::Data { .. } => Self::Data,
             FileName::Table { .. } => Self::Table,

@@ -1,9 +1,7 @@
 //! Creates, retires and deletes replicas.
 
-mod parking;
 mod quarantine;
 
-use std::cell::Cell;
 use std::mem::take;
 use std::rc::Rc;
 
@@ -31,7 +29,6 @@ pub(crate) struct Lifecycle {
     log: Rc<LogWriter>,
     manifest: Rc<ManifestWriter>,
     checkpointer: Rc<Checkpointer>,
-    is_parking: Cell<bool>,
 }
 
 impl Lifecycle {
@@ -42,19 +39,7 @@ impl Lifecycle {
         checkpointer: Rc<Checkpointer>,
     ) -> Rc<Self> {
         let StoreContext { runtime, wal, space, replicas, open_files, io, puncher, .. } = context.clone();
-        Rc::new(Self {
-            runtime,
-            wal,
-            space,
-            replicas,
-            open_files,
-            io,
-            puncher,
-            log,
-            manifest,
-            checkpointer,
-            is_parking: Cell::default(),
-        })
+        Rc::new(Self { runtime, wal, space, replicas, open_files, io, puncher, log, manifest, checkpointer })
     }
 
     /// Leaves an existing replica unchanged.

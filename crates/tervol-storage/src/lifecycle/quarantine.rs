@@ -6,7 +6,7 @@
 //! rebuild, or a clone of it for a forced recovery. It is then deleted like any other source.
 //!
 //! A file that cannot be opened may be intact, so its replica's quarantine is *provisional*: nothing stores it, and the WAL keeps
-//! the replica's entries, or [a copy](super::parking) does, until the server knows that the volumes do not need it.
+//! the replica's entries, until the server knows that the volumes do not need it.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -44,7 +44,6 @@ impl Lifecycle {
     pub fn confirm_quarantines(&self) {
         for replica in self.replicas.list_all() {
             if let Some(sequence) = replica.modify_state(|state| state.provisional_quarantine.take()) {
-                self.replicas.change_replica(&replica, |state| state.is_parked = false);
                 replica.finish_merge(sequence);
                 drop(self.checkpointer.request_checkpoint(&replica));
             }

@@ -17,7 +17,7 @@ use crate::file_name::FileName;
 use crate::frame::{BodyDecoder, FormatVersion, FrameKey, get_padded_size};
 use crate::metadata::ReplicaMetadata;
 use crate::replica::{IndexExtent, StoredGenerations};
-use crate::wal::{BatchSalt, EntryId, WalStatus};
+use crate::wal::{EntryId, WalStatus};
 
 const KEY: FrameKey = FrameKey { magic: *b"TVMF", salt: [0; 4] };
 pub(crate) const COPIES: [FileName; 2] = [FileName::Manifest { copy: 0 }, FileName::Manifest { copy: 1 }];
@@ -54,28 +54,6 @@ pub(crate) struct Manifest {
     pub scrub_position: ScrubPosition,
     #[n(9)]
     pub controller_record: Option<ControllerRecord>,
-    /// Needs cluster version 7.
-    #[n(10)]
-    pub parked_wal: Option<ParkedWal>,
-}
-
-/// Describes [`FileName::ParkedWal`].
-#[derive(Clone, Debug, Encode, Decode)]
-pub(crate) struct ParkedWal {
-    #[n(0)]
-    pub tail: u64,
-    /// The last one is empty, and belongs to the boot that has made the copy.
-    #[n(1)]
-    pub segments: Vec<WalSegment>,
-    /// The replicas whose entries of earlier boots are replayed from the copy, and not from the WAL.
-    #[n(2)]
-    pub replica_ids: BTreeSet<ReplicaId>,
-}
-
-impl ParkedWal {
-    pub fn is_before(&self, entry_id: EntryId) -> bool {
-        self.segments.last().is_none_or(|segment| segment.boot_generation <= entry_id.boot_generation)
-    }
 }
 
 /// The last [`ControllerPosition`] that the server has stored.
@@ -150,12 +128,6 @@ pub(crate) struct StoredCheckpoint {
     pub mark_generations: Option<StoredGenerations>,
 }
 
-impl WalSegment {
-    pub fn get_salt(&self, disk_id: DiskId) -> BatchSalt {
-        BatchSalt { disk_id, boot_generation: self.boot_generation, boot_id: self.boot_id.unwrap_or_default() }
-    }
-}
-
 impl StoredCheckpoint {
     fn is_well_formed(&self) -> bool {
         self.metadata.is_well_formed() && self.index_extent.is_well_formed()
@@ -177,7 +149,6 @@ impl Manifest {
             retired_ids: BTreeSet::new(),
             scrub_position: ScrubPosition::default(),
             controller_record: None,
-            parked_wal: None,
         }
     }
 
@@ -196,12 +167,6 @@ impl Manifest {
         self.wal_tail = tail;
         self.wal_segments.last_mut().expect("a manifest has a WAL segment").positions.end = wal.durable_position;
         self.wal_segments.retain(|segment| segment.positions.end >= tail);
-        if let Some(parked) = &mut self.parked_wal {
-            let is_covered =
-                |id: &ReplicaId| self.replicas.get(id).is_some_and(|entry| parked.is_before(entry.last_entry));
-            parked.replica_ids = parked.replica_ids.iter().copied().filter(|id| !is_covered(id)).collect();
-        }
-        self.parked_wal.take_if(|parked| parked.replica_ids.is_empty());
         self.replicas.retain(|_, entry| match &mut entry.content {
             ManifestContent::Deleted { expiry_position } if entry.last_entry <= wal.get_durable_entry() => {
                 let expiry_position = *expiry_position.get_or_insert(wal.durable_position);
@@ -231,9 +196,6 @@ impl Manifest {
         ALLOWED_WAL_BYTES.contains(&self.wal_bytes)
             && boot_generations.chain(index_generations).chain([self.sequence]).all(|counter| counter < 1 << 62)
             && positions.clone().chain([self.wal_bytes, self.wal_tail]).all(is_aligned)
-            && self.parked_wal.as_ref().is_none_or(|parked| {
-                is_aligned(parked.tail) && parked.segments.iter().all(|segment| is_aligned(segment.positions.start))
-            })
             && positions.clone().is_sorted()
             && positions.last().is_some_and(|end| (self.wal_tail..=self.wal_tail + self.wal_bytes).contains(&end))
     }

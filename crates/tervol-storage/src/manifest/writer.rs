@@ -146,16 +146,9 @@ impl ManifestWriter {
             self.runs.borrow_mut().start_run();
             let wal = self.wal.get_status();
             let pins = self.replicas.list_all().into_iter().filter_map(|replica| replica.get_wal_pin());
-            // The pin of a replica that was parked may precede the tail.
-            let tail = pins.fold(wal.durable_position, u64::min).max(wal.tail);
-            let had_parked_wal = self.content.borrow().parked_wal.is_some();
+            let tail = pins.fold(wal.durable_position, u64::min);
             self.modify_manifest(|manifest| manifest.truncate_wal(tail, wal));
-            let is_parked_wal_obsolete = had_parked_wal && self.content.borrow().parked_wal.is_none();
             self.write_copies(self.encode_next_version()).await;
-            if is_parked_wal_obsolete {
-                // After a failure, the next start removes it.
-                let _ = self.io.get_disk().execute(DiskOperation::Remove { file: FileName::ParkedWal }).await;
-            }
             self.wal.set_tail(tail);
             self.log.submit_wal_batches();
             self.runs.borrow_mut().complete_run();

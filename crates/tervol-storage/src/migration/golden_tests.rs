@@ -188,7 +188,6 @@ fn keep_manifest_bytes() {
         recent_boot_ids: vec![BootId(65), BootId(66)],
         wal_bytes: 1 << 20,
         wal_tail: 1 << 13,
-        parked_wal: None,
         wal_segments: vec![WalSegment {
             boot_generation: 2,
             positions: 1 << 12..1 << 14,

@@ -89,7 +89,6 @@ fn convert_manifest<Header: Into<ReplicaHeader>>(
         recent_boot_ids: old.recent_boot_ids,
         wal_bytes: old.wal_bytes,
         wal_tail: old.wal_tail,
-        parked_wal: None,
         wal_segments: super::convert_elements(old.wal_segments),
         replicas: replicas.collect(),
         retired_ids: old.retired_ids,

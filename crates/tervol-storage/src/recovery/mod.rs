@@ -137,10 +137,7 @@ impl LoadedStore {
         }
 
         for file in open_files.list_files() {
-            let has_parked_wal = || self.engine.manifest.modify_manifest(|manifest| manifest.parked_wal.is_some());
-            if matches!(file, FileName::Manifest { .. }) && !self.copies.contains(&file)
-                || file == FileName::ParkedWal && !has_parked_wal()
-            {
+            if matches!(file, FileName::Manifest { .. }) && !self.copies.contains(&file) {
                 open_files.remove_file(file);
                 disk.execute(DiskOperation::Remove { file }).await?;
             }

@@ -18,7 +18,7 @@ use crate::metadata::{CloneSource, ReplicaCondition};
 use crate::migration::decode_wal_batch;
 use crate::replica::{CoveredSnapshots, DiskReplica, PendingRecord, Redirect, ReplicaRegistry, ReplicaState};
 use crate::space::UnitKind;
-use crate::wal::{EntryId, Wal, WalEntry, WalReader, WalTicket};
+use crate::wal::{BatchSalt, EntryId, Wal, WalEntry, WalReader, WalTicket};
 
 /// Replay loads this many groups, which are likely to include the busy ones. Its writes to other groups take slots.
 const MAX_REPLAY_LOAD_COUNT: usize = 64;
@@ -36,8 +36,6 @@ pub(crate) enum Damage {
     IndexLog { file: FileName, cause: FormatError },
     #[error("damaged WAL at position={position}; all replicas are suspect until they pass a proof")]
     Wal { position: u64 },
-    #[error("damaged copy of the WAL at position={position}; the replicas that need it are suspect")]
-    ParkedWal { position: u64 },
     #[error("the log of replica_id={replica_id} has a gap after applied_lsn={applied_lsn}; it is quarantined")]
     LogGap { replica_id: ReplicaId, applied_lsn: Lsn },
     #[error("the source of the clone replica_id={replica_id} is missing or damaged; the clone is quarantined")]
@@ -67,7 +65,6 @@ pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Re
         load_count: 0,
     };
     replay.load_checkpoints().await?;
-    replay.replay_parked_wal().await;
     replay.replay_wal().await?;
     replay.apply_deferred_commits();
     replay.check_log_continuity();
@@ -173,74 +170,29 @@ impl Replay<'_> {
         replicas.iter().filter(|replica| is_selected(replica)).for_each(|replica| self.replicas.link_clone(replica));
     }
 
-    /// Replays up to the first damage, which makes the parked replicas suspect.
-    async fn replay_parked_wal(&mut self) {
-        let manifest = self.manifest;
-        let Some(parked) = &manifest.parked_wal else { return };
-        let has_file = self.engine.context.open_files.contains_file(FileName::ParkedWal);
-        let mut reader =
-            WalReader::new(self.disk, FileName::ParkedWal, manifest.wal_bytes, parked.tail, decode_wal_batch);
-        let is_parked = |replica_id| parked.replica_ids.contains(&replica_id);
-        for segment in &parked.segments {
-            let boot_generation = segment.boot_generation;
-            if segment.follows_damage {
-                self.mark_suspect(boot_generation, is_parked);
-            }
-            let mut position = segment.positions.start.max(parked.tail);
-            while has_file
-                && position < segment.positions.end
-                && let Some((batch, frame_size)) = reader.read_batch(segment.get_salt(manifest.disk_id), position).await
-            {
-                for (ticket, (replica_id, entry)) in (batch.first_ticket.0..u64::MAX).zip(batch.entries) {
-                    if is_parked(replica_id) && !matches!(entry, WalEntry::ControllerPosition(_)) {
-                        self.load_written_group(replica_id, &entry).await;
-                        self.replay_entry(EntryId { boot_generation, ticket: WalTicket(ticket) }, replica_id, entry);
-                    }
-                }
-                position += frame_size as u64;
-            }
-            if position < segment.positions.end {
-                self.damage.push(Damage::ParkedWal { position });
-                self.mark_suspect(u64::MAX, is_parked);
-                break;
-            }
-        }
-        self.replicas
-            .list_all()
-            .iter()
-            .for_each(|replica| replica.modify_state(|state| state.is_in_replayed_wal = false));
-    }
-
-    fn is_parked_entry(&self, entry_id: EntryId, replica_id: ReplicaId, entry: &WalEntry) -> bool {
-        let parked = self.manifest.parked_wal.as_ref().filter(|_| !matches!(entry, WalEntry::ControllerPosition(_)));
-        parked.is_some_and(|parked| parked.replica_ids.contains(&replica_id) && !parked.is_before(entry_id))
-    }
-
     /// Replays up to the end of the log or its first damage, and starts the segment of this boot.
     async fn replay_wal(&mut self) -> Result<(), StoreError> {
         let manifest = self.manifest;
         let tail = manifest.wal_tail;
-        let mut reader = WalReader::new(self.disk, FileName::Wal, manifest.wal_bytes, tail, decode_wal_batch);
+        let mut reader = WalReader::new(self.disk, manifest.wal_bytes, tail, decode_wal_batch);
         let mut is_damaged = false;
         let mut segments = Vec::new();
         let mut position = tail;
         for (index, segment) in manifest.wal_segments.iter().enumerate() {
             let boot_generation = segment.boot_generation;
-            let salt = segment.get_salt(manifest.disk_id);
+            let salt =
+                BatchSalt { disk_id: manifest.disk_id, boot_generation, boot_id: segment.boot_id.unwrap_or_default() };
             let is_last = index + 1 == manifest.wal_segments.len();
             if segment.follows_damage {
-                self.mark_suspect(boot_generation, |_| true);
+                self.mark_suspect(boot_generation);
             }
             position = segment.positions.start.max(tail);
             while (is_last || position < segment.positions.end)
                 && let Some((batch, frame_size)) = reader.read_batch(salt, position).await
             {
                 for (ticket, (replica_id, entry)) in (batch.first_ticket.0..u64::MAX).zip(batch.entries) {
-                    let entry_id = EntryId { boot_generation, ticket: WalTicket(ticket) };
-                    if !self.is_parked_entry(entry_id, replica_id, &entry) {
-                        self.load_written_group(replica_id, &entry).await;
-                        self.replay_entry(entry_id, replica_id, entry);
-                    }
+                    self.load_written_group(replica_id, &entry).await;
+                    self.replay_entry(EntryId { boot_generation, ticket: WalTicket(ticket) }, replica_id, entry);
                 }
                 position += frame_size as u64;
             }
@@ -261,7 +213,7 @@ impl Replay<'_> {
         let boot_generation = self.wal.get_status().boot_generation;
         if is_damaged {
             self.damage.push(Damage::Wal { position });
-            self.mark_suspect(boot_generation, |_| true);
+            self.mark_suspect(boot_generation);
         }
         let head = position.max(manifest.get_last_segment().positions.end);
         segments.push(WalSegment { boot_generation, positions: head..head, follows_damage: is_damaged, boot_id: None });
@@ -288,11 +240,10 @@ impl Replay<'_> {
     }
 
     /// Repeats what `boot_generation` did when it found damage, unless a checkpoint since then holds the result.
-    fn mark_suspect(&self, boot_generation: u64, is_affected: impl Fn(ReplicaId) -> bool) {
+    fn mark_suspect(&self, boot_generation: u64) {
         for replica in &self.replicas.list_all() {
-            if is_affected(replica.id) && self.get_last_entry(replica.id).boot_generation < boot_generation {
+            if self.get_last_entry(replica.id).boot_generation < boot_generation {
                 self.replicas.change_replica(replica, |state| state.metadata.header.is_suspect = true);
-                replica.modify_state(|state| state.is_in_replayed_wal = true);
             }
         }
     }
@@ -315,14 +266,13 @@ impl Replay<'_> {
                 self.creations.insert(replica_id, ManifestEntry { last_entry: entry_id, content });
                 let replica = self.replicas.insert_replica(replica_id, ReplicaState::new(*metadata));
                 self.check_open_files(&replica);
-                self.replicas.change_replica(&replica, |state| state.is_in_replayed_wal = true);
+                self.replicas.change_replica(&replica, |_| ());
                 // A clone may have a checkpoint before its source has one.
                 let is_clone = |other: &DiskReplica| other.get_source().is_some_and(|source| source.id == replica_id);
                 self.link_clones(|other| other.id == replica_id || is_clone(other));
             }
             return;
         };
-        replica.modify_state(|state| state.is_in_replayed_wal = true);
         if let WalEntry::Delete = entry {
             self.resets.remove(&replica_id);
             self.deferred_commits.remove(&replica_id);

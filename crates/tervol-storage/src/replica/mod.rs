@@ -93,10 +93,6 @@ pub(crate) struct ReplicaState {
     pub map_excess: MapExcess,
     /// The quarantine is only in memory. The merge with this sequence prevents every checkpoint, which would make it permanent.
     pub provisional_quarantine: Option<u64>,
-    /// The next start needs entries of the WAL that this one has replayed, or the knowledge of its damage.
-    pub is_in_replayed_wal: bool,
-    /// The quarantine is provisional, but the replica does not pin the WAL.
-    pub is_parked: bool,
     /// The queued writes of a quarantined replica's successor stay out of the WAL until the index of its source is rewritten.
     pub is_awaiting_source_rewrite: bool,
     /// The block after the last applied write.
@@ -228,7 +224,7 @@ impl DiskReplica {
     }
 
     pub fn get_wal_pin(&self) -> Option<u64> {
-        self.read_state(|state| state.checkpoint.get_wal_pin().filter(|_| !state.is_parked))
+        self.read_state(|state| state.checkpoint.get_wal_pin())
     }
 
     pub fn find_first_queued_ticket(&self) -> Option<WriteTicket> {

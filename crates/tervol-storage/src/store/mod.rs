@@ -64,7 +64,7 @@ pub struct Recovery {
 }
 
 /// The replicas that need a file which cannot be opened. A later start that opens it finds them unchanged, unless the caller uses them,
-/// or calls [`Store::confirm_quarantines`]. They keep the WAL from being reused until that call, or until [`Store::poll_parking`] is true.
+/// or calls [`Store::confirm_quarantines`]. Until that call, they keep the WAL from being reused.
 #[derive(Clone, Debug)]
 pub struct ProvisionalQuarantine {
     pub replica_ids: Vec<ReplicaId>,
@@ -131,12 +131,6 @@ impl Store {
     /// See [`ProvisionalQuarantine`].
     pub fn confirm_quarantines(&self) {
         self.engine.lifecycle.confirm_quarantines();
-    }
-
-    /// Returns whether the store can run beside the provisional quarantines. Their replicas must not be used
-    /// before their confirmation. `may_copy` allows a file of cluster version 7 with their WAL entries.
-    pub fn poll_parking(&self, may_copy: bool) -> bool {
-        self.engine.lifecycle.poll_parking(may_copy)
     }
 
     /// Sets the clock, fires timers and closes the open WAL batch. Must be called at least every 50 ms.

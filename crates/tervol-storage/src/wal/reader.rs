@@ -10,7 +10,6 @@ const READ_AHEAD_BYTES: u64 = 1 << 20;
 
 pub(crate) struct WalReader<'a> {
     disk: &'a DiskQueue,
-    file: FileName,
     capacity_bytes: u64,
     /// One ring after the tail.
     end_position: u64,
@@ -23,16 +22,9 @@ pub(crate) struct WalReader<'a> {
 }
 
 impl<'a> WalReader<'a> {
-    pub fn new(
-        disk: &'a DiskQueue,
-        file: FileName,
-        capacity_bytes: u64,
-        tail: u64,
-        decode_batch: BodyDecoder<WalBatch>,
-    ) -> Self {
+    pub fn new(disk: &'a DiskQueue, capacity_bytes: u64, tail: u64, decode_batch: BodyDecoder<WalBatch>) -> Self {
         Self {
             disk,
-            file,
             capacity_bytes,
             end_position: tail + capacity_bytes,
             window: Vec::new(),
@@ -61,7 +53,7 @@ impl<'a> WalReader<'a> {
                     let length =
                         READ_AHEAD_BYTES.min(self.capacity_bytes - offset).min(self.end_position - read_position);
                     self.has_read_error |=
-                        !self.disk.read_chunks(self.file, offset, length as usize, &mut self.window).await;
+                        !self.disk.read_chunks(FileName::Wal, offset, length as usize, &mut self.window).await;
                 }
                 Err(FormatError::Version { format_version }) => {
                     self.unsupported_version = Some(format_version);

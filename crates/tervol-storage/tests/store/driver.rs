@@ -62,37 +62,17 @@ impl Driver {
         Self::open_with_options(disk, seed, StoreOptions::new_tiny())
     }
 
-    pub fn open_with_options(disk: MemoryDisk, seed: u64, options: StoreOptions) -> Result<Self, StoreError> {
-        Self::open_with_faults(disk, seed, options, |_| Fault::None)
-    }
-
-    /// During the start, only [`Fault::Fail`] has an effect.
-    pub fn open_with_faults(
-        mut disk: MemoryDisk,
-        seed: u64,
-        options: StoreOptions,
-        select_fault: fn(&DiskOperation) -> Fault,
-    ) -> Result<Self, StoreError> {
+    pub fn open_with_options(mut disk: MemoryDisk, seed: u64, options: StoreOptions) -> Result<Self, StoreError> {
         let queue = DiskQueue::new();
-        let mut open = std::pin::pin!(Store::open(queue.clone(), options.clone(), DiskId(seed), BootId(seed)));
-        let (store, recovery) = loop {
-            if let Some(result) = futures::FutureExt::now_or_never(&mut open) {
-                break result?;
-            }
-            while let Some(request) = queue.poll_request() {
-                queue.complete(match select_fault(&request.operation) {
-                    Fault::Fail => DiskCompletion { id: request.id, result: Err(std::io::Error::from_raw_os_error(5)) },
-                    _ => disk.execute(request),
-                });
-            }
-        };
+        let (store, recovery) =
+            disk.run_until(&queue, Store::open(queue.clone(), options.clone(), DiskId(seed), BootId(seed)))?;
         let mut driver = Self {
             store,
             recovery,
             disk,
             rng: SmallRng::seed_from_u64(seed),
             fatal_error: Output::default(),
-            select_fault,
+            select_fault: |_| Fault::None,
             options,
             queue,
             pool: LocalPool::new(),

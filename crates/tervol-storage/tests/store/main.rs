@@ -17,7 +17,6 @@ mod lost_blocks;
 mod migration;
 mod model;
 mod paging;
-mod parked_wal;
 mod placement;
 mod rebuild_property;
 mod resource_bounds;

@@ -14,9 +14,7 @@ define_tests!(
     write_beside_table_page_that_a_clone_needs,
     rebuild_replica_with_unopenable_file,
     keep_last_copy_with_unopenable_file,
-    start_beside_unopenable_file_of_degraded_volume,
-    replace_withheld_replica_once_its_volume_has_two_other_members,
-    recover_controllers_beside_unopenable_file,
+    start_beside_unopenable_file_of_degraded_volume
 );
 
 /// Volume 1 is unrelated to volume 0. Returns the servers of volume 0, starting with its primary.
@@ -144,70 +142,18 @@ fn keep_last_copy_with_unopenable_file(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// C stays down, so that all volumes need B. Only the WALs have the last write to volume 0.
-fn start_second_member_with_unopenable_file(
-    simulation: &mut Simulation,
-    client: Client,
-    [b, c]: [usize; 2],
-    seed: u64,
-) -> Outcome {
-    simulation.crash_server(c, CrashKind::PowerLoss);
-    simulation.run_for(Duration::from_secs(5))?;
-    simulation.write_block(client, 2)?;
-    simulation.crash_server(b, CrashKind::PowerLoss);
-    make_file_unopenable(simulation, b, seed);
-    simulation.start_server(b);
-    simulation.run_for(TIMEOUT)
-}
-
-/// Volume 1 writes more than its WAL holds.
 fn start_beside_unopenable_file_of_degraded_volume(seed: u64) -> Outcome {
     let (mut simulation, [client, other_client], [_, b, c]) = start_with_two_volumes(seed)?;
-    let expected = fill_replica_files(&mut simulation, client)?;
-    start_second_member_with_unopenable_file(&mut simulation, client, [b, c], seed)?;
-    let replica_id = simulation.find_replica_id(b, 0);
-    let wal_block_count = simulation.get_config().store.wal_bytes / BLOCK_BYTES;
-    for _ in 0..2 {
-        simulation.write_blocks(other_client, (0..wal_block_count).map(|index| index % 8))?;
-        simulation.restart_server(b, CrashKind::PowerLoss);
-        simulation.run_for(TIMEOUT)?;
-    }
-    // B has kept its vote.
-    simulation.end_faults();
-    simulation.restart_server(b, CrashKind::PowerLoss);
-    assert_eq!(simulation.read_block(client, 1)?, [expected]);
-    assert_eq!(simulation.find_replica_id(b, 0), replica_id);
-    simulation.finish().map(drop)
-}
-
-/// C returns while B withholds its replica, which then becomes expendable.
-fn replace_withheld_replica_once_its_volume_has_two_other_members(seed: u64) -> Outcome {
-    let (mut simulation, [client, other_client], [_, b, c]) = start_with_two_volumes(seed)?;
-    let expected = fill_replica_files(&mut simulation, client)?;
-    let old_id = simulation.find_replica_id(b, 0);
-    start_second_member_with_unopenable_file(&mut simulation, client, [b, c], seed)?;
-    simulation.write_block(other_client, 1)?;
-    simulation.start_server(c);
-    simulation.wait_until(2 * TIMEOUT, "B has a new replica", |simulation| {
-        simulation.is_healthy(0) && simulation.find_replica_id(b, 0) != old_id
-    })?;
-    assert_eq!(simulation.read_block(client, 1)?, [expected]);
-    simulation.end_faults();
-    simulation.restart_server(b, CrashKind::PowerLoss);
-    simulation.finish().map(drop)
-}
-
-fn recover_controllers_beside_unopenable_file(seed: u64) -> Outcome {
-    let (mut simulation, [client, _], [_, b, c]) = start_with_two_volumes(seed)?;
     fill_replica_files(&mut simulation, client)?;
-    start_second_member_with_unopenable_file(&mut simulation, client, [b, c], seed)?;
-    simulation.destroy_controllers(&[]);
-    simulation.start_server(c);
-    simulation.replace_controllers(Vec::new())?;
-    simulation.start_controller_recovery(None, 3)?;
-    let outcome = simulation.finish_controller_recovery().map_err(|violation| anyhow::anyhow!("{violation}"));
-    expect_known_failure("the servers have reported", || outcome).unwrap();
+    simulation.crash_server(c, CrashKind::PowerLoss);
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.crash_server(b, CrashKind::PowerLoss);
+    make_file_unopenable(&mut simulation, b, seed);
+    simulation.start_server(b);
+    simulation.run_for(TIMEOUT)?;
+    let outcome = simulation.write_block(other_client, 1).map(drop).map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("timeout: operation=", || outcome).unwrap();
     simulation.end_faults();
     simulation.restart_server(b, CrashKind::PowerLoss);
-    simulation.finish_controller_recovery()
+    simulation.finish().map(drop)
 }
