@@ -68,6 +68,17 @@ The commands were `tervol-harness data-path --runs 1 --duration 2s --size 256MiB
 
 Only the stalls' ranges do not overlap. Both kinds of write have a lower median, by 2% and 8%. Requests over 2 MiB and the sweep's table read at a start were not measured.
 
+Commits 186438b8 and c4e9748c then ran the same commands. Between them, the catalog got its closed gaps, and the gateway its deferred reads.
+
+| Figure | 186438b8 | c4e9748c |
+|---|---|---|
+| Longest stall after the primary's pause, ms | 244, 220, 227, 237, 236, 229 | 229, 215, 230, 245, 232, 229 |
+| 1 MiB writes/s | 786, 797, 676 | 762, 684, 694 |
+| 1 MiB reads/s | 1,066, 1,268, 866 | 1,200, 1,154, 1,138 |
+| 4 KiB writes/s | 37.3k, 36.2k, 36.0k | 31.3k, 36.7k, 34.5k |
+
+All ranges overlap. Both kinds of write again have a lower median, by 12% and 5%, which three runs cannot separate from noise. The volumes had no snapshot, so these runs do not show the closing of gaps.
+
 ## The script
 
 It needs fio, jq, a release build, and a file from `head -c 4G /dev/urandom >/var/tmp/input.raw`. Read that file once to cache it, and run the script with bash in the checkout.
