@@ -293,6 +293,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A serving volume was called unavailable](bugs/serving-volume-called-unavailable.md)
 - [Locked or emptied controllers raised no alert](bugs/locked-controllers-raised-no-alert.md)
 - [A test's export raced with a retained replica](bugs/export-raced-with-retained-replica.md)
+- [A filling server moved a second replica without need](bugs/filling-server-moved-second-replica.md)
 - [A full primary kept handing over to its slow backup](bugs/handover-repeated-slow-target.md)
 - [Overlapping handshakes prevented a reload](bugs/handshakes-prevented-reload.md)
 - [A closed connection with a full queue counted as open](bugs/hangup-unnoticed-under-backpressure.md)

@@ -14,6 +14,8 @@ use tervol_api::SpaceLevel;
 const LEVEL_STEP_DIVISOR: u64 = 20;
 /// On a small disk they start at `min_free_bytes`, and are this fraction of it apart.
 const MIN_LEVEL_STEP_DIVISOR: u64 = 16;
+/// A removed replica leaves the report at once, but its space shows only after the server and its file system have measured it.
+const SETTLING_REPORT_COUNT: u32 = 15;
 
 /// The space that a replica needs once it is complete.
 #[derive(Clone, Copy, Debug, Default)]
@@ -58,6 +60,8 @@ pub(super) struct SpaceAccount {
     arrived_bytes: u64,
     /// The replicas that are gone, but still in the report.
     departed_volumes: BTreeSet<VolumeId>,
+    /// The bytes of the departed replicas that each recent report has dropped, and the number of reports for which they still count.
+    settling_bytes: Vec<(u64, u32)>,
 }
 
 impl SpaceAccount {
@@ -95,6 +99,11 @@ impl SpaceAccount {
     pub fn count_departed_bytes(&self) -> u64 {
         let replicas = self.departed_volumes.iter().filter_map(|volume_id| self.find_replica(*volume_id));
         replicas.map(ReplicaSpace::get_exclusive_bytes).sum()
+    }
+
+    /// Returns the data of removed replicas that the report may not show as available yet.
+    pub fn count_settling_bytes(&self) -> u64 {
+        self.settling_bytes.iter().map(|(bytes, _)| bytes).sum()
     }
 
     pub fn get_leaving_volumes(&self) -> &BTreeSet<VolumeId> {
@@ -150,6 +159,7 @@ impl SpaceAccount {
         demands: &[(VolumeId, Demand)],
     ) -> Vec<VolumeId> {
         let blocked_volumes = self.list_blocked_volumes();
+        let departed_bytes = self.count_departed_bytes();
         let previous_report = std::mem::replace(&mut self.report, report);
         if !has_assignments {
             self.report.replicas = previous_report.replicas;
@@ -159,6 +169,12 @@ impl SpaceAccount {
         self.reserved_bytes -= std::mem::take(&mut self.arrived_bytes);
         let departed_volumes = self.departed_volumes.iter().copied();
         self.departed_volumes = departed_volumes.filter(|volume_id| self.find_replica(*volume_id).is_some()).collect();
+        self.settling_bytes.retain_mut(|(_, report_count)| {
+            *report_count -= 1;
+            *report_count > 0
+        });
+        let dropped_bytes = departed_bytes.saturating_sub(self.count_departed_bytes());
+        self.settling_bytes.extend((dropped_bytes > 0).then_some((dropped_bytes, SETTLING_REPORT_COUNT)));
         // All reservations must match the new free space before any of them is checked.
         for &(volume_id, demand) in demands {
             let held_bytes = self.get_held_bytes(volume_id);
@@ -245,5 +261,26 @@ impl SpaceAccount {
             .into_iter()
             .find(|(step_count, _)| available_bytes < compute_threshold(*step_count))
             .map_or(SpaceLevel::Normal, |(_, level)| level)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tervol_protocol::SpaceUsage;
+
+    use super::*;
+
+    #[test]
+    fn count_space_of_removed_replica_until_the_reports_have_settled() {
+        let (mut account, volume_id) = (SpaceAccount::default(), VolumeId(1));
+        let usage = SpaceUsage { live_bytes: 100, ..SpaceUsage::default() };
+        let replicas = vec![ReplicaSpace { volume_id, usage, ..ReplicaSpace::default() }];
+        account.record_report(SpaceReport { replicas, ..SpaceReport::default() }, true, &[]);
+        account.set_claim(volume_id, None);
+        for _ in 0..=SETTLING_REPORT_COUNT {
+            assert_eq!(account.count_departed_bytes() + account.count_settling_bytes(), 100);
+            account.record_report(SpaceReport::default(), true, &[]);
+        }
+        assert_eq!(account.count_departed_bytes() + account.count_settling_bytes(), 0);
     }
 }

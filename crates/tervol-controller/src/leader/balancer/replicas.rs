@@ -87,6 +87,12 @@ impl<'a> Projection<'a> {
         self.server.space.project_level(self.added_bytes, self.removed_bytes)
     }
 
+    /// May count the space of a removed replica twice, which only delays the next move.
+    fn get_settled_level(&self) -> SpaceLevel {
+        let space = &self.server.space;
+        space.project_level(self.added_bytes, self.removed_bytes + space.count_settling_bytes())
+    }
+
     fn get_load(&self) -> u128 {
         compute_load(self.weight, self.server)
     }
@@ -99,7 +105,7 @@ impl<'a> Projection<'a> {
     fn find_move_cause(&self, target: &Self, load_tolerance: u128) -> Option<MoveCause> {
         if self.move_count >= MAX_MOVES_PER_SERVER || !target.can_receive() {
             None
-        } else if target.get_level() < self.get_level().min(SpaceLevel::Low) {
+        } else if target.get_level() < self.get_settled_level().min(SpaceLevel::Low) {
             Some(MoveCause::Filling)
         } else {
             let is_uneven = self.is_evened && target.is_evened && target.get_load() + load_tolerance < self.get_load();
