@@ -142,6 +142,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A catch-up used a full server's whole reserve](bugs/catch-up-used-whole-reserve.md)
 - [The simulator dated a lost write from its submission](bugs/checker-dated-lost-write-from-submission.md)
 - [The checker expected no snapshots after a forced recovery](bugs/checker-expected-no-snapshots.md)
+- [The simulator omits the WAL from the dependencies of an overwritten block (open)](bugs/checker-omits-wal-of-overwritten-block.md)
 - [The simulator took a repeated snapshot report for a new acknowledgment](bugs/checker-took-repeated-report-for-new.md)
 - [The client configuration accepted paths that need a shell](bugs/client-accepted-unexpanded-paths.md)
 - [A client was refused during a long rollback](bugs/client-refused-during-long-rollback.md)
