@@ -43,7 +43,8 @@ Model testers and fixers noted these, from reading unless stated.
 - A plain repetition of a revocation that has timed out also revokes the credentials that were issued in between. The error advises `--older-than`. Seen on real processes.
 - With one controller dead and flushes of 3 s on another, the first command after the election took over 60 s in 2 of 9 runs.
 - An emptied founder whose three servers are emptied too, and that reaches no other node, forms a new cluster.
-- `volume recover` waits for a replica whose file its server cannot open, until that server is stopped.
+- A `backup restore` that follows a killed one at once can race with that one's creation of the volume. It then fails with "already exists", and asks for another repetition. Seen once on real processes.
+  The history's recorder took that text for a completed restore, and counted the right refusals of the incomplete volume as violations.
 - One TLS client may evict the gateway's records of other clients' lost connections. An unreadable serial log may block revocations.
 - On older kernels, the mapper may revive a device after `unmap --force`. It waits up to 60 s for its slowest device. On Linux 6.12, a device's setup may stall while it holds `INDEX_LOCK`.
 - A late commit of a `volume map` that has timed out may still make a later repetition refuse its own token.
