@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_known_issue::expect_known_failure;
 use tervol_sim::{Client, CrashKind, FabricConfig, Simulation, SimulationConfig, Slowdown};
 
 const MIB: u64 = 1 << 20;

@@ -1,6 +1,6 @@
 //! Expected failures of the last digest of a verification.
 
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_known_issue::expect_known_failure;
 use tervol_storage::{FileName, StoreOptions};
 
 use crate::model::*;

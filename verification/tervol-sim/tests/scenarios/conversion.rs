@@ -2,7 +2,7 @@
 
 use tervol_api::{BaseSource, ServerMode, WriteLoss};
 use tervol_controller::SnapshotCommandKind;
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_known_issue::expect_known_failure;
 use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion, REGION_BYTES};
 use tervol_sim::{
     Address, Client, CrashKind, MessageKind, OperationId, RuleAction, Simulation, SimulationConfig, SnapshotQuery,

@@ -1,7 +1,7 @@
 //! Long histories of rollbacks, whose gaps the primary closes.
 
 use tervol_controller::SnapshotCommandKind as Kind;
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_known_issue::expect_known_failure;
 use tervol_protocol::{ClusterVersion, Lsn, MAX_INTERVAL_COUNT};
 use tervol_sim::{CrashKind, Simulation, SimulationConfig, WriteId};
 

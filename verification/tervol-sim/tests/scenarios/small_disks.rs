@@ -6,7 +6,7 @@ use std::time::Duration;
 use tervol_api::{Health, ServerMode};
 use tervol_controller::SnapshotCommandKind;
 use tervol_gateway::IoError;
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_known_issue::expect_known_failure;
 use tervol_protocol::BLOCK_BYTES;
 use tervol_sim::{Address, Client, CrashKind, Simulation, SimulationConfig, Violation};
 

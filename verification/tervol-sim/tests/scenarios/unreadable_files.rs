@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_known_issue::expect_known_failure;
 use tervol_protocol::{BLOCK_BYTES, ReplicaId};
 use tervol_sim::{Client, CrashKind, Simulation, SimulationConfig, WriteId};
 use tervol_storage::{DiskOperation, FileName};

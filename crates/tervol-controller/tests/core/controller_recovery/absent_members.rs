@@ -136,7 +136,7 @@ fn keep_holder_of_accepted_volume_without_lost_write() {
         assert!(attachment == config.attachment, "the acceptance has ended the attachment");
         Ok(())
     };
-    tervol_harness::known_issue::expect_known_failure("has ended the attachment", check_attachment).unwrap();
+    tervol_known_issue::expect_known_failure("has ended the attachment", check_attachment).unwrap();
 }
 
 /// An absent primary may have replaced both backups by a learner, whose server has started without its disk.
