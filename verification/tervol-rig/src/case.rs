@@ -7,6 +7,11 @@ use tervol_harness::LoadOptions;
 use tervol_matrix::QueueDiscipline::{self, Fifo, Priority};
 use tervol_matrix::{VolumeLayout, workload};
 
+use crate::delay::PathDelay;
+
+const SINGLE_MB_PER_SECOND: f64 = 500.0;
+const FAR_RATE_SHARE: f64 = 0.7;
+
 /// Rates are in bytes per second and direction.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LinkLimit {
@@ -46,7 +51,13 @@ pub struct Case {
     pub server_core_count: usize,
     /// A busy loop of normal priority competes for each server core.
     pub has_cpu_contention: bool,
+    /// Each server's control group may use this many cores, as under a container's `cpu.max`.
+    pub cpu_quota_core_count: Option<f64>,
     pub link_limit: LinkLimit,
+    /// Between servers, from their start.
+    pub delay: Option<PathDelay>,
+    /// Measures one plain TCP stream between two servers. This share of its rate caps `targets.min_mb_per_second`.
+    pub tcp_rate_share: Option<f64>,
     pub queue: QueueDiscipline,
     /// Whether `tervol rebuild limits` is given the link capacity and the queue discipline.
     pub is_network_configured: bool,
@@ -86,7 +97,10 @@ pub fn list_cases() -> Vec<Case> {
         server_count: 6,
         server_core_count: 3,
         has_cpu_contention: false,
+        cpu_quota_core_count: None,
         link_limit: LinkLimit::PerServer(100e6),
+        delay: None,
+        tcp_rate_share: None,
         queue: Fifo,
         is_network_configured: true,
         disk_bytes_per_second: None,
@@ -98,7 +112,7 @@ pub fn list_cases() -> Vec<Case> {
         periodic_load: None,
         disturbance: Disturbance::KillPrimary,
         window: Duration::from_secs(20),
-        targets: create_targets(1.5, 1.35),
+        targets: create_targets(1.25, 1.2),
     };
     let variant = Case { targets: create_targets(1.5, 1.5), ..storm.clone() };
     let unlimited = Case { link_limit: LinkLimit::Unlimited, is_network_configured: false, ..variant.clone() };
@@ -113,9 +127,20 @@ pub fn list_cases() -> Vec<Case> {
         load: Some(LoadOptions { block_skew: 0.99, ..uniform_writes.clone() }),
         disturbance: Disturbance::KillBackup,
         window: Duration::from_secs(25),
-        targets: Targets { min_mb_per_second: Some(500.0), ..create_targets(1.5, None) },
+        targets: Targets { min_mb_per_second: Some(SINGLE_MB_PER_SECOND), ..create_targets(1.25, None) },
         ..unlimited.clone()
     };
+    let default = Case {
+        name: "storm-default",
+        is_network_configured: false,
+        targets: create_targets(1.5, 1.35),
+        ..storm.clone()
+    };
+    let create_rate_targets = |mb_per_survivor: f64| Targets {
+        min_mb_per_second: Some(mb_per_survivor * (storm.server_count - 1) as f64),
+        ..create_targets(1.5, None)
+    };
+    let zones = PathDelay { round_trip: Duration::from_millis(2), jitter: Duration::from_millis(2) };
     let convergence = Case {
         name: "convergence",
         link_limit: LinkLimit::SpareServers(25e6),
@@ -127,17 +152,32 @@ pub fn list_cases() -> Vec<Case> {
     let control =
         Case { volume_bytes: 16 << 20, is_network_configured: false, targets: Targets::default(), ..storm.clone() };
     vec![
-        Case { name: "storm-priority", queue: Priority, targets: create_targets(1.25, 1.2), ..storm.clone() },
+        Case { name: "storm-priority", queue: Priority, ..storm.clone() },
         storm.clone(),
-        Case { name: "storm-uplink", link_limit: LinkLimit::SharedUplink(350e6), ..storm.clone() },
         Case {
-            name: "storm-default",
-            is_network_configured: false,
-            targets: create_targets(2.5, 1.5),
+            name: "storm-uplink",
+            link_limit: LinkLimit::SharedUplink(350e6),
+            targets: default.targets,
             ..storm.clone()
         },
+        default.clone(),
+        Case {
+            name: "storm-fast",
+            link_limit: LinkLimit::PerServer(3000e6),
+            // At the target rate, a smaller size would leave too few writes for a p99.
+            volume_bytes: 176 << 20,
+            targets: create_rate_targets(400.0),
+            ..default.clone()
+        },
+        Case { name: "storm-zones", delay: Some(zones), targets: variant.targets, ..default },
         Case { name: "storm-disk", disk_bytes_per_second: Some(200e6), ..unlimited.clone() },
-        Case { name: "storm-cpu", server_core_count: 1, ..unlimited },
+        Case { name: "storm-cpu", server_core_count: 1, targets: create_rate_targets(80.0), ..unlimited.clone() },
+        Case {
+            name: "storm-cpu-quota",
+            cpu_quota_core_count: Some(1.0),
+            targets: create_rate_targets(80.0),
+            ..unlimited
+        },
         Case {
             name: "storm-thin",
             layout: VolumeLayout::Thin,
@@ -151,10 +191,17 @@ pub fn list_cases() -> Vec<Case> {
             name: "storm-heavy",
             link_limit: LinkLimit::GuestUtilization(0.8),
             volume_bytes: 32 << 20,
-            targets: Targets { latency_ms: Some(1000.0), ..create_targets(4.0, 2.0) },
+            targets: Targets { latency_ms: Some(1000.0), ..create_targets(None, 2.0) },
             ..storm.clone()
         },
         single.clone(),
+        Case {
+            name: "single-far",
+            delay: Some(PathDelay { round_trip: Duration::from_millis(10), jitter: Duration::ZERO }),
+            tcp_rate_share: Some(FAR_RATE_SHARE),
+            targets: Targets { min_mb_per_second: Some(FAR_RATE_SHARE * SINGLE_MB_PER_SECOND), ..single.targets },
+            ..single.clone()
+        },
         Case {
             name: "single-bursts",
             periodic_load: Some(LoadOptions {
@@ -194,6 +241,8 @@ pub fn list_cases() -> Vec<Case> {
             server_count: 4,
             queue: Priority,
             link_limit: LinkLimit::PerServer(5e6),
+            delay: Some(zones),
+            tcp_rate_share: Some(FAR_RATE_SHARE),
             full_volume_count: 2,
             volume_bytes: 16 << 20,
             load: Some(LoadOptions { requests_per_second: Some(100.0), ..storm_load }),

@@ -1,6 +1,7 @@
 //! Sets of cores, their assignment to nodes, and the time that a hypervisor withholds from them.
 
 use std::io::Write;
+use std::ops::Range;
 use std::process::Command;
 use std::{fs, thread};
 
@@ -11,6 +12,9 @@ use tervol_harness::process::ChildGuard;
 const CONTROL_CORE_COUNT: usize = 2;
 const LOAD_CORE_COUNT: usize = 2;
 const GATEWAY_CORE_COUNT: usize = 4;
+/// Of `/proc/stat`: `idle` and `iowait`.
+const IDLE_COLUMNS: Range<usize> = 4..6;
+const STEAL_COLUMNS: Range<usize> = 8..9;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cores(pub Vec<usize>);
@@ -50,20 +54,24 @@ impl Cores {
 
     /// Returns the mean steal time of the cores since boot.
     pub fn read_steal_seconds(&self) -> Result<f64> {
-        Ok(self.parse_steal_ticks(&fs::read_to_string("/proc/stat")?)? / rustix::param::clock_ticks_per_second() as f64)
+        self.parse_seconds(&fs::read_to_string("/proc/stat")?, STEAL_COLUMNS)
     }
 
-    fn parse_steal_ticks(&self, statistics: &str) -> Result<f64> {
+    /// Returns the mean idle time of the cores since boot. Unlike the other times, the kernel measures it exactly.
+    pub fn read_idle_seconds(&self) -> Result<f64> {
+        self.parse_seconds(&fs::read_to_string("/proc/stat")?, IDLE_COLUMNS)
+    }
+
+    fn parse_seconds(&self, statistics: &str, columns: Range<usize>) -> Result<f64> {
         let mut tick_count = 0.0;
         for line in statistics.lines() {
-            let fields: Vec<_> = line.split_whitespace().take(9).collect();
-            if let [name, _user, _nice, _system, _idle, _iowait, _irq, _softirq, steal] = fields[..]
-                && self.0.iter().any(|core| name == format!("cpu{core}"))
-            {
-                tick_count += steal.parse::<f64>()?;
+            let fields: Vec<_> = line.split_whitespace().take(columns.end).collect();
+            if fields.len() == columns.end && self.0.iter().any(|core| fields[0] == format!("cpu{core}")) {
+                tick_count +=
+                    fields[columns.clone()].iter().map(|field| field.parse::<f64>()).sum::<Result<f64, _>>()?;
             }
         }
-        Ok(tick_count / self.0.len() as f64)
+        Ok(tick_count / self.0.len() as f64 / rustix::param::clock_ticks_per_second() as f64)
     }
 }
 
@@ -71,7 +79,7 @@ impl Cores {
 /// to wake up.
 pub fn prevent_halting() -> Result<fs::File> {
     let file = fs::File::options().write(true).open("/dev/cpu_dma_latency");
-    let mut file = file.context("cannot open /dev/cpu_dma_latency: pass --allow-halt")?;
+    let mut file = file.context("cannot open /dev/cpu_dma_latency: pass --shared-machine")?;
     let max_wakeup_microseconds = 0i32;
     file.write_all(&max_wakeup_microseconds.to_ne_bytes())?;
     Ok(file)
@@ -86,6 +94,8 @@ pub struct CoreAssignment {
     pub servers: Vec<Cores>,
     /// One core for the packets of each server.
     pub server_links: Vec<Cores>,
+    /// For the disks' kernel workers: the spare cores if there is one per server, or else those of the servers.
+    pub workers: Cores,
     /// If this exceeds the size of `all`, the sets overlap.
     pub required_count: usize,
 }
@@ -100,9 +110,13 @@ impl CoreAssignment {
         let control = take_cores(CONTROL_CORE_COUNT);
         let load = take_cores(LOAD_CORE_COUNT);
         let gateway = take_cores(GATEWAY_CORE_COUNT);
-        let servers = (0..server_count).map(|_| take_cores(server_core_count)).collect();
+        let servers: Vec<_> = (0..server_count).map(|_| take_cores(server_core_count)).collect();
         let server_links = (0..server_count).map(|_| take_cores(1)).collect();
-        Self { all, control, load, gateway, servers, server_links, required_count }
+        let workers = match all.0.get(required_count..) {
+            Some(spare_cores) if spare_cores.len() >= server_count => Cores(spare_cores.to_vec()),
+            _ => Cores(servers.iter().flat_map(|cores| cores.0.clone()).collect()),
+        };
+        Self { all, control, load, gateway, servers, server_links, workers, required_count }
     }
 }
 
@@ -117,10 +131,17 @@ mod tests {
     }
 
     #[test]
-    fn average_the_steal_of_the_own_cores() {
+    fn average_the_times_of_the_own_cores() {
         let statistics = "cpu  0 0 0 700 0 0 0 175 0 0\ncpu0 0 0 0 100 0 0 0 25 0 0\n\
-                          cpu1 0 0 0 200 0 0 0 50 0 0\ncpu2 0 0 0 400 0 0 0 100 0 0\n";
-        assert_eq!(Cores(vec![1, 2]).parse_steal_ticks(statistics).unwrap(), 75.0);
+                          cpu1 0 0 0 200 0 0 0 50 0 0\ncpu2 0 0 0 400 100 0 0 100 0 0\n";
+        let seconds = [STEAL_COLUMNS, IDLE_COLUMNS].map(|it| Cores(vec![1, 2]).parse_seconds(statistics, it).unwrap());
+        assert_eq!(seconds, [0.75, 3.5]);
+    }
+
+    #[test]
+    fn keep_workers_off_the_packet_load_and_gateway_cores() {
+        let assign_workers = |core_count| CoreAssignment::new(Cores((0..32).collect()), 6, core_count).workers;
+        assert_eq!([3, 1].map(assign_workers), [Cores((8..26).collect()), Cores((20..32).collect())]);
     }
 
     #[test]

@@ -3,7 +3,9 @@
 mod bulk_traffic;
 mod case;
 mod cores;
+mod delay;
 mod disk;
+mod kernel_setting;
 mod latency;
 mod network;
 mod periodic_load;
@@ -18,7 +20,7 @@ mod trace;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -28,6 +30,8 @@ use clap::Parser;
 use clap::builder::PossibleValuesParser;
 
 use crate::case::{Case, list_cases};
+use crate::cores::{CoreAssignment, Cores};
+use crate::kernel_setting::{KernelSetting, WORKER_MASK_PATH};
 use crate::run::RunOptions;
 
 /// Runs one rebuild benchmark on a temporary cluster, as root. A missed target is a result. An error reply, a wrong
@@ -42,6 +46,9 @@ struct Arguments {
     /// Replaces the case's duration of each phase before the rebuild
     #[arg(long, value_parser = humantime::parse_duration)]
     window: Option<Duration>,
+    /// The rate per second that `single-loaded` reached. The target of `single-far` follows from it [default: that case's target]
+    #[arg(long, value_name = "BYTES")]
+    undelayed_rate: Option<ByteSize>,
     /// Append the result, as a line of JSON, to this file instead of printing it before the summary
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -56,6 +63,10 @@ impl Arguments {
         let mut case = list_cases().into_iter().find(|case| case.name == self.case).expect("clap checks the name");
         case.volume_bytes = self.volume_size.map_or(case.volume_bytes, |size| size.0);
         case.window = self.window.unwrap_or(case.window);
+        if let Some(rate) = self.undelayed_rate {
+            ensure!(case.tcp_rate_share.is_some(), "--undelayed-rate does not apply to case={}", case.name);
+            case.targets.min_mb_per_second = case.tcp_rate_share.map(|share| share * rate.0 as f64 / 1e6);
+        }
         let is_size_valid = case.volume_bytes > 0 && case.volume_bytes.is_multiple_of(1 << 20);
         ensure!(is_size_valid, "--volume-size={} is not a positive multiple of 1 MiB", case.volume_bytes);
         ensure!(case.window >= Duration::from_secs(1), "--window={:?} is below 1 s", case.window);
@@ -68,6 +79,11 @@ fn main() -> Result<()> {
     let case = arguments.build_case()?;
     if !arguments.is_in_namespaces {
         ensure!(rustix::process::geteuid().is_root(), "the rig needs root for namespaces and loop devices");
+        let cores = CoreAssignment::new(Cores::from_affinity()?, case.server_count, case.server_core_count);
+        let override_mask = || KernelSetting::override_value(Path::new(WORKER_MASK_PATH), &cores.workers.format_mask());
+        let worker_mask = (!arguments.options.shared_machine).then(override_mask).transpose();
+        let worker_mask = worker_mask.context("cannot confine the kernel's workers: pass --shared-machine")?;
+        worker_mask.iter().try_for_each(KernelSetting::retain_across_exec)?;
         // However the rig ends, the kernel then removes its processes, devices and mounts.
         let mut command = Command::new("unshare");
         command.args(["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]).arg(std::env::current_exe()?);

@@ -15,7 +15,9 @@ pub const MTU: u32 = 9000;
 /// DSCP CS1, which marks the base lane.
 pub const BULK_TYPE_OF_SERVICE: u32 = 0x20;
 /// The address of the bridge, on which the controllers listen. The network has no route to any other.
-pub const BRIDGE_IP: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 254);
+pub const BRIDGE_IP: Ipv4Addr = Ipv4Addr::new(10, 201, 0, 254);
+/// Has the servers, and neither the gateway nor the bridge.
+pub const SERVER_SUBNET: &str = "10.201.0.0/25";
 const QUEUE_SECONDS: f64 = 0.05;
 /// Covers the lateness of the kernel's timer, which would otherwise lower the rate.
 const BURST_SECONDS: f64 = 0.0002;
@@ -87,6 +89,11 @@ impl Link {
             add_shaper(&tc_command, &shaper, bytes_per_second, queue)?;
             redirect_packets(&tc_command, device, "ingress", &shaper)
         })
+    }
+
+    /// Ends the effect of `start_delay`.
+    pub fn remove_delay(&self) -> Result<()> {
+        run_script(&format!("ip netns exec {} iptables -F INPUT", self.name)).map(drop)
     }
 
     /// Also leaves a shared uplink.

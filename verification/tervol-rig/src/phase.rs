@@ -22,6 +22,10 @@ pub struct Usage {
     pub read_rate: f64,
     pub written_rate: f64,
     pub busy_core_count: f64,
+    /// The busy fraction of the cores that process the node's packets.
+    pub packet_core_load: f64,
+    /// The fraction of the periods in which the node exhausted its CPU quota.
+    pub throttled_fraction: f64,
 }
 
 /// A server's state at one poll. All numbers are cumulative.
@@ -63,10 +67,11 @@ pub struct Phase {
     pub polls: Vec<Poll>,
 }
 
-fn read_counters(node: &Node) -> Result<[f64; 5]> {
+fn read_counters(node: &Node) -> Result<[f64; 7]> {
     let [sent, received] = node.link.read_byte_counts()?;
     let [read, written] = node.disk.as_ref().map_or(Ok([0.0; 2]), |disk| disk.read_byte_counts())?;
-    Ok([sent, received, read, written, node.read_cpu_seconds()?])
+    let (idle_seconds, throttled_seconds) = (node.link.cores.read_idle_seconds()?, node.read_throttled_seconds()?);
+    Ok([sent, received, read, written, node.read_cpu_seconds()?, idle_seconds, throttled_seconds])
 }
 
 fn sample_server(server: &Node) -> Result<(String, ServerSample)> {
@@ -127,9 +132,21 @@ pub fn record_phase(
     let mut usage = BTreeMap::new();
     for (node, start) in testbed.iter_nodes().zip(start_counters) {
         let end = read_counters(node)?;
-        let [sent_rate, received_rate, read_rate, written_rate, busy_core_count] =
+        let [sent_rate, received_rate, read_rate, written_rate, busy_core_count, idle_fraction, throttled_fraction] =
             std::array::from_fn(|index| (end[index] - start[index]) / seconds);
-        usage.insert(node.name.clone(), Usage { sent_rate, received_rate, read_rate, written_rate, busy_core_count });
+        let packet_core_load = (1.0 - idle_fraction).max(0.0);
+        usage.insert(
+            node.name.clone(),
+            Usage {
+                sent_rate,
+                received_rate,
+                read_rate,
+                written_rate,
+                busy_core_count,
+                packet_core_load,
+                throttled_fraction,
+            },
+        );
     }
     Ok(Phase {
         interval: start_time..end_time,

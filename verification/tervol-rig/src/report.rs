@@ -5,9 +5,10 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::bulk_traffic::TcpReference;
 use crate::case::Targets;
 use crate::latency::{LatencyGroup, MIN_WRITE_COUNT};
-use crate::phase::{Phase, Phases};
+use crate::phase::{Phase, Phases, Usage};
 use crate::trace::TraceSummary;
 
 const MAX_AA_RATIO: f64 = 1.15;
@@ -24,6 +25,7 @@ pub struct Report {
     /// Options that the case calls for and that the binary lacks.
     pub unsupported_settings: Vec<String>,
     pub targets: Targets,
+    pub tcp_reference: Option<TcpReference>,
     pub has_dedicated_cores: bool,
     /// `None` in a control case.
     pub failed_server: Option<String>,
@@ -55,6 +57,8 @@ pub struct RebuildResult {
     pub source_counts: Vec<usize>,
     pub target_counts: Vec<usize>,
     pub mb_per_second: f64,
+    /// Of all survivors, above the floor phase. It includes the new replicas' guest writes, and bounds an unfinished rebuild's rate.
+    pub added_ingress_mb_per_second: f64,
     /// By resource.
     pub limit_seconds: BTreeMap<&'static str, f64>,
     pub busiest_resource: &'static str,
@@ -109,7 +113,7 @@ impl Report {
                 (!rebuild.is_finished).then(|| "unfinished".into()),
                 describe_excess("time_ratio", rebuild.time_ratio, self.targets.time_ratio),
                 describe_excess("cpu_seconds_per_gb", cpu_seconds, self.targets.cpu_seconds_per_gb),
-                missed_rate.map(|rate| format!("mb_per_second<{rate}")),
+                missed_rate.map(|rate| format!("mb_per_second<{rate:.0}")),
             ]);
         }
         Verdict {
@@ -120,6 +124,15 @@ impl Report {
             validity_errors: validity_errors.into_iter().flatten().collect(),
             missed_targets: missed_targets.into_iter().flatten().collect(),
         }
+    }
+
+    /// Returns the highest percentage of any server, without a fault and during the rebuild.
+    fn format_busiest(&self, get_fraction: fn(&Usage) -> f64) -> String {
+        let percents = [&self.phases.no_fault[1], &self.phases.rebuild].map(|phase| {
+            let servers = phase.usage.iter().filter(|(name, _)| *name != "gateway");
+            format!("{:.0}%", 100.0 * find_max(servers.map(|(_, usage)| get_fraction(usage))))
+        });
+        percents.join(",")
     }
 
     fn write_latencies(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -162,14 +175,24 @@ impl fmt::Display for Report {
         if !self.groups.is_empty() {
             self.write_latencies(formatter)?;
         }
+        if let Some(TcpReference { median_round_trip_ms, mb_per_second }) = self.tcp_reference {
+            writeln!(formatter, "plain TCP: round_trip_ms={median_round_trip_ms:.2} mb_per_second={mb_per_second:.0}")?;
+        }
+        writeln!(
+            formatter,
+            "busiest server in A,rebuild: packet_core_load={} throttled_periods={}",
+            self.format_busiest(|usage| usage.packet_core_load),
+            self.format_busiest(|usage| usage.throttled_fraction),
+        )?;
         let phase = &self.phases.rebuild;
         if let Some(rebuild) = &self.rebuild {
             writeln!(
                 formatter,
-                "replica_count={} seconds={:.1} mb_per_second={:.0} {}_limit_seconds={:.1} reported_bottleneck={}",
+                "replica_count={} seconds={:.1} mb_per_second={:.0} (added ingress {:.0}) {}_limit_seconds={:.1} reported_bottleneck={}",
                 rebuild.replica_count,
                 phase.seconds,
                 rebuild.mb_per_second,
+                rebuild.added_ingress_mb_per_second,
                 rebuild.busiest_resource,
                 rebuild.limit_seconds[rebuild.busiest_resource],
                 phase.bottleneck_counts.iter().max_by_key(|(_, count)| **count).map_or("none", |(name, _)| name),

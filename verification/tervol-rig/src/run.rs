@@ -14,7 +14,7 @@ use tervol_harness::process::{locate_binary, map_in_parallel};
 use tervol_harness::{Load, LoadReport};
 use tervol_matrix::QueueDiscipline;
 
-use crate::bulk_traffic::send_bulk_traffic;
+use crate::bulk_traffic::{TcpReference, measure_plain_tcp, send_bulk_traffic};
 use crate::case::{Case, Disturbance, LinkLimit};
 use crate::cores::prevent_halting;
 use crate::network::add_shared_uplink;
@@ -53,9 +53,9 @@ pub struct RunOptions {
     /// Show what the slowest writes waited for. Tracing raises the latencies
     #[arg(long)]
     trace: bool,
-    /// Let idle cores halt. That saves CPU time, but adds a hypervisor's wake-up delays to the latencies
-    #[arg(long)]
-    allow_halt: bool,
+    /// Change no machine-wide setting. Idle cores then halt and kernel workers use every core, so the p99 ratios are invalid
+    #[arg(long, alias = "allow-halt")]
+    pub shared_machine: bool,
     /// Write a Markdown table of where the rebuild's time went to this file. The case needs a link limit for each server
     #[arg(long, value_name = "FILE")]
     time_table: Option<PathBuf>,
@@ -83,6 +83,7 @@ struct Run<'a> {
     dataset: &'a Dataset,
     /// The rate of each shaper.
     link_rate: Option<f64>,
+    tcp_reference: Option<TcpReference>,
     settings: Vec<String>,
     unsupported_settings: Vec<String>,
     /// By phase name, with the recorded interval.
@@ -111,7 +112,9 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     client.wait_until_healthy()?;
 
     log_step("measuring");
-    let latency_request = (!options.allow_halt).then(prevent_halting).transpose()?;
+    let latency_request = (!options.shared_machine).then(prevent_halting).transpose()?;
+    let measure_tcp = |_| measure_plain_tcp(&testbed.servers[0], &testbed.servers[1], case.window / 10);
+    let tcp_reference = case.tcp_rate_share.map(measure_tcp).transpose()?;
     let mut busy_loops = Vec::new();
     let mut disk_limits = Vec::new();
     for server in &testbed.servers {
@@ -124,8 +127,18 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     let load_start_time = load.as_ref().map_or(start_time, Load::get_start_time);
     testbed.cores.control.pin_current_thread()?;
     let (settings, unsupported_settings) = (options.limit.clone(), Vec::new());
-    let mut run =
-        Run { case, options, testbed, client, dataset, link_rate: None, settings, unsupported_settings, traces };
+    let mut run = Run {
+        case,
+        options,
+        testbed,
+        client,
+        dataset,
+        link_rate: None,
+        tcp_reference,
+        settings,
+        unsupported_settings,
+        traces,
+    };
     run.link_rate = run.limit_links()?;
     run.apply_settings()?;
     let incident = run.run_incident()?;
@@ -136,6 +149,9 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     }
     drop((latency_request, busy_loops, disk_limits));
     testbed.servers.iter().try_for_each(|server| server.link.remove_limits())?;
+    if case.delay.is_some() {
+        testbed.servers.iter().try_for_each(|server| server.link.remove_delay())?;
+    }
 
     log_step("verifying");
     testbed.cores.all.pin_current_thread()?;

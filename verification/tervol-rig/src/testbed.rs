@@ -14,8 +14,9 @@ use tervol_matrix::VolumeLayout;
 
 use crate::case::Case;
 use crate::cores::{CoreAssignment, Cores};
+use crate::delay::start_delay;
 use crate::disk::Disk;
-use crate::network::{BRIDGE_IP, Link, create_bridge, run_script};
+use crate::network::{BRIDGE_IP, Link, SERVER_SUBNET, create_bridge, run_script};
 
 /// Holds configurations, credentials, logs and the gateway's socket.
 const DIRECTORY: &str = "/run/rig";
@@ -24,6 +25,8 @@ const BINARY: &str = "/run/rig/tervol";
 const CONTROLLER_NUMBERS: [u16; 3] = [1, 2, 3];
 /// For the WAL, metadata and the store's reserve.
 const DISK_OVERHEAD_BYTES: u64 = 1 << 30;
+/// The default of the kernel and of Kubernetes.
+const CPU_QUOTA_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Node {
     pub name: String,
@@ -32,6 +35,7 @@ pub struct Node {
     /// `None` for the gateway.
     pub disk: Option<Disk>,
     process: ChildGuard,
+    cpu_quota: Option<ControlGroup>,
 }
 
 impl Node {
@@ -51,6 +55,14 @@ impl Node {
         Ok(tick_count / rustix::param::clock_ticks_per_second() as f64)
     }
 
+    /// Returns the total length of the periods in which the process exhausted its CPU quota.
+    pub fn read_throttled_seconds(&self) -> Result<f64> {
+        let Some(group) = &self.cpu_quota else { return Ok(0.0) };
+        let text = group.read_file("cpu.stat")?;
+        let period_count = text.lines().find_map(|line| line.strip_prefix("nr_throttled "));
+        Ok(period_count.context("cpu.stat has no nr_throttled")?.parse::<f64>()? * CPU_QUOTA_PERIOD.as_secs_f64())
+    }
+
     /// Returns the seconds in which the first shard's thread ran, and in which it waited for a core.
     /// Without such a thread, as after a kill, they are those of the main thread.
     pub fn read_shard_seconds(&self) -> Result<[f64; 2]> {
@@ -67,8 +79,7 @@ impl Node {
     /// Limits reads, and separately writes, until the result is dropped.
     pub fn limit_disk(&self, bytes_per_second: f64) -> Result<ControlGroup> {
         let disk = self.disk.as_ref().with_context(|| format!("node={} has no disk", self.name))?;
-        let group_name = format!("tervol-rig-{}", disk.device.1);
-        let group = ControlGroup::create_for_process(&group_name, self.process.id(), "blkio")?;
+        let group = ControlGroup::create_for_process(&format_group_name(disk), self.process.id(), "blkio")?;
         for limit_name in ["read_bps", "write_bps"] {
             group.limit_disk(&disk.mount_point, limit_name, bytes_per_second as u64)?;
         }
@@ -133,14 +144,18 @@ impl Testbed {
                 disk.mount_point.join("data"),
                 link.ip,
             );
+            case.delay.map(|delay| start_delay(&link, SERVER_SUBNET, delay)).transpose()?;
+            // The server inherits the group, so it knows its quota from the start, as in a container.
+            let cpu_quota = case.cpu_quota_core_count.map(|count| limit_current_thread(&disk, count)).transpose()?;
             let process = start_node("server", &name, cores, Some(&link), settings)?;
-            Ok(Node { name, cores: cores.clone(), link, disk: Some(disk), process })
+            Ok(Node { name, cores: cores.clone(), link, disk: Some(disk), process, cpu_quota })
         })?;
         let socket_path = format!("{DIRECTORY}/nbd.sock");
         let link = Link::create("gateway", 200, &cores.gateway)?;
         let settings = format!("socket_path = {socket_path:?}\ncontrollers = {node_addresses:?}");
         let process = start_node("gateway", "gateway", &cores.gateway, Some(&link), settings)?;
-        let gateway = Node { name: "gateway".into(), cores: cores.gateway.clone(), link, disk: None, process };
+        let gateway =
+            Node { name: "gateway".into(), cores: cores.gateway.clone(), link, disk: None, process, cpu_quota: None };
         let settings = format!("controllers = {api_addresses:?}\ngateways = {{ gateway = {socket_path:?} }}");
         write_config("admin", "client", &settings)?;
 
@@ -163,6 +178,19 @@ impl Testbed {
     pub fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
         self.servers.iter().chain([&self.gateway])
     }
+}
+
+/// The loop device's number is unique on the machine.
+fn format_group_name(disk: &Disk) -> String {
+    format!("tervol-rig-{}", disk.device.1)
+}
+
+fn limit_current_thread(disk: &Disk, core_count: f64) -> Result<ControlGroup> {
+    let group = ControlGroup::create_empty(&format_group_name(disk), "cpu")?;
+    group.write_setting("cpu.cfs_period_us", CPU_QUOTA_PERIOD.as_micros())?;
+    group.write_setting("cpu.cfs_quota_us", CPU_QUOTA_PERIOD.mul_f64(core_count).as_micros())?;
+    group.add_current_thread()?;
+    Ok(group)
 }
 
 /// Returns the nodes' last warnings and errors.

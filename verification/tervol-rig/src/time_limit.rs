@@ -57,7 +57,8 @@ pub fn compute_time_limits(
         limits.insert("disk_writes", compute_limit(ResourceKind::WrittenBytes, 1, rate, |it| it.written_rate));
     }
     let cpu_limits = survivors.iter().map(|server| {
-        let core_count = case.server_core_count as f64 / if case.has_cpu_contention { 2.0 } else { 1.0 };
+        let core_count = case.cpu_quota_core_count.unwrap_or(case.server_core_count as f64)
+            / if case.has_cpu_contention { 2.0 } else { 1.0 };
         compute_rebuild_cpu_seconds(phases, server) / (core_count - phases.floor.usage[server].busy_core_count)
     });
     limits.insert("cpu", cpu_limits.fold(0.0, f64::max));

@@ -23,14 +23,18 @@ impl ControlGroup {
     }
 
     pub fn create_for_process(group_name: &str, pid: u32, controller: &str) -> Result<Self> {
+        let group = Self::create_empty(group_name, controller)?;
+        group.write_setting("cgroup.procs", pid)?;
+        Ok(group)
+    }
+
+    pub fn create_empty(group_name: &str, controller: &str) -> Result<Self> {
         let directory = PathBuf::from(format!("/sys/fs/cgroup/{controller}/{group_name}"));
         // Two controllers may share a hierarchy.
         if !directory.exists() {
             fs::create_dir(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         }
-        let group = Self { directory };
-        group.write_setting("cgroup.procs", pid)?;
-        Ok(group)
+        Ok(Self { directory })
     }
 
     /// Processes that the thread starts inherit the group.

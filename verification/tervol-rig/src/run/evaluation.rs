@@ -36,12 +36,18 @@ impl Evaluation<'_> {
         let floor = self.to_load_times(&incident.phases.floor.interval);
         let late_samples = self.samples.iter_samples().filter(|sample| sample.intended_time >= floor.end);
         let writes = self.collect_writes(&incident, u64::MAX);
+        let mut targets = case.targets;
+        if let (Some(share), Some(tcp)) = (case.tcp_rate_share, self.run.tcp_reference) {
+            targets.min_mb_per_second = targets.min_mb_per_second.map(|rate| rate.min(share * tcp.mb_per_second));
+        }
         let mut report = Report {
             case: case.name,
             settings: self.run.settings.clone(),
             unsupported_settings: self.run.unsupported_settings.clone(),
-            targets: case.targets,
-            has_dedicated_cores: testbed.cores.required_count <= testbed.cores.all.0.len(),
+            targets,
+            tcp_reference: self.run.tcp_reference,
+            has_dedicated_cores: !self.run.options.shared_machine
+                && testbed.cores.required_count <= testbed.cores.all.0.len(),
             groups: group_volumes(&writes),
             all_writes: LatencyGroup::from_volumes(&writes),
             small_writes: LatencyGroup::from_volumes(&self.collect_writes(&incident, BLOCK_SIZE)),
@@ -128,12 +134,17 @@ impl Evaluation<'_> {
         let count_sources =
             |server: &String| lost_replicas.clone().filter(|(name, _)| initial.has_replica(name, server)).count();
         let count_targets = |server: &String| replicas.iter().filter(|replica| replica.server == *server).count();
+        let compute_added_rate = |server: &String| {
+            let usages = [&phases.floor, &phases.rebuild].map(|phase| phase.usage[server]);
+            (usages[1].received_rate - usages[0].received_rate) / 1e6
+        };
         Ok(RebuildResult {
             is_finished: self.is_finished,
             replica_count: replicas.len(),
             source_counts: survivors.iter().map(count_sources).collect(),
             target_counts: survivors.iter().map(count_targets).collect(),
             mb_per_second: byte_count / 1e6 / phases.rebuild.seconds,
+            added_ingress_mb_per_second: survivors.iter().map(compute_added_rate).sum(),
             busiest_resource,
             time_ratio: phases.rebuild.seconds / limit,
             cpu_seconds_per_gb: survivors.iter().map(compute_cost).collect(),
