@@ -4,4 +4,4 @@ namespace: tervol
 resources: [driver.yaml, rbac.yaml, controller.yaml, node.yaml]
 images:
   # Set newName to the image in your registry.
-  - {name: tervol-csi, newName: localhost/tervol-csi, newTag: 0.3.1}
+  - {name: tervol-csi, newName: localhost/tervol-csi, newTag: 0.4.0}

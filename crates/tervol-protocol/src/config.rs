@@ -387,9 +387,9 @@ pub struct RebuildSettings {
     /// Whether the network itself makes base lanes yield to guests.
     #[cbor(n(12), default)]
     pub has_priority_queues: bool,
-    /// Whether the cluster has version 7, so that the server may store its fields.
+    /// Only for release 0.3.1, which neither sends nor reads the `cluster_version` of [`crate::ControlCommand::HeartbeatReply`].
     #[cbor(n(13), default)]
-    pub has_corrected_transitions: bool,
+    pub is_version_7_enabled: bool,
 }
 
 impl Default for RebuildSettings {
@@ -403,7 +403,7 @@ impl Default for RebuildSettings {
             link_bytes_per_second: None,
             host_server_count: 1,
             has_priority_queues: false,
-            has_corrected_transitions: false,
+            is_version_7_enabled: false,
         }
     }
 }

@@ -244,6 +244,9 @@ pub enum ControlCommand {
     HeartbeatReply {
         #[n(0)]
         settings: RebuildSettings,
+        /// `None` from a release before 0.4.0.
+        #[n(1)]
+        cluster_version: Option<crate::ClusterVersion>,
     },
     /// Sent on every change to the servers that the old or new config names, and to the old and new gateway.
     #[n(3)]

@@ -21,7 +21,9 @@ impl ClusterVersion {
     pub const CONDITIONAL_ATTACHMENTS: Self = Self(6);
     /// Enables the corrections of release 0.3.1 that change a Raft command, its effect, a message or a stored format.
     pub const CORRECTED_TRANSITIONS: Self = Self(7);
-    const LATEST: Self = Self::CORRECTED_TRANSITIONS;
+    /// Enables every Raft command, message and stored format that release 0.4.0 has added or changed.
+    pub const V8: Self = Self(8);
+    const LATEST: Self = Self::V8;
 }
 
 impl Default for ClusterVersion {

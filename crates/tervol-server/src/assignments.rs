@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
-    BootId, ChecksumPhase, ClusterId, ControlCommand, ControlRequest, ControllerPosition, Coverage, Holdings,
-    Inventory, InventoryEntry, LineageId, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId, Revision,
-    ServerId, StoredReplica, TimelinePosition, VolumeConfig, VolumeId, VolumeState,
+    BootId, ChecksumPhase, ClusterId, ClusterVersion, ControlCommand, ControlRequest, ControllerPosition, Coverage,
+    Holdings, Inventory, InventoryEntry, LineageId, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId,
+    Revision, ServerId, StoredReplica, TimelinePosition, VolumeConfig, VolumeId, VolumeState,
 };
 use tervol_replication::Replica;
 
@@ -162,7 +162,7 @@ impl Assignments {
 
     /// Keeps an unconfirmed replica from denying the proof of a clean stop to the others of its shard.
     fn log_replica_stops(&self, set: &mut ReplicaSet) {
-        let is_supported = set.server.settings.has_corrected_transitions;
+        let is_supported = set.server.cluster_version >= ClusterVersion::CORRECTED_TRANSITIONS;
         for volume_id in Vec::from_iter(set.replicas.keys().copied().filter(|_| is_supported)) {
             set.deliver(volume_id, Replica::log_stop);
         }

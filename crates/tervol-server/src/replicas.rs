@@ -127,7 +127,9 @@ impl ReplicaSet {
 
     pub fn handle_command(&mut self, command: ControlCommand) {
         match command {
-            ControlCommand::HeartbeatReply { settings } => self.server.set_rebuild_settings(settings),
+            ControlCommand::HeartbeatReply { settings, cluster_version } => {
+                self.server.handle_heartbeat_reply(settings, cluster_version)
+            }
             ControlCommand::PrepareHandover { volume_id, epoch, target } => {
                 self.deliver(volume_id, |replica, context| replica.handle_handover_request(context, epoch, target));
             }

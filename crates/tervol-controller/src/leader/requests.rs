@@ -132,11 +132,12 @@ impl Leader {
             link_bytes_per_second: limits.link_bytes_per_second,
             host_server_count: self.servers.get_observation(server_id).host_server_count,
             has_priority_queues: limits.has_priority_queues,
-            has_corrected_transitions: state.has_corrected_transitions(),
+            is_version_7_enabled: state.has_corrected_transitions(),
         };
-        let is_update_due = self.servers.poll_settings_update(now, server_id, settings);
-        if is_update_due {
-            self.outbox.send(NodeId::Server(server_id), ControlCommand::HeartbeatReply { settings });
+        let cluster_version = state.get_cluster_version();
+        if self.servers.poll_settings_update(now, server_id, (settings, cluster_version)) {
+            let reply = ControlCommand::HeartbeatReply { settings, cluster_version: Some(cluster_version) };
+            self.outbox.send(NodeId::Server(server_id), reply);
         }
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tervol_protocol::{
-    BootId, FULL_LINK_ROUND_TRIP, Heartbeat, NetworkOutput, NodeId, PING_INTERVAL, PeerMonitor, RebuildSettings,
-    Registration, Revision, ServerId, Timestamp, VolumeId, VolumeReport,
+    BootId, ClusterVersion, FULL_LINK_ROUND_TRIP, Heartbeat, NetworkOutput, NodeId, PING_INTERVAL, PeerMonitor,
+    RebuildSettings, Registration, Revision, ServerId, Timestamp, VolumeId, VolumeReport,
 };
 
 use super::image_index::ImageIndex;
@@ -66,7 +66,7 @@ pub(super) struct ServerObservation {
     pub reports: BTreeMap<VolumeId, VolumeReport>,
     /// From the last heartbeat of a boot that has its assignments. Until then, all of the server's volumes.
     pub unconfirmed_volumes: BTreeSet<VolumeId>,
-    sent_settings: Option<(RebuildSettings, Timestamp)>,
+    sent_settings: Option<((RebuildSettings, ClusterVersion), Timestamp)>,
     /// The online servers on its host at the last sweep.
     pub host_server_count: u32,
     /// The reported and the committed fingerprint at the last heartbeat, and since when they have differed.
@@ -360,7 +360,12 @@ impl ServerTable {
     }
 
     /// Returns whether `settings` are to be sent to the server now.
-    pub fn poll_settings_update(&mut self, now: Timestamp, server_id: ServerId, settings: RebuildSettings) -> bool {
+    pub fn poll_settings_update(
+        &mut self,
+        now: Timestamp,
+        server_id: ServerId,
+        settings: (RebuildSettings, ClusterVersion),
+    ) -> bool {
         let server = &mut self.observations[&server_id];
         let interval = self.timeouts.settings_interval;
         let is_due = server.sent_settings.is_none_or(|(sent, time)| sent != settings || now - time >= interval);

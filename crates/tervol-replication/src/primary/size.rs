@@ -1,6 +1,6 @@
 //! Puts a new volume size into the log, and tells the controller once every later primary will know it.
 
-use tervol_protocol::{ControlRequest, Lsn, RecordBody, Timestamp};
+use tervol_protocol::{ClusterVersion, ControlRequest, Lsn, RecordBody, Timestamp};
 
 use crate::Context;
 use crate::local_state::LocalState;
@@ -34,7 +34,7 @@ impl VolumeSize {
     /// Returns `None` if the controllers may have committed a pending resize, which they do only after its report. From cluster
     /// version 7, that resize stays pending for their clients until this config has it.
     pub fn find_committed_size_bytes(&self, local: &LocalState, context: &Context) -> Option<u64> {
-        let is_uncertain = !context.server.settings.has_corrected_transitions
+        let is_uncertain = context.server.cluster_version < ClusterVersion::CORRECTED_TRANSITIONS
             && local.config.pending_size_bytes.is_some()
             && (self.is_reported || self.is_inherited);
         (!is_uncertain).then_some(local.config.size_bytes)

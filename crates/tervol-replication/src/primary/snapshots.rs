@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    AttachmentGeneration, ControlRequest, Lsn, REPLICA_COUNT, RecordBody, Revision, SnapshotAction, SnapshotOperation,
-    SnapshotReport, Timestamp,
+    AttachmentGeneration, ClusterVersion, ControlRequest, Lsn, REPLICA_COUNT, RecordBody, Revision, SnapshotAction,
+    SnapshotOperation, SnapshotReport, Timestamp,
 };
 
 use super::Primary;
@@ -62,7 +62,7 @@ pub(super) fn release_image(local: &mut LocalState, context: &mut Context) {
 /// Lets all replicas free what only a deleted rollback target has read. A forced recovery may delete one too, so any branch point suffices.
 fn free_shadowed_versions(local: &mut LocalState, context: &mut Context) {
     let catalog = &local.log.get_applied_state().catalog;
-    if context.server.settings.has_corrected_transitions
+    if context.server.cluster_version >= ClusterVersion::CORRECTED_TRANSITIONS
         && !catalog.frees_shadowed_versions()
         && catalog.has_branch_point()
         && local.log.iter_unapplied().all(|record| record.body != RecordBody::FreeShadowedVersions)
@@ -125,7 +125,7 @@ impl Primary {
         let gap_count = catalog.count_closable_gaps();
         let is_due = is_known_to_all && gap_count >= context.server.limits.catalog_gap_count
             || gap_count > 0 && catalog.is_at_interval_limit();
-        if is_due && context.server.settings.has_corrected_transitions {
+        if is_due && context.server.cluster_version >= ClusterVersion::CORRECTED_TRANSITIONS {
             local.log.sequence_record(context, local.header.sealed_epoch, RecordBody::CloseGaps { known_lsn });
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{BootId, MAX_INTERVAL_COUNT, MAX_TRANSFER_BYTES, RebuildSettings, Timestamp};
+use tervol_protocol::{BootId, ClusterVersion, MAX_INTERVAL_COUNT, MAX_TRANSFER_BYTES, RebuildSettings, Timestamp};
 
 use crate::Timeouts;
 
@@ -55,6 +55,9 @@ pub struct ServerEnvironment {
     pub timeouts: Timeouts,
     pub limits: ReplicationLimits,
     pub settings: RebuildSettings,
+    /// A lower bound, which only grows. It is [`ClusterVersion::FIRST`] until this process's first `HeartbeatReply`, so it decides
+    /// what this server may send or store, and never what it accepts.
+    pub cluster_version: ClusterVersion,
     pub is_disk_full: bool,
     /// The rest of the WAL is needed for elections, attachments and deletions until the disk has free space.
     pub is_wal_exhausted: bool,

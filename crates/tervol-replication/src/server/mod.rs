@@ -16,7 +16,8 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use tervol_protocol::{
-    BootId, Message, NetworkOutput, NodeId, PeerMonitor, PeerState, RebuildSettings, ServerId, Timestamp,
+    BootId, ClusterVersion, Message, NetworkOutput, NodeId, PeerMonitor, PeerState, RebuildSettings, ServerId,
+    Timestamp,
 };
 
 use self::activity::Activity;
@@ -70,6 +71,7 @@ impl ServerState {
             timeouts,
             limits,
             settings: RebuildSettings::default(),
+            cluster_version: ClusterVersion::FIRST,
             is_disk_full: false,
             is_wal_exhausted: false,
             responsive_since: Timestamp::default(),
@@ -105,7 +107,11 @@ impl ServerState {
         self.peers.cancel_waits();
     }
 
-    pub fn set_rebuild_settings(&mut self, settings: RebuildSettings) {
+    /// A leader of a release before 0.4.0 sends no `cluster_version`.
+    pub fn handle_heartbeat_reply(&mut self, settings: RebuildSettings, cluster_version: Option<ClusterVersion>) {
+        let implied_version = settings.is_version_7_enabled.then_some(ClusterVersion::CORRECTED_TRANSITIONS);
+        let reported_version = cluster_version.or(implied_version).unwrap_or_default();
+        self.environment.cluster_version = self.environment.cluster_version.max(reported_version);
         self.environment.settings = settings;
     }
 

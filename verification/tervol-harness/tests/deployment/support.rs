@@ -20,7 +20,7 @@ pub const MIB: u64 = 1 << 20;
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub const NODE_PORT: u16 = 7100;
 pub const API_PORT: u16 = 7101;
-pub const PROTOCOL_VERSION: u32 = 7;
+pub const PROTOCOL_VERSION: u32 = 8;
 
 /// Also moves the calling thread into the cluster's network namespace.
 pub fn start_cluster() -> Result<LocalCluster> {

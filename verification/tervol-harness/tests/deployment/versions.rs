@@ -27,7 +27,7 @@ fn refuse_other_versions() -> Result<()> {
         wait_for_log(
             &cluster,
             node,
-            "peer_versions=9999..=9999 of the node protocol do not overlap local_versions=5..=7",
+            "peer_versions=9999..=9999 of the node protocol do not overlap local_versions=5..=8",
         )?;
     }
 
@@ -129,7 +129,7 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
     cluster.kill_node("server-4")?;
     run_line(&cluster, "upgrade finalize --ignore-offline")?;
     version_override.set_version(Some(5))?;
-    let expected = "cluster_version=7 is outside supported_versions=5..=5";
+    let expected = "cluster_version=8 is outside supported_versions=5..=5";
     check_start_refused(&cluster, "controller-3", expected)?;
 
     // Both nodes have missed the finalization, and start while no controller can report it.
@@ -176,7 +176,7 @@ fn refuse_old_node_that_is_connected_at_the_finalization() -> Result<()> {
         Ok(())
     })?;
     wait_until(TIMEOUT, || run_line(&cluster, "upgrade finalize"))?;
-    wait_for_log(&cluster, "server-4", "cluster_version=7 is outside supported_versions=5..=5")?;
+    wait_for_log(&cluster, "server-4", "cluster_version=8 is outside supported_versions=5..=5")?;
     cluster.close();
     Ok(())
 }
