@@ -57,6 +57,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: '2 servers that hold replicas are offline', runbook: 'docs/runbook.md#tervolserveroffline'}
+  - name: TervolLongMaintenance fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_maintenance_servers{instance="a"}', values: '2x70'}
+    alert_rule_test:
+      - {alertname: TervolLongMaintenance, eval_time: 55m}
+      - alertname: TervolLongMaintenance
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: '2 servers are still in maintenance', runbook: 'docs/runbook.md#tervollongmaintenance'}
   - name: TervolNoControllerLeader fires
     interval: 1m
     input_series:

@@ -44,6 +44,14 @@ groups:
         annotations:
           summary: '{{ $value }} servers that hold replicas are offline'
           runbook: docs/runbook.md#tervolserveroffline
+      - alert: TervolLongMaintenance
+        expr: max(tervol_controller_maintenance_servers) > 0
+        for: 1h
+        keep_firing_for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} servers are still in maintenance'
+          runbook: docs/runbook.md#tervollongmaintenance
       - alert: TervolNoControllerLeader
         expr: absent(tervol_controller_is_leader == 1)
         for: 1m

@@ -51,6 +51,12 @@ pub struct ClusterStatus {
     pub space: super::SpaceSummary,
     /// The 200 offline servers with the most replicas.
     pub offline_servers: Vec<OfflineServer>,
+    /// The servers in maintenance, online or not. They get no primaries and no new replicas.
+    #[serde(default)]
+    pub maintenance_server_count: usize,
+    /// The first 200 of their names.
+    #[serde(default)]
+    pub maintenance_servers: Vec<String>,
     /// The gateways that hold volumes and do not report to the leader, with the number of those volumes. At most 200.
     #[serde(default)]
     pub offline_gateways: BTreeMap<String, usize>,

@@ -17,6 +17,8 @@ mod restart;
 mod resume;
 mod retention;
 mod server;
+mod server_mode;
+mod server_selection;
 mod snapshot;
 mod space;
 mod status;

@@ -15,6 +15,13 @@ fn format_volume_count(count: usize, singular_verb: &str, plural_verb: &str) -> 
     if count == 1 { format!("1 volume {singular_verb}") } else { format!("{count} volumes {plural_verb}") }
 }
 
+/// Returns the first `MAX_ADVISED_SERVER_COUNT` of `names`, or `None` if there are none.
+fn join_names<'a>(mut names: impl Iterator<Item = &'a String>) -> Option<String> {
+    let mut parts = Vec::from_iter(names.by_ref().take(MAX_ADVISED_SERVER_COUNT).map(String::as_str));
+    parts.extend(names.next().map(|_| "..."));
+    (!parts.is_empty()).then(|| parts.join(", "))
+}
+
 /// Keeps the two largest units.
 pub fn format_seconds(seconds: u64) -> String {
     let text = humantime::format_duration(Duration::from_secs(seconds)).to_string();
@@ -72,16 +79,22 @@ impl ClusterStatus {
             .iter()
             .take(MAX_ADVISED_SERVER_COUNT)
             .filter_map(|node| Some(format!("{} is refused, because {}", node.name, node.refusal.as_ref()?)));
-        refusals.chain(self.describe_offline_gateways()).chain(self.describe_expiring_credentials()).collect()
+        let nodes = refusals.chain(self.describe_offline_gateways()).chain(self.describe_maintenance());
+        nodes.chain(self.describe_expiring_credentials()).collect()
+    }
+
+    fn describe_maintenance(&self) -> Option<String> {
+        let names = join_names(self.maintenance_servers.iter())?;
+        Some(format!(
+            "In maintenance until `tervol server activate` (server_count={}): {names}",
+            self.maintenance_server_count
+        ))
     }
 
     fn describe_offline_gateways(&self) -> Option<String> {
-        let mut names = Vec::from_iter(self.offline_gateways.keys().map(String::as_str).take(MAX_ADVISED_SERVER_COUNT));
-        names.extend((names.len() < self.offline_gateways.len()).then_some("..."));
+        let names = join_names(self.offline_gateways.keys())?;
         let subject = format_volume_count(self.offline_gateways.values().sum(), "is", "are");
-        (!names.is_empty()).then(|| {
-            format!("{subject} attached to an offline gateway ({}), whose guests may have no I/O", names.join(", "))
-        })
+        Some(format!("{subject} attached to an offline gateway ({names}), whose guests may have no I/O"))
     }
 
     /// Returns one warning for each of the credentials that expire first.

@@ -18,6 +18,7 @@ use tervol_api::{
 };
 
 const MAX_DEGRADED_VOLUME_COUNT: usize = 200;
+const MAX_MAINTENANCE_SERVER_COUNT: usize = 200;
 const MAX_PAGE_SIZE: usize = 1000;
 
 pub struct StatusReader<'a> {
@@ -49,6 +50,10 @@ impl<'a> StatusReader<'a> {
         let online_server_count = servers.filter(|(record, server)| is_listed(record) && server.is_online()).count();
         let count_volumes = |expected| conditions.count_volumes(|condition| condition.health.0 == expected);
         let health = conditions.groups.keys().next().map_or(Health::Healthy, |condition| condition.health.0);
+        let maintenance_servers: std::collections::BTreeSet<_> = (self.state.get_servers().values())
+            .filter(|record| record.mode == ServerMode::Maintenance)
+            .map(|record| &record.registration.name)
+            .collect();
         ClusterStatus {
             health: if self.are_volumes_missing() { Health::Unavailable } else { health },
             state_problem: self.leader.gate.describe_problem(self.state),
@@ -74,6 +79,8 @@ impl<'a> StatusReader<'a> {
             repair,
             space: self.summarize_space(&conditions),
             offline_servers: self.list_offline_servers(),
+            maintenance_server_count: maintenance_servers.len(),
+            maintenance_servers: maintenance_servers.into_iter().take(MAX_MAINTENANCE_SERVER_COUNT).cloned().collect(),
             offline_gateways: self.count_volumes_of_offline_gateways(),
             event_counts: self.state.get_event_counts().clone(),
             degraded_volumes: (conditions.groups.values().flat_map(|group| &group.volume_ids))

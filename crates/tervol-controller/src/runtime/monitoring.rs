@@ -37,6 +37,7 @@ struct LeaderGauges {
     online_servers: usize,
     /// Without those in maintenance, and those that hold no replica.
     failed_servers: usize,
+    maintenance_servers: usize,
     volumes: usize,
     degraded_volumes: usize,
     unavailable_volumes: usize,
@@ -87,6 +88,7 @@ fn add_leader_metrics(metrics: &mut MetricSet, gauges: LeaderGauges) {
         servers: add_gauge("Registered servers"),
         online_servers: add_gauge("Servers that are online"),
         failed_servers: add_gauge("Offline servers that hold replicas and are not in maintenance"),
+        maintenance_servers: add_gauge("Servers in maintenance, online or not"),
         volumes: add_gauge("Volumes in the cluster"),
         degraded_volumes: add_gauge("Volumes whose health is degraded"),
         unavailable_volumes: add_gauge("Volumes that cannot serve I/O"),
@@ -173,6 +175,7 @@ pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
             servers: status.server_count,
             online_servers: status.online_server_count,
             failed_servers: reader.count_failed_servers(),
+            maintenance_servers: status.maintenance_server_count,
             volumes: status.volume_count,
             degraded_volumes: status.degraded_volume_count,
             unavailable_volumes: status.unavailable_volume_count,

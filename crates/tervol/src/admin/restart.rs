@@ -9,25 +9,13 @@ use tervol_api::client::ClientError;
 use tervol_api::{ApiError, EventKind, EventQuery, Health, ServerDetails, ServerMode, ServerStatus};
 
 use super::Client;
+use super::server_selection::ServerSelection;
 use crate::output::{create_spinner, print_line, print_note};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
-struct ServerSelection {
-    /// One server
-    #[arg(long)]
-    server: Option<String>,
-    /// All servers of this host
-    #[arg(long)]
-    host: Option<String>,
-    /// All servers of this rack
-    #[arg(long)]
-    rack: Option<String>,
-}
-
-#[derive(clap::Args)]
+#[command(mut_arg("server", |argument| argument.long("server")))]
 pub struct RestartCommand {
     #[command(flatten)]
     selection: ServerSelection,
@@ -74,14 +62,7 @@ impl RestartCommand {
 
     /// Skips offline servers, because a large fleet always has some.
     async fn select_servers(&self, client: &Client) -> Result<Vec<ServerStatus>> {
-        let ServerSelection { server: name, host, rack } = &self.selection;
-        let mut servers = client.api.list_servers().await?;
-        servers.retain(|server| {
-            [(name, &server.name), (host, &server.host), (rack, &server.rack)]
-                .iter()
-                .any(|(expected, value)| expected.as_ref() == Some(value))
-        });
-        ensure!(!servers.is_empty(), "no server has that name, host or rack: see `tervol server list`");
+        let mut servers = self.selection.list_servers(client).await?;
         for server in servers.extract_if(.., |server| !server.is_online || !server.mode.allows_replicas()) {
             print_note(format_args!("Skipping {}, which is offline, draining or removed", server.name));
         }

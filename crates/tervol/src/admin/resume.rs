@@ -10,7 +10,7 @@ use tervol_api::{ControllerLock, ReplicaState, ResumptionPlan, WriteLoss, format
 
 use super::Client;
 use super::recovery::wait_for_plan;
-use super::server::list_unavailable_volumes;
+use super::server_mode::list_unavailable_volumes;
 use crate::output::{Format, create_spinner, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);

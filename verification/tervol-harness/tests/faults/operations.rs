@@ -1,6 +1,7 @@
 //! Planned operations on a cluster with six volumes under load. Each test prints the guests' longest stall.
 
 mod gateway_restart;
+mod server_groups;
 
 use std::time::Duration;
 

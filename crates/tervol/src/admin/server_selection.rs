@@ -1,0 +1,32 @@
+//! Selects one server, or all servers of a host or a rack. A selection that matches no server is an error.
+
+use anyhow::{Result, ensure};
+use tervol_api::ServerStatus;
+
+use super::Client;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct ServerSelection {
+    /// One server
+    pub server: Option<String>,
+    /// All servers of this host
+    #[arg(long)]
+    host: Option<String>,
+    /// All servers of this rack
+    #[arg(long)]
+    rack: Option<String>,
+}
+
+impl ServerSelection {
+    /// Only `server` can select a removed server without replicas, because the controllers do not list those.
+    pub async fn list_servers(&self, client: &Client) -> Result<Vec<ServerStatus>> {
+        if let Some(name) = &self.server {
+            return Ok(vec![client.api.get_server(name).await?.status]);
+        }
+        let mut servers = client.api.list_servers().await?;
+        servers.retain(|server| self.host.as_ref() == Some(&server.host) || self.rack.as_ref() == Some(&server.rack));
+        ensure!(!servers.is_empty(), "no server has that host or rack: see `tervol server list`");
+        Ok(servers)
+    }
+}
