@@ -40,7 +40,7 @@ Model testers and fixers noted these, from reading unless stated.
 
 - With reads of 60 ms on a learner, 18 sessions ended with `RetentionExceeded` in one run of 0.3.0.
 - On Linux 6.12, a request can still [enter a growing device](growth-deadlocked-devices.md) between its drain and its new size. A gateway's crash before the answer would deadlock the machine's devices.
-- `tervol-devices.service` starts after the local servers, whose start has no timeout, and before `remote-fs-pre.target`. A server that hangs at a boot may therefore delay logins and the kubelet. The shutdown needs that order.
+- `tervol-devices.service` starts after the local servers, whose start has no timeout, and before the kubelet and libvirt. A server that hangs at a boot may therefore delay those. The shutdown needs that order.
 - At a shutdown, a loop device or an overlay above a mapped device is not removed. Its cached data is written, but its file system then needs its journal. A stop job of LVM that waits for a stalled device delays the removal by up to 15 minutes.
 - `recovery discard ID` deletes the replicas that are listed when it runs, so also one whose server has reported since the operator read `recovery status`.
 - A plain repetition of a revocation that has timed out also revokes the credentials that were issued in between. The error advises `--older-than`. Seen on real processes.

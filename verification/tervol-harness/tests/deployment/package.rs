@@ -86,6 +86,34 @@ fn run_demo_from_package_as_restricted_user() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn order_units_without_cycle_if_server_needs_network_mount() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/systemd"))? {
+        let entry = entry?;
+        let text = fs::read_to_string(entry.path())?.replace("/usr/bin/tervol", "/bin/true");
+        fs::write(directory.path().join(entry.file_name()), text)?;
+    }
+    fs::create_dir(directory.path().join("tervol-.service.d"))?;
+    for (name, text) in [
+        // A drop-in with this name applies to every Tervol unit.
+        ("tervol-.service.d/mount.conf", "[Unit]\nRequiresMountsFor=/srv/disk1\nAfter=remote-fs.target\n"),
+        ("srv-disk1.mount", "[Mount]\nWhat=/dev/mapper/disk1\nWhere=/srv/disk1\nType=ext4\nOptions=_netdev\n"),
+        (
+            "host.target",
+            "[Unit]\nWants=tervol-server@disk1.service tervol-controller.service tervol-gateway.service remote-fs.target\n",
+        ),
+    ] {
+        fs::write(directory.path().join(name), text)?;
+    }
+    let output = Command::new("systemd-analyze")
+        .args(["verify", "--man=no", "host.target"])
+        .env("SYSTEMD_UNIT_PATH", format!("{}:", directory.path().display()))
+        .output()?;
+    assert!(output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("cycle"), "{output:?}");
+    Ok(())
+}
+
 /// Runs `postinst` for an upgrade, with a mock service whose first `failed_reload_count` reloads keep the old program.
 fn run_postinst(previous_version: &str, failed_reload_count: usize) -> Result<String> {
     let directory = tempfile::tempdir()?;
