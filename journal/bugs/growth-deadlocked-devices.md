@@ -19,6 +19,10 @@ With 12 writers and a limit of 20 IOPS, ftrace gave these durations of `nbd_genl
 **Second fix.** A model tester reached the remaining interval after about 100 growths, with three `volume resize` loops on one device. Behind another growth's writes, the first thread waits for a lock of sysfs, and has not frozen
 the queue. The growths of a device now take turns, through a lock on its `queue` directory (`start_no_growth_during_another_growth_of_the_device`). In one run of that script, none of 268 growths then waited in the driver. The tester had counted 9 of 312 before.
 
+**Third fix.** Since commit 626ff4f8ebcb, which Linux 6.17 also got, `queue_requests_store` returns before its freeze if the value is unchanged. The holding write now lowers `nr_requests` by one, and
+a further write restores it. On a loop device of Linux 7.3, six unchanged writes took at most 0.03 ms, and six changes 70 to 97 ms. `async_depth` freezes for any value, but is newer than the early return, and `wbt_lat_usec` depends on the kernel's
+configuration. A kill between the two writes leaves the limit lower by one. No NBD device was run on such a kernel. `send_size_during_change_of_request_count_and_restore_it` checks the values.
+
 **What remains.** The order of the two threads is no guarantee. If the kernel refuses the priority, or another netlink command has the mutex just then, new requests can enter before the size, and a crash before their
 answers still deadlocks. No test can force that interval. Only the kernel can close it, and the bug has not been reported there. Other kernels than these two were not tried.
 

@@ -150,7 +150,7 @@ impl Device {
         if size_bytes <= self.read_size_bytes()? {
             return Ok(());
         }
-        run_with_drained_queue(&self.get_name(), || {
+        run_with_drained_queue(&PathBuf::from(format!("/sys/block/nbd{}/queue", self.index)), || {
             // Another process may have sent a larger size during the drain.
             if size_bytes > self.read_size_bytes()? {
                 driver.set_size(self.index, &backend, size_bytes)
