@@ -94,6 +94,11 @@ impl StoreOptions {
         self.checkpoint_interval / 8
     }
 
+    /// The time from a deletion to the earliest erasure of the WAL.
+    pub(crate) fn get_erasure_delay(&self) -> Duration {
+        self.checkpoint_interval / 4
+    }
+
     /// The index logs count toward the space that a server may use beyond its data, which is one WAL.
     pub fn set_wal_bytes(&mut self, wal_bytes: u64) {
         self.wal_bytes = wal_bytes;

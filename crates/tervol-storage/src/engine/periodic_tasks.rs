@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Engine;
 use crate::context::StoreContext;
+use crate::lifecycle::WalEraser;
 use crate::migration::convert_indexes;
 use crate::runtime::TICK_INTERVAL;
 
@@ -20,6 +21,7 @@ pub(crate) fn spawn_periodic_tasks(engine: &Rc<Engine>) {
     runtime.spawn_task(run_maintenance(engine.clone()));
     runtime.spawn_task(engine.pruner.clone().run_clone_maintenance());
     runtime.spawn_task(engine.lifecycle.clone().retry_unopenable_files());
+    runtime.spawn_task(WalEraser::new(&engine.context, engine.log.clone(), engine.manifest.clone()).run_erasures());
     runtime.spawn_task(run_map_monitor(engine.clone()));
     runtime.spawn_task(convert_indexes(engine.context.clone(), engine.checkpointer.clone()));
 }

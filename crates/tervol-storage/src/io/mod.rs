@@ -86,6 +86,11 @@ impl Io {
         self.retry_until_space(None, || self.disk.write_durably(file, offset, data.clone())).await;
     }
 
+    /// Polls `write`, which writes at most `length` bytes to `file`, once `IoClass::Bulk` may use the disk.
+    pub async fn run_bulk_write<T>(&self, file: FileName, length: usize, write: impl Future<Output = T>) -> T {
+        self.throttle.run_transfer(IoClass::Bulk, Direction::Write, (file, length, 1), write).await
+    }
+
     /// Does nothing if the file is open.
     async fn create_replica_file(&self, replica: &DiskReplica, file: FileName) -> Result<(), StoreError> {
         if self.open_files.contains_file(file) {

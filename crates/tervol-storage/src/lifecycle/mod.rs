@@ -1,12 +1,14 @@
 //! Creates, retires and deletes replicas.
 
 mod quarantine;
+mod wal_erasure;
 
 use std::mem::take;
 use std::rc::Rc;
 
 use tervol_protocol::{Lsn, ReplicaId};
 
+pub(crate) use self::wal_erasure::WalEraser;
 use crate::checkpoint::Checkpointer;
 use crate::context::StoreContext;
 use crate::io::{HolePuncher, Io, OpenFiles};

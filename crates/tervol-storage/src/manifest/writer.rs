@@ -145,8 +145,7 @@ impl ManifestWriter {
         while !self.runs.borrow().is_idle() {
             self.runs.borrow_mut().start_run();
             let wal = self.wal.get_status();
-            let pins = self.replicas.list_all().into_iter().filter_map(|replica| replica.get_wal_pin());
-            let tail = pins.fold(wal.durable_position, u64::min);
+            let tail = self.replicas.find_first_wal_pin().into_iter().fold(wal.durable_position, u64::min);
             self.modify_manifest(|manifest| manifest.truncate_wal(tail, wal));
             self.write_copies(self.encode_next_version()).await;
             self.wal.set_tail(tail);

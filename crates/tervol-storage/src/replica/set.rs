@@ -49,6 +49,11 @@ impl ReplicaRegistry {
         self.by_public_id.borrow().get(&public_id).cloned()
     }
 
+    /// Returns the first WAL position that the recovery of any replica needs.
+    pub fn find_first_wal_pin(&self) -> Option<u64> {
+        self.list_all().iter().filter_map(|replica| replica.get_wal_pin()).min()
+    }
+
     pub fn count_all(&self) -> usize {
         self.by_id.borrow().len()
     }

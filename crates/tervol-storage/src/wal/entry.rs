@@ -5,7 +5,7 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{BootId, ControllerPosition, DiskId, Lsn, Record, ReplicaHeader, ReplicaId};
+use tervol_protocol::{BootId, ControllerPosition, DiskId, Lsn, Record, RecordBody, ReplicaHeader, ReplicaId};
 
 use super::redirected_write::RedirectedWrite;
 use crate::frame::FrameKey;
@@ -46,6 +46,19 @@ pub enum WalEntry {
     AppendRedirected(Arc<RedirectedWrite>),
     /// Belongs to the whole store. Replay ignores its replica ID.
     ControllerPosition(#[serde(with = "tagged")] ControllerPosition),
+}
+
+impl WalEntry {
+    /// Whether the entry ends a replica, a snapshot or a rolled-back state, whose blocks earlier entries may hold.
+    pub(super) fn discards_data(&self) -> bool {
+        match self {
+            Self::Delete | Self::Retire | Self::Reset => true,
+            Self::Append(record) => {
+                matches!(record.body, RecordBody::DeleteSnapshot { .. } | RecordBody::Rollback { .. })
+            }
+            _ => false,
+        }
+    }
 }
 
 /// Embeds the tagged encoding of a value in the compact encoding, as a byte string.

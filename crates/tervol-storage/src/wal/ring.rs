@@ -78,6 +78,25 @@ impl Wal {
         self.ring.borrow_mut().tail = tail;
     }
 
+    pub fn request_erasure(&self) {
+        self.ring.borrow_mut().is_erasure_requested = true;
+    }
+
+    /// Removes the request for an erasure, and returns whether there was one.
+    pub fn take_erasure_request(&self) -> bool {
+        std::mem::take(&mut self.ring.borrow_mut().is_erasure_requested)
+    }
+
+    /// No batch ends after `position`, which must not precede the head.
+    pub fn set_head_limit(&self, position: Option<u64>) {
+        self.ring.borrow_mut().head_limit = position;
+    }
+
+    /// Ensures that another batch is written, even without an entry.
+    pub fn require_witness(&self) {
+        self.ring.borrow_mut().needs_witness = true;
+    }
+
     /// Queues `entry` for a later batch, and returns its ticket and its encoded size.
     pub fn push_entry(&self, replica_id: ReplicaId, entry: WalEntry) -> (WalTicket, u64) {
         let mut ring = self.ring.borrow_mut();
@@ -235,6 +254,10 @@ struct Ring {
     tail: u64,
     durable_position: u64,
     head: u64,
+    /// The start of the range that an erasure is writing.
+    head_limit: Option<u64>,
+    /// Earlier batches may hold discarded data.
+    is_erasure_requested: bool,
     last_ticket: WalTicket,
     durable_ticket: WalTicket,
     backlog_bytes: u64,
@@ -255,15 +278,12 @@ impl Ring {
         RingExtent { tail: self.tail, head: self.head, capacity_bytes: self.round_capacity_bytes }
     }
 
-    fn get_used_bytes(&self) -> u64 {
-        self.head - self.tail
-    }
-
     fn get_max_batch_bytes(&self) -> u64 {
         MAX_BATCH_BYTES.min(self.capacity_bytes / 8)
     }
 
     fn push_entry(&mut self, replica_id: ReplicaId, entry: WalEntry) -> u64 {
+        self.is_erasure_requested |= entry.discards_data();
         let entry = (replica_id, entry);
         let encoded_bytes = compute_encoded_size(&entry) as u64;
         self.queue.push_back(QueuedEntry { entry, encoded_bytes });
@@ -293,7 +313,7 @@ impl Ring {
             entry_count += 1;
             entry_bytes += entry.encoded_bytes;
         }
-        if self.get_used_bytes() + get_batch_bytes(entry_bytes) > self.capacity_bytes {
+        if self.head + get_batch_bytes(entry_bytes) > self.head_limit.unwrap_or(self.tail + self.capacity_bytes) {
             return None;
         }
         let first_ticket = WalTicket(self.last_ticket.0 + 1 - self.queue.len() as u64);

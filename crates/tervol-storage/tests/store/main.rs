@@ -38,5 +38,6 @@ fn check_seeds(default_count: u64, check_seed: fn(u64)) {
         assert!(std::panic::catch_unwind(|| check_seed(seed)).is_ok(), "failed with seed={seed}");
     }
 }
+mod wal_erasure;
 mod wal_witness;
 mod write_queue;
