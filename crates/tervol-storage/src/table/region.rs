@@ -321,6 +321,16 @@ impl StoredRegion {
             let is_restored = self.find_restored_blocks();
             versions.iter_mut().for_each(|version| version.is_logged |= !is_restored[usize::from(version.index)]);
         }
+        if let Some(old_page) = self.get_page().filter(|_| lost_lsn > Lsn(0)) {
+            // The copy that a repair has inserted lacks `is_logged`, without which a later clone takes its block for lost.
+            let mut logged_versions = BTreeSet::new();
+            visit_versions(old_page, &ALL_INDEXES, |version| {
+                logged_versions.extend(version.is_logged.then_some((version.index, version.stamp)));
+            });
+            for version in &mut versions {
+                version.is_logged |= logged_versions.contains(&(version.index, version.stamp));
+            }
+        }
         versions.extend(self.list_cloned_versions(retention));
         if self.is_page_lost() {
             let last_stamps = retention.cloned_stamps.iter().map(|stamps| stamps.get_last_stamp());

@@ -239,6 +239,29 @@ fn keep_an_unreadable_table_page_for_the_clone_of_a_deleted_snapshot() {
 }
 
 #[test]
+fn read_later_clone_after_repair_of_blocks_that_have_outlasted_a_lost_page() {
+    const LATER_CLONE: ReplicaId = ReplicaId(9);
+    let mut fixture = Fixture::new(3);
+    fixture.write_blocks(0..40);
+    fixture.change_faults(|operation| match operation {
+        DiskOperation::Read { file: TABLE_FILE, .. } => Fault::Fail,
+        _ => Fault::None,
+    });
+    // These blocks need no restoration mark, because their logged versions are newer than the page.
+    fixture.write_blocks(0..4);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    fixture.write_blocks(0..4);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SnapshotId(2) });
+    fixture.clone_snapshot(CLONE, SnapshotId(2)).unwrap();
+    fixture.repair_blocks(0..256);
+    fixture.end_read_errors();
+    fixture.repair_blocks(0..4);
+    fixture.end_read_errors();
+    let clone_content = fixture.clone_snapshot(LATER_CLONE, SNAPSHOT).unwrap();
+    verify_content(&mut fixture.driver, LATER_CLONE, &clone_content);
+}
+
+#[test]
 fn keep_an_unreadable_table_page_without_a_timeout() {
     let (mut fixture, clone_content) = start_with_repaired_source();
     fixture.set_member_count(REPLICA, 3);
