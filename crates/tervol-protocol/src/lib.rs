@@ -32,6 +32,7 @@ mod timeline;
 mod validation;
 mod version;
 mod volume_name;
+pub mod wire;
 mod writer;
 
 pub use activity::*;

@@ -13,8 +13,8 @@ use crate::{
 
 /// Any message may be lost, delayed, duplicated or reordered without harm to safety.
 ///
-/// A frame is the postcard encoding of this type, whose layout each [`crate::ClusterVersion`] fixes. Control messages and
-/// configs are embedded in the tagged encoding.
+/// A frame is the postcard encoding of this type, whose layout each [`crate::ClusterVersion`] fixes: see [`crate::wire`].
+/// Control messages and configs are embedded in the tagged encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     GuestRequest(GuestRequest),

@@ -23,7 +23,7 @@ impl ClusterVersion {
     pub const CORRECTED_TRANSITIONS: Self = Self(7);
     /// Enables every Raft command, message and stored format that release 0.4.0 has added or changed.
     pub const V8: Self = Self(8);
-    const LATEST: Self = Self::V8;
+    pub const LATEST: Self = Self::V8;
 }
 
 impl Default for ClusterVersion {

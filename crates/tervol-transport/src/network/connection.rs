@@ -20,6 +20,7 @@ pub(crate) struct Connection {
     pub transfer: Transfer,
     reported_segments: SegmentCounts,
     pub peer_hello: Hello,
+    pub version: tervol_protocol::ClusterVersion,
     pub certificate: crate::pki::CertificateInfo,
     pub is_dialed: bool,
     _close_guard: Option<oneshot::Sender<Infallible>>,
@@ -27,11 +28,12 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(Established { stream, certificate, hello, is_dialed, close_guard, .. }: Established) -> Self {
+    pub fn new(Established { stream, certificate, hello, version, is_dialed, close_guard, .. }: Established) -> Self {
         Self {
-            transfer: Transfer::new(stream, hello.lane),
+            transfer: Transfer::new(stream, hello.lane, version),
             reported_segments: SegmentCounts::default(),
             peer_hello: hello,
+            version,
             certificate,
             is_dialed,
             _close_guard: close_guard,

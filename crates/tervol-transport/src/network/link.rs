@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
-use tervol_protocol::{Lane, Message, NodeId, ShardKey, VolumeId};
+use tervol_protocol::{ClusterVersion, Lane, Message, NodeId, ShardKey, VolumeId};
 use tokio::task::JoinHandle;
 
 use super::connect::{Connector, Established, HandshakeError};
 use super::connection::Connection;
-use super::frame::{MAX_FRAME_BYTES, compute_frame_bytes};
+use super::frame::{Frame, MAX_FRAME_BYTES};
 use super::send::{FlowId, MAX_FLOW_BYTES, SharedQueue};
 use super::shard::Endpoint;
 use super::tcp_state::get_tcp_info;
@@ -29,6 +29,8 @@ pub(crate) struct PeerLink {
     connections: Vec<Connection>,
     /// Replaced whenever the first connection is dropped, because its transfer thread may still take a batch.
     queue: SharedQueue,
+    /// That of the frames in `queue`: the version of the first connection, or without one the latest.
+    version: ClusterVersion,
     dial: Option<JoinHandle<Result<Established, HandshakeError>>>,
     /// Delays the next dial and suppresses its log message.
     dial_failure_time: Option<Instant>,
@@ -49,6 +51,7 @@ impl PeerLink {
             waker,
             connections: Vec::new(),
             queue: SharedQueue::default(),
+            version: ClusterVersion::LATEST,
             dial: None,
             dial_failure_time: None,
             is_disconnected: false,
@@ -96,15 +99,19 @@ impl PeerLink {
         self.receive_time
     }
 
-    /// Returns the length of the frame.
+    /// Returns the length of the frame. Drops a message that the connection's version lacks.
     pub fn enqueue_message(&mut self, message: Message) -> usize {
         let flow_id = FlowId::from_message(&message);
-        let frame_bytes = compute_frame_bytes(&message);
+        let Some(frame) = Frame::new(message, self.version) else {
+            tracing::debug!(peer = self.peer_name, version = %self.version, "dropped a message of a later version");
+            return 0;
+        };
+        let frame_bytes = frame.get_frame_bytes();
         if frame_bytes > MAX_FRAME_BYTES {
             tracing::error!(peer = self.peer_name, frame_bytes, MAX_FRAME_BYTES, "dropped an oversized message");
             return 0;
         }
-        let flow_bytes = self.queue.lock_queue().push_message(flow_id, message, frame_bytes);
+        let flow_bytes = self.queue.lock_queue().push_frame(flow_id, frame);
         if let Some(connection) = self.connections.first_mut() {
             connection.transfer.record_queued_message();
         }
@@ -140,6 +147,7 @@ impl PeerLink {
             tracing::info!(peer = self.peer_name, lane = ?self.lane, %reason, "connection closed");
         }
         self.connections.clear();
+        self.version = ClusterVersion::LATEST;
         self.clear_queue();
         self.is_disconnected = true;
         self.waker.wake_by_ref();
@@ -208,9 +216,19 @@ impl PeerLink {
             self.is_disconnected |= [connector.credentials.get_identity().role, peer_role] == [crate::Role::Server; 2];
         }
         self.connections.push(connection);
+        self.convert_queue(self.connections[0].version);
         self.dial_failure_time = None;
         self.receive_time = Instant::now();
         self.waker.wake_by_ref();
+    }
+
+    /// The version changes only with the first connection, so nothing in `queue` has been sent then.
+    fn convert_queue(&mut self, version: ClusterVersion) {
+        let previous_version = std::mem::replace(&mut self.version, version);
+        if previous_version != version {
+            let messages = self.queue.lock_queue().take_messages(previous_version);
+            messages.into_iter().for_each(|message| _ = self.enqueue_message(message));
+        }
     }
 
     /// Returns the count of bytes read. If that is `buffer.len()` or more, the caller must call again.

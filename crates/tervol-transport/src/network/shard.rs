@@ -23,12 +23,12 @@ pub(crate) struct Endpoint {
 type DetachedConnection = Box<dyn FnOnce() -> io::Result<Established> + Send>;
 
 fn detach_connection(established: Established) -> io::Result<DetachedConnection> {
-    let Established { stream, peer, certificate, hello, is_dialed, close_guard } = established;
+    let Established { stream, peer, certificate, hello, version, is_dialed, close_guard } = established;
     let TlsStream { socket, records, plaintext } = stream;
     let socket = socket.into_std()?;
     Ok(Box::new(move || {
         let stream = TlsStream { socket: TcpStream::from_std(socket)?, records, plaintext };
-        Ok(Established { stream, peer, certificate, hello, is_dialed, close_guard })
+        Ok(Established { stream, peer, certificate, hello, version, is_dialed, close_guard })
     }))
 }
 

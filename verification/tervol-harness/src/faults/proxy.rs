@@ -220,7 +220,7 @@ impl SharedState {
     ) -> Result<()> {
         let writer = Arc::new(Writer::new(writer));
         self.writers.lock().unwrap().insert(route.clone(), Arc::downgrade(&writer));
-        let mut decoder = FrameDecoder::default();
+        let mut decoder = FrameDecoder::new(tervol_protocol::ClusterVersion::LATEST);
         let mut messages = Vec::new();
         let mut buffer = vec![0; 64 << 10];
         loop {

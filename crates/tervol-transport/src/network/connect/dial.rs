@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{Connector, Established, HandshakeError, identify_peer};
-use super::hello::Hello;
+use super::hello::{Hello, HelloError};
 use super::socket_options::{configure_socket, create_socket};
 use super::standby::{REPORT_INTERVAL, encode_report};
 use crate::network::shard::Endpoint;
@@ -64,14 +64,17 @@ impl Connector {
         Endpoint { peer, shard_key }: Endpoint,
         lane: Lane,
     ) -> Result<Established, HandshakeError> {
-        stream.write_bytes(&self.build_hello(lane, shard_key).encode_to_vec()).await?;
+        let local_hello = self.build_hello(lane, shard_key);
+        stream.write_bytes(&local_hello.encode_to_vec()).await?;
         if peer == NodeId::Controller {
             self.wait_for_leader_hello(&mut stream).await?;
         }
         let hello = Hello { lane, shard_key, ..Hello::read_from(&mut stream).await?? };
         hello.validate_cluster_id(self.get_cluster_id())?;
+        let mismatch = HelloError::VersionMismatch { peer_versions: hello.versions };
+        let version = hello.versions.negotiate_version(local_hello.versions).ok_or(mismatch)?;
 
-        Ok(Established { stream, peer, certificate, hello, is_dialed: true, close_guard: None })
+        Ok(Established { stream, peer, certificate, hello, version, is_dialed: true, close_guard: None })
     }
 
     /// Returns when `stream` has data. Until then, it tells the controller whenever this node lacks a leader for long.

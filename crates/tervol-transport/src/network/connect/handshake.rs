@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::{ClientConfig, ServerConfig};
-use tervol_protocol::{ClusterId, ClusterInfo, Lane, NodeId, NodeVersion, ShardIndex, ShardKey, UnsupportedVersion};
+use tervol_protocol::{
+    ClusterId, ClusterInfo, ClusterVersion, Lane, NodeId, NodeVersion, ShardIndex, ShardKey, UnsupportedVersion,
+};
 use tokio::sync::{oneshot, watch};
 
 use super::hello::{Hello, HelloError};
@@ -125,6 +127,8 @@ pub(crate) struct Established {
     pub peer: NodeId,
     pub certificate: CertificateInfo,
     pub hello: Hello,
+    /// The layout of the frames in both directions: the highest version that both hellos offer.
+    pub version: ClusterVersion,
     pub is_dialed: bool,
     /// Its drop tells the dialer that the connection is closed.
     pub close_guard: Option<oneshot::Sender<Infallible>>,

@@ -70,12 +70,12 @@ async fn accept_peer(
     };
     let reply = Hello { leader_term, ..connector.build_hello(hello.lane, hello.shard_key) };
     stream.write_bytes(&reply.encode_to_vec()).await?;
-    if hello.versions.negotiate_version(reply.versions).is_none() {
+    let Some(version) = hello.versions.negotiate_version(reply.versions) else {
         let error = UnsupportedVersion { cluster_version: reply.versions.max, supported_versions: hello.versions };
         return Err(HandshakeError::Unsupported { identity: certificate.identity, error });
-    }
+    };
 
-    Ok(Established { stream, peer, certificate, hello, is_dialed: false, close_guard: None })
+    Ok(Established { stream, peer, certificate, hello, version, is_dialed: false, close_guard: None })
 }
 
 /// Returns when the dialer closes the connection, or sends anything but a report before it has the hello.

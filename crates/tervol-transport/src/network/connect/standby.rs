@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use tervol_protocol::{Message, NodeId};
+use tervol_protocol::{ClusterVersion, Message, NodeId};
 
-use crate::network::frame::{compute_frame_bytes, split_message};
+use crate::network::frame::Frame;
 
 /// Constant, because nodes may differ in their failure timeouts.
 pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -18,9 +18,10 @@ pub(super) const REPORT_BYTES: usize = 5;
 
 /// Returns the frame of a `Pong`, because a report may cross the hello of a new leader.
 pub(super) fn encode_report() -> [u8; REPORT_BYTES] {
-    let mut frame = Vec::new();
-    split_message(Message::Pong, compute_frame_bytes(&Message::Pong), 0, |part| part.encode(&mut frame));
-    frame.try_into().expect("a `Pong` has a length and a tag")
+    let mut bytes = Vec::new();
+    let frame = Frame::new(Message::Pong, ClusterVersion::FIRST).expect("every version has `Pong`");
+    frame.split_into_parts(0, |part| part.encode(&mut bytes));
+    bytes.try_into().expect("a `Pong` has a length and a tag")
 }
 
 #[derive(Default)]

@@ -1,7 +1,8 @@
 //! Reassembles messages from the plaintext of a connection.
 
 use rustc_hash::FxHashMap;
-use tervol_protocol::{Message, decode_shared};
+use tervol_protocol::wire::decode_message;
+use tervol_protocol::{ClusterVersion, Message, decode_shared};
 
 use super::buffer::FrameBuffer;
 use super::{FRAGMENT_FLAG, FRAGMENT_HEADER_BYTES, MAX_FRAME_BYTES, WHOLE_HEADER_BYTES};
@@ -24,8 +25,8 @@ struct PartialFrame {
 }
 
 /// Must be dropped after an error. Its memory is bounded by one frame for each of the 256 channels.
-#[derive(Default)]
 pub struct FrameDecoder {
+    version: ClusterVersion,
     /// The start of a unit that spans inputs. A unit is a whole frame with its header, or the header of a fragment.
     incomplete_unit: Vec<u8>,
     partial_frames: FxHashMap<u8, PartialFrame>,
@@ -35,6 +36,16 @@ pub struct FrameDecoder {
 }
 
 impl FrameDecoder {
+    pub fn new(version: ClusterVersion) -> Self {
+        Self {
+            version,
+            incomplete_unit: Vec::new(),
+            partial_frames: FxHashMap::default(),
+            fragment_bytes: 0,
+            channel: 0,
+        }
+    }
+
     /// Returns how much of the fragmented frames is still to come.
     #[cfg(test)]
     pub(crate) fn get_missing_bytes(&self) -> usize {
@@ -75,7 +86,7 @@ impl FrameDecoder {
         let length = read_length(unit);
         let body = &unit[WHOLE_HEADER_BYTES..];
         if length & FRAGMENT_FLAG == 0 {
-            messages.push(decode_frame(body)?);
+            messages.push(decode_frame(body, self.version)?);
             return Ok(());
         }
         let frame_bytes = validate_frame_bytes(read_length(body))?;
@@ -103,7 +114,7 @@ impl FrameDecoder {
         if frame.missing_bytes == 0
             && let Some(frame) = self.partial_frames.remove(&self.channel)
         {
-            messages.push(decode_shared(frame.buffer.freeze(), decode_frame)?);
+            messages.push(decode_shared(frame.buffer.freeze(), |bytes| decode_frame(bytes, self.version))?);
         }
         Ok(consumed_bytes)
     }
@@ -127,8 +138,8 @@ fn get_unit_bytes(input: &[u8]) -> Result<usize, FrameError> {
     }
 }
 
-fn decode_frame(frame: &[u8]) -> Result<Message, FrameError> {
-    match postcard::take_from_bytes(frame)? {
+fn decode_frame(frame: &[u8], version: ClusterVersion) -> Result<Message, FrameError> {
+    match decode_message(frame, version)? {
         (message, []) => Ok(message),
         (_, remainder) => Err(FrameError::TrailingBytes { trailing_bytes: remainder.len() }),
     }

@@ -5,28 +5,48 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tervol_protocol::wire::{compute_message_bytes, encode_message};
 use tervol_protocol::{
-    BLOCK_SIZE, Fenced, GuestReply, GuestReplyBody, GuestRequest, GuestRequestBody, Message, Operation,
+    BLOCK_SIZE, ClusterVersion, Fenced, GuestReply, GuestReplyBody, GuestRequest, GuestRequestBody, Message, Operation,
     OperationOutput, Payload, PrimaryMessage, ReaderReply, RecordBody, RepairMessage,
 };
 
 use super::{FRAGMENT_BYTES, FRAGMENT_FLAG, FRAGMENT_HEADER_BYTES, WHOLE_HEADER_BYTES};
 
-/// Returns the length without a header. Payload bytes are not read.
-pub(crate) fn compute_frame_bytes(message: &Message) -> usize {
-    postcard::experimental::serialized_size(message).expect("messages serialize")
+/// A message that a connection of `version` can carry.
+pub(crate) struct Frame {
+    message: Message,
+    version: ClusterVersion,
+    frame_bytes: usize,
 }
 
-/// Passes on one whole frame, or fragments of at least `FRAGMENT_BYTES` and less than twice that.
-pub(crate) fn split_message(message: Message, frame_bytes: usize, channel: u8, mut consume: impl FnMut(FramePart)) {
-    let fragment_count = frame_bytes / FRAGMENT_BYTES;
-    if fragment_count < 2 {
-        return consume(FramePart::Whole { message, frame_bytes });
+impl Frame {
+    /// Returns `None` if `message` needs a later version. Payload bytes are not read.
+    pub fn new(message: Message, version: ClusterVersion) -> Option<Self> {
+        Some(Self { frame_bytes: compute_message_bytes(&message, version)?, message, version })
     }
-    let frame = Arc::new(EncodedFrame { segments: encode_segments(&message), frame_bytes, channel });
-    for index in 0..fragment_count {
-        let end = if index + 1 == fragment_count { frame_bytes } else { (index + 1) * FRAGMENT_BYTES };
-        consume(FramePart::Fragment { frame: frame.clone(), range: index * FRAGMENT_BYTES..end });
+
+    /// Returns the length without a header.
+    pub fn get_frame_bytes(&self) -> usize {
+        self.frame_bytes
+    }
+
+    /// Passes on one whole frame, or fragments of at least `FRAGMENT_BYTES` and less than twice that.
+    pub fn split_into_parts(self, channel: u8, mut consume: impl FnMut(FramePart)) {
+        let frame_bytes = self.frame_bytes;
+        let fragment_count = frame_bytes / FRAGMENT_BYTES;
+        if fragment_count < 2 {
+            return consume(FramePart::Whole(self));
+        }
+        let frame = Arc::new(EncodedFrame { segments: encode_segments(&self), frame_bytes, channel });
+        for index in 0..fragment_count {
+            let end = if index + 1 == fragment_count { frame_bytes } else { (index + 1) * FRAGMENT_BYTES };
+            consume(FramePart::Fragment { frame: frame.clone(), range: index * FRAGMENT_BYTES..end });
+        }
+    }
+
+    fn write_message<W: Write>(&self, output: W) -> W {
+        encode_message(&self.message, self.version, output).expect("`Frame::new` has serialized the message")
     }
 }
 
@@ -38,7 +58,7 @@ pub(crate) struct EncodedFrame {
 }
 
 pub(crate) enum FramePart {
-    Whole { message: Message, frame_bytes: usize },
+    Whole(Frame),
     Fragment { frame: Arc<EncodedFrame>, range: Range<usize> },
 }
 
@@ -46,7 +66,7 @@ impl FramePart {
     /// Returns the length with the header.
     pub fn get_encoded_bytes(&self) -> usize {
         match self {
-            Self::Whole { frame_bytes, .. } => WHOLE_HEADER_BYTES + frame_bytes,
+            Self::Whole(frame) => WHOLE_HEADER_BYTES + frame.frame_bytes,
             Self::Fragment { range, .. } => FRAGMENT_HEADER_BYTES + range.len(),
         }
     }
@@ -70,9 +90,9 @@ impl FramePart {
     pub fn encode(&self, output: &mut impl Write) {
         let mut write_bytes = |bytes: &[u8]| output.write_all(bytes).expect("the output is in memory");
         match self {
-            Self::Whole { message, frame_bytes } => {
-                write_bytes(&(*frame_bytes as u32).to_le_bytes());
-                postcard::to_io(message, output).expect("messages serialize");
+            Self::Whole(frame) => {
+                write_bytes(&(frame.frame_bytes as u32).to_le_bytes());
+                frame.write_message(output);
             }
             Self::Fragment { frame, range } => {
                 write_bytes(&(FRAGMENT_FLAG | range.len() as u32).to_le_bytes());
@@ -113,11 +133,10 @@ fn list_payloads(message: &Message) -> Vec<&Payload> {
     }
 }
 
-fn encode_segments(message: &Message) -> Vec<Bytes> {
-    let payloads = list_payloads(message);
+fn encode_segments(frame: &Frame) -> Vec<Bytes> {
+    let payloads = list_payloads(&frame.message);
     let writer = SegmentWriter { payloads: &payloads, segments: Vec::new(), copied_bytes: Vec::new() };
-    let SegmentWriter { mut segments, copied_bytes, .. } =
-        postcard::to_io(message, writer).expect("messages serialize");
+    let SegmentWriter { mut segments, copied_bytes, .. } = frame.write_message(writer);
     segments.push(copied_bytes.into());
     segments
 }

@@ -1,4 +1,4 @@
-//! The plaintext of a connection. A frame is one postcard message, and integers are little-endian.
+//! The plaintext of a connection. A frame is one postcard message of the connection's version, and integers are little-endian.
 //!
 //! - A whole frame: its length as a `u32`, then its bytes.
 //! - A fragment: its length plus `FRAGMENT_FLAG` as a `u32`, the frame's length as a `u32`, a `u16` padding, a `u8` channel,
@@ -12,7 +12,7 @@ mod encoder;
 pub(super) mod tests;
 
 pub use self::decoder::{FrameDecoder, FrameError};
-pub(super) use self::encoder::{FramePart, compute_frame_bytes, split_message};
+pub(super) use self::encoder::{Frame, FramePart};
 
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 /// One TLS record, and 1.3 ms at 100 Mbit/s.

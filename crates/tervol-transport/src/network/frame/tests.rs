@@ -1,5 +1,5 @@
 use rand::prelude::*;
-use tervol_protocol::{GuestRequest, GuestRequestBody, Message, Operation, Payload, VolumeId};
+use tervol_protocol::{ClusterVersion, GuestRequest, GuestRequestBody, Message, Operation, Payload, VolumeId};
 
 use super::*;
 
@@ -12,6 +12,10 @@ pub fn generate_write(random: &mut StdRng, volume_id: u64, size_bytes: usize) ->
     Message::GuestRequest(GuestRequest { volume_id: VolumeId(volume_id), stream_id: Default::default(), body })
 }
 
+pub fn build_frame(message: &Message) -> Frame {
+    Frame::new(message.clone(), ClusterVersion::LATEST).unwrap()
+}
+
 fn generate_stream(random: &mut StdRng) -> (Vec<Message>, Vec<u8>) {
     let generate_message = |_| {
         let max_exponent = if random.random_ratio(1, 4) { 18 } else { 14 };
@@ -21,7 +25,7 @@ fn generate_stream(random: &mut StdRng) -> (Vec<Message>, Vec<u8>) {
     let messages: Vec<_> = (0..6).map(generate_message).collect();
     let mut stream = Vec::new();
     for message in &messages {
-        split_message(message.clone(), compute_frame_bytes(message), random.random(), |part| {
+        build_frame(message).split_into_parts(random.random(), |part| {
             let expected_length = stream.len() + part.get_encoded_bytes();
             part.encode(&mut stream);
             assert_eq!(stream.len(), expected_length);
@@ -31,7 +35,7 @@ fn generate_stream(random: &mut StdRng) -> (Vec<Message>, Vec<u8>) {
 }
 
 fn decode_chunks(stream: &[u8], chunk_bytes: usize) -> (Vec<Message>, Result<(), String>) {
-    let mut decoder = FrameDecoder::default();
+    let mut decoder = FrameDecoder::new(ClusterVersion::LATEST);
     let mut messages = Vec::new();
     let result = stream.chunks(chunk_bytes).try_for_each(|chunk| decoder.decode(chunk, &mut messages));
     (messages, result.map_err(|error| error.to_string()))
@@ -77,7 +81,7 @@ fn align_large_payloads_until_the_pool_is_exhausted() {
         let expected: Vec<_> = (0..24).map(|_| generate_write(random, 0, 1 << 20)).collect();
         let mut stream = Vec::new();
         for message in &expected {
-            split_message(message.clone(), compute_frame_bytes(message), 0, |part| part.encode(&mut stream));
+            build_frame(message).split_into_parts(0, |part| part.encode(&mut stream));
         }
         let (messages, result) = decode_chunks(&stream, 10_000);
         assert!(result.is_ok() && messages == expected);

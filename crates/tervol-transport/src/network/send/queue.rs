@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustc_hash::FxHashMap;
 use tervol_flow::{Class, Scheduler};
-use tervol_protocol::{Message, VolumeId};
+use tervol_protocol::{ClusterVersion, Message, VolumeId};
 
-use crate::network::frame::{FRAGMENT_BYTES, FramePart, split_message};
+use crate::network::frame::{FRAGMENT_BYTES, Frame, FrameDecoder, FramePart};
 
 /// Far above the largest window of any sender, so only repetitions of messages that are still queued can reach it.
 pub(crate) const MAX_FLOW_BYTES: usize = 4 * tervol_protocol::MAX_STREAM_BYTES as usize;
@@ -107,10 +107,10 @@ impl SendQueue {
     }
 
     /// Returns the new size of the flow.
-    pub fn push_message(&mut self, flow_id: FlowId, message: Message, frame_bytes: usize) -> usize {
+    pub fn push_frame(&mut self, flow_id: FlowId, frame: Frame) -> usize {
         let Self { scheduler, table } = self;
         let flow = table.open_flow(flow_id);
-        split_message(message, frame_bytes, flow.channel, |part| {
+        frame.split_into_parts(flow.channel, |part| {
             let queued = QueuedPart { flow_id, part };
             flow.size_bytes += queued.get_size_bytes();
             // A connection carries one class.
@@ -138,6 +138,17 @@ impl SendQueue {
         });
     }
 
+    /// Empties a queue of which nothing has been sent, and whose frames have `version`. Each flow keeps its order.
+    pub fn take_messages(&mut self, version: ClusterVersion) -> Vec<Message> {
+        let (mut decoder, mut messages, mut bytes) = (FrameDecoder::new(version), Vec::new(), Vec::new());
+        for part in self.pop_batch(usize::MAX) {
+            bytes.clear();
+            part.encode(&mut bytes);
+            decoder.decode(&bytes, &mut messages).expect("this process has encoded the frames");
+        }
+        messages
+    }
+
     /// The batch exceeds `limit_bytes` by less than one part.
     pub fn pop_batch(&mut self, limit_bytes: usize) -> Vec<FramePart> {
         let Self { scheduler, table } = self;
@@ -158,10 +169,8 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-    use crate::network::frame::tests::generate_write;
-    use crate::network::frame::{FrameDecoder, compute_frame_bytes};
+    use crate::network::frame::tests::{build_frame, generate_write};
 
-    #[derive(Default)]
     struct Loopback {
         queue: SendQueue,
         decoder: FrameDecoder,
@@ -170,9 +179,14 @@ mod tests {
     }
 
     impl Loopback {
+        fn new() -> Self {
+            let decoder = FrameDecoder::new(ClusterVersion::LATEST);
+            Self { queue: SendQueue::default(), decoder, received: Vec::new(), transferred_bytes: 0 }
+        }
+
         fn send_write(&mut self, random: &mut StdRng, volume_id: u64, size_bytes: usize) -> Message {
             let message = generate_write(random, volume_id, size_bytes);
-            self.queue.push_message(FlowId::from_message(&message), message.clone(), compute_frame_bytes(&message));
+            self.queue.push_frame(FlowId::from_message(&message), build_frame(&message));
             message
         }
 
@@ -195,7 +209,7 @@ mod tests {
     fn preserve_the_order_of_each_volume() {
         for (seed, volume_count) in [1, 2, 3, 10, 255, 256, 257, 600].into_iter().enumerate() {
             let random = &mut StdRng::seed_from_u64(seed as u64);
-            let mut link = Loopback::default();
+            let mut link = Loopback::new();
             let mut expected = Vec::new();
             for index in 0..1500 {
                 let size_bytes = random.random_range(1..100_000) >> random.random_range(0..3);
@@ -212,9 +226,21 @@ mod tests {
     }
 
     #[test]
+    fn take_unsent_messages_in_the_order_of_each_volume() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let mut link = Loopback::new();
+        let mut expected =
+            Vec::from_iter((0..900).map(|index| link.send_write(random, index % 300, 1 << (index % 18))));
+        let mut actual = link.queue.take_messages(ClusterVersion::LATEST);
+        expected.sort_by_key(Message::find_volume_id);
+        actual.sort_by_key(Message::find_volume_id);
+        assert!(actual == expected && link.queue.get_size_bytes() == 0);
+    }
+
+    #[test]
     fn send_a_light_volume_within_one_round_of_fragments() {
         let random = &mut StdRng::seed_from_u64(1);
-        let mut link = Loopback::default();
+        let mut link = Loopback::new();
         (0..16).for_each(|index| drop(link.send_write(random, index % 4, 1 << 20)));
         link.transfer_batch(1);
         let expected = link.send_write(random, 9, 4096);
@@ -228,7 +254,7 @@ mod tests {
     #[test]
     fn discard_only_the_unstarted_messages_of_one_flow() {
         let random = &mut StdRng::seed_from_u64(1);
-        let mut link = Loopback::default();
+        let mut link = Loopback::new();
         let started = link.send_write(random, 1, 1 << 20);
         link.transfer_batch(1);
         link.send_write(random, 1, 100);

@@ -10,7 +10,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
-use tervol_protocol::{Lane, Message};
+use tervol_protocol::{ClusterVersion, Lane, Message};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -84,10 +84,10 @@ pub(crate) struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(tls: TlsStream, lane: Lane) -> Self {
+    pub fn new(tls: TlsStream, lane: Lane, version: ClusterVersion) -> Self {
         // The kernel then discards unsent data instead of delivering it after a partition.
         let _ = socket2::SockRef::from(&tls.socket).set_linger(Some(std::time::Duration::ZERO));
-        let stream = FrameStream { sender: Sender::new(&tls.socket), decoder: FrameDecoder::default(), tls };
+        let stream = FrameStream { sender: Sender::new(&tls.socket), decoder: FrameDecoder::new(version), tls };
         Self { location: Location::Local(Box::new(stream)), lane, policy: OffloadPolicy::new(lane, Instant::now()) }
     }
 

@@ -173,8 +173,7 @@ mod tests {
 
     use super::super::{Location, Transfer};
     use super::*;
-    use crate::network::frame::compute_frame_bytes;
-    use crate::network::frame::tests::generate_write;
+    use crate::network::frame::tests::{build_frame, generate_write};
     use crate::network::send::FlowId;
 
     /// Returns whether `transfer` was local. It returns after each `RATE_INTERVAL`.
@@ -194,7 +193,8 @@ mod tests {
     async fn keep_the_order_across_moves_and_report_the_reset() {
         let random = &mut StdRng::seed_from_u64(1);
         let streams = <[_; 2]>::from(crate::tls::connect_streams().await);
-        let [mut sender, mut receiver] = streams.map(|stream| Transfer::new(stream, Lane::Foreground));
+        let [mut sender, mut receiver] =
+            streams.map(|stream| Transfer::new(stream, Lane::Foreground, tervol_protocol::ClusterVersion::LATEST));
         let queue = SharedQueue::default();
         let mut buffer = vec![0; 50_000];
         let mut expected = std::collections::VecDeque::new();
@@ -204,7 +204,7 @@ mod tests {
             while move_count < 10 && expected.len() < 8 {
                 let size_bytes = 1 << random.random_range(0..21);
                 let message = generate_write(random, 1, size_bytes);
-                queue.lock_queue().push_message(FlowId::Control, message.clone(), compute_frame_bytes(&message));
+                queue.lock_queue().push_frame(FlowId::Control, build_frame(&message));
                 expected.push_back(message);
             }
             for transfer in [&mut sender, &mut receiver] {
