@@ -13,12 +13,14 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tervol_api::Health;
 use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::{self, NbdClient};
 
 use crate::support::*;
 
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const EXPECTATION_FILE: &str = "expected.json";
 const BACKUP_OPTIONS: &str = "--repository ../backups --key-file ../backup.key";
 const GROUP_VOLUMES: [&str; 2] = ["shop.data", "shop.log"];
@@ -282,6 +284,10 @@ fn contains_fields(actual: &Value, expected: &Value) -> bool {
     }
 }
 
+fn locate_fixture(fixture_name: &str) -> PathBuf {
+    format!("{FIXTURE_DIRECTORY}/{fixture_name}.tar.gz").into()
+}
+
 /// The archive has no keys or addresses: a new cluster with the same node names adopts its data directories.
 fn extract_fixture(archive_path: &Path) -> Result<(LocalCluster, Expectation)> {
     let cluster = start_cluster()?;
@@ -337,7 +343,8 @@ fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalClust
         ensure!(contains_fields(&actual, expected), "{command}: expected {expected}, got {actual}");
     }
     expected.undo_commands.iter().try_for_each(|command| run_line(&cluster, command).map(drop))?;
-    for (name, window) in &expected.exports {
+    let mut written_exports = expected.exports.clone();
+    for (name, window) in &mut written_exports {
         let is_volume = !name.contains('@');
         if is_volume && !archive_path.to_string_lossy().ends_with("-0.1.0.tar.gz") {
             // The killed gateway of the archive holds the volume, and had another `socket_path`. Version 0.1.0 did not
@@ -347,7 +354,10 @@ fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalClust
         }
         let mut client = check_export(&cluster, name, window)?;
         if is_volume {
-            client.write_at(window.offset, &[8; 512])?;
+            let mut content = client.read_at(window.offset, window.length)?;
+            content[..512].fill(8);
+            client.write_at(window.offset, &content[..512])?;
+            window.digest = blake3::hash(&content).to_string();
             cluster.wait_until_healthy(name, TIMEOUT)?;
             wait_for_conversion(&cluster)?;
             run_line(&cluster, &format!("volume verify {name}"))?;
@@ -359,7 +369,32 @@ fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalClust
         ensure!(cluster.sum_counter(counter)? == 0, "{counter} is not zero");
     }
     ensure!(!run_line(&cluster, "events --limit 1000 --json")?.contains("vote_lost"), "a replica lost its vote");
+    rebuild_each_server(&cluster)?;
+    written_exports.iter().try_for_each(|(name, window)| check_export(&cluster, name, window).map(drop))?;
     cluster.close();
+    Ok(())
+}
+
+/// Empties each server in turn, so that only rebuilt replicas remain.
+fn rebuild_each_server(cluster: &LocalCluster) -> Result<()> {
+    let wait_for_volumes = |is_healthy| {
+        wait_until(TIMEOUT, || {
+            let volumes = cluster.list_volume_statuses()?;
+            let other = volumes.iter().find(|volume| (volume.health == Health::Healthy) != is_healthy);
+            ensure!(other.is_none(), "expected is_healthy={is_healthy} for volume={other:?}");
+            Ok(volumes)
+        })
+    };
+    wait_for_volumes(true)?;
+    for server in cluster.list_node_names("server")? {
+        cluster.kill_node(&server)?;
+        wait_for_volumes(false)?;
+        cluster.wipe_node(&server)?;
+        cluster.start_node(&server)?;
+        for volume in wait_for_volumes(true)? {
+            run_line(cluster, &format!("volume verify {}", volume.name))?;
+        }
+    }
     Ok(())
 }
 
@@ -379,7 +414,7 @@ fn open_generated_fixture() -> Result<()> {
 
 #[test]
 fn recover_controllers_from_released_directories() -> Result<()> {
-    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/stored-data-0.1.0.tar.gz");
+    let archive_path = locate_fixture("stored-data-0.1.0");
     let (cluster, expected) = extract_fixture(&archive_path)?;
     let survivor = cluster.get_scratch_directory().join("survivor");
     fs::rename(cluster.get_node("controller-1")?.data_directory, &survivor)?;
@@ -404,7 +439,7 @@ fn recover_controllers_from_released_directories() -> Result<()> {
 /// That release records no clean stop, so no proof can replace the absent server.
 #[test]
 fn elect_without_absent_server_after_migration() -> Result<()> {
-    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/stored-data-ca7fcc2.tar.gz");
+    let archive_path = locate_fixture("stored-data-ca7fcc2");
     let (cluster, _) = extract_fixture(&archive_path)?;
     cluster
         .list_nodes()?
@@ -433,7 +468,7 @@ fn elect_without_absent_server_after_migration() -> Result<()> {
 /// Returns a cluster from ca7fcc2 whose gateway is stopped, and has no file of this release. This process and the credentials of
 /// `nbd-client` precede the gateway's first start.
 fn start_upgrade_without_gateway() -> Result<LocalCluster> {
-    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/stored-data-ca7fcc2.tar.gz");
+    let archive_path = locate_fixture("stored-data-ca7fcc2");
     let (cluster, _) = extract_fixture(&archive_path)?;
     let mut command = Command::new("find");
     command.arg(cluster.get_cluster_directory()).args(["-regextype", "egrep", "-regex"]);
@@ -616,7 +651,7 @@ fn refuse_replaced_volume_on_gateway_of_5c46859_that_starts_after_finalization()
 
 #[test]
 fn kill_nodes_during_migration() -> Result<()> {
-    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/used-cluster-0.1.0.tar.gz");
+    let archive_path = locate_fixture("used-cluster-0.1.0");
     let (cluster, expected) = extract_fixture(&archive_path)?;
     let nodes = cluster.list_nodes()?;
     for delay_milliseconds in [5, 10, 20, 40, 80, 160, 320, 640, 1280] {
@@ -635,11 +670,32 @@ fn kill_nodes_during_migration() -> Result<()> {
     check_extracted_fixture(&archive_path, (cluster, expected))
 }
 
-#[test]
-fn open_committed_fixtures() -> Result<()> {
-    let directory = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
-    let mut paths = fs::read_dir(&directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "gz"));
-    ensure!(!paths.is_empty(), "directory={directory:?} has no archive");
-    paths.iter().try_for_each(|path| check_fixture(path).with_context(|| format!("cannot open {path:?}")))
+/// Defines one test for each archive, so that they run in parallel.
+macro_rules! define_fixture_tests {
+    ($($test_name:ident: $fixture_name:literal,)*) => {
+        $(#[test]
+        fn $test_name() -> Result<()> {
+            check_fixture(&locate_fixture($fixture_name))
+        })*
+
+        #[test]
+        fn test_every_committed_fixture() -> Result<()> {
+            let tested_paths = [$($fixture_name),*].map(locate_fixture);
+            for entry in fs::read_dir(FIXTURE_DIRECTORY)? {
+                let path = entry?.path();
+                ensure!(path.ends_with("README.md") || tested_paths.contains(&path), "path={path:?} has no test");
+            }
+            Ok(())
+        }
+    };
+}
+
+define_fixture_tests! {
+    open_stored_data_of_5c46859: "stored-data-0.1.0",
+    open_used_cluster_of_5c46859: "used-cluster-0.1.0",
+    open_stored_data_of_ca7fcc2: "stored-data-ca7fcc2",
+    open_upgraded_cluster_of_ca7fcc2: "upgraded-cluster-ca7fcc2",
+    open_stored_data_of_7eea42ae: "stored-data-0.3.0",
+    open_stored_data_of_5d5b333d: "stored-data-0.3.1",
+    open_converting_cluster_of_5d5b333d: "converting-cluster-0.3.1",
 }

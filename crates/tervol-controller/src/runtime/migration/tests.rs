@@ -115,15 +115,20 @@ async fn replay_legacy_entries_like_their_release() {
     }
 }
 
-/// The hash covers the state after each entry, and is that of the state machine of commit 7eea42ae.
+/// A hash covers the state after each entry, and is that of the state machine of commit 7eea42ae or 5d5b333d.
 #[tokio::test]
 async fn replay_tagged_entries_like_their_release() {
-    let (snapshot, entries) = load_history("stored-data-0.3.0").await;
-    let (mut machine, mut hasher) = (TestMachine::from_snapshot(&snapshot).await, blake3::Hasher::new());
-    for entry in entries.chunks(1) {
-        hasher.update(&tervol_protocol::encoding::encode_tagged(&machine.apply_entries(entry).await.unwrap()));
+    for (fixture_name, expected_hash) in [
+        ("stored-data-0.3.0", "c271cea0609b6604bb8c406fda0873f082cc7c691c38e09550f2edad473bb5a0"),
+        ("stored-data-0.3.1", "fe7600022c8a07cc4879620fdefe4679c07b75d47c9dd682fb33de401ec1a03b"),
+    ] {
+        let (snapshot, entries) = load_history(fixture_name).await;
+        let (mut machine, mut hasher) = (TestMachine::from_snapshot(&snapshot).await, blake3::Hasher::new());
+        for entry in entries.chunks(1) {
+            hasher.update(&tervol_protocol::encoding::encode_tagged(&machine.apply_entries(entry).await.unwrap()));
+        }
+        assert_eq!(hasher.finalize().to_string(), expected_hash, "fixture_name={fixture_name}");
     }
-    assert_eq!(hasher.finalize().to_string(), "c271cea0609b6604bb8c406fda0873f082cc7c691c38e09550f2edad473bb5a0");
 }
 
 #[test]
