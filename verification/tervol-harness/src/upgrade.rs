@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use crate::cluster::{STEP_TIMEOUT, check_exit};
 use crate::process::map_in_parallel;
 use crate::report::Sample;
-use crate::{CheckedVolume, ClusterOptions, Load, LoadOptions, LocalCluster, Role, wait_until};
+use crate::{CheckedVolume, ClusterOptions, Load, LoadOptions, LocalCluster, wait_until};
 
 const VOLUME_COUNT: usize = 4;
 const VOLUME_BYTES: u64 = 16 << 20;
@@ -113,14 +113,24 @@ impl Upgrade<'_> {
         Ok(serde_json::from_str(&self.cluster.run_tervol(&["upgrade", "status", "--json"])?)?)
     }
 
-    fn rebuild_primary(&self) -> Result<()> {
-        let server = self.cluster.find_server(&self.volumes[0].name, Role::Primary)?;
-        self.cluster.kill_node(&server)?;
-        for volume in self.volumes {
-            self.cluster.wait_until_replaced(&volume.name, &server, STEP_TIMEOUT)?;
+    /// Sends the records and digests that guest requests do not.
+    fn clone_and_verify_volumes(&self) -> Result<()> {
+        self.volumes.iter().try_for_each(|CheckedVolume { name, .. }| {
+            let clone_name = format!("{name}-clone");
+            self.cluster.run_tervol(&["snapshot", "create", name, "mixed"])?;
+            self.cluster.run_tervol(&["volume", "clone", name, "mixed", &clone_name])?;
+            self.cluster.wait_until_healthy(&clone_name, STEP_TIMEOUT)?;
+            self.cluster.run_tervol(&["volume", "verify", name]).map(drop)
+        })
+    }
+
+    fn replace_server(&self, server: &str) -> Result<()> {
+        self.cluster.kill_node(server)?;
+        for volume in self.cluster.list_volume_statuses()? {
+            self.cluster.wait_until_replaced(&volume.name, server, STEP_TIMEOUT)?;
         }
-        self.install_release(NODE_GROUPS[0].contains(&server.as_str()))?;
-        self.cluster.start_node(&server)
+        self.install_release(NODE_GROUPS[0].contains(&server))?;
+        self.cluster.start_node(server)
     }
 
     fn upgrade_node_by_node(&mut self) -> Result<()> {
@@ -136,7 +146,11 @@ impl Upgrade<'_> {
             self.cluster
                 .check_refusal(&["upgrade", "finalize"], "is not supported by controller-3, server-3, server-4")?;
         }
-        self.measure_step("unplanned_kill".into(), Self::rebuild_primary)?;
+        self.measure_step("snapshots".into(), Self::clone_and_verify_volumes)?;
+        // The first replacement copies to the old release, and the second one to the new release.
+        for server in ["server-1", "server-3"] {
+            self.measure_step(format!("unplanned_kill_{server}"), |upgrade| upgrade.replace_server(server))?;
+        }
         // One binary has one encoding.
         if self.arguments.old_binary != self.arguments.new_binary {
             self.measure_step("raft_snapshot".into(), |upgrade| {
