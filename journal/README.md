@@ -8,6 +8,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Where the time of a storm goes](where-time-goes.md)
 - [Revocation by generation](revocation-generations.md)
 - [The backup repository](backup-repository.md)
+- [One backup catalog per volume](backup-partitions.md)
 - [Backup streams](backup-streams.md)
 - [Baseline](baseline.md)
 - [Block checksums](block-checksums.md)

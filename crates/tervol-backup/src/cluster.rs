@@ -18,6 +18,8 @@ use crate::repository::{DamagedObject, Repository, block_on, print_note};
 use crate::workers::RateLimit;
 
 pub const MAX_VOLUME_COUNT: usize = 16;
+/// For a repository in format 1.
+const MAX_ADVISED_BACKUP_COUNT: usize = 10_000;
 const MAX_NAME_LENGTH: usize = 200;
 /// Of one command whose backups are superseded.
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -73,8 +75,16 @@ impl BackupJob<'_> {
 
     fn attempt_backup(&self) -> Result<Backup> {
         let volumes = self.identify_volumes()?;
-        let catalog = self.repository.load_catalog()?;
-        if let Some(existing) = self.name.and_then(|name| catalog.find_backup(name).ok()) {
+        let keys = Vec::from_iter(volumes.iter().map(VolumeBackup::get_key));
+        let catalog = self.repository.load_catalog(&keys)?;
+        if catalog.partition.is_none() && catalog.backups.len() >= MAX_ADVISED_BACKUP_COUNT {
+            self.print_note(format!(
+                "warning: one catalog lists backup_count={}. Each command slows down with it, and fails at about \
+                 180,000: run `tervol backup migrate`",
+                catalog.backups.len()
+            ));
+        }
+        if let Some(existing) = self.name.map_or(Ok(None), |name| self.repository.find_backup(name, None))? {
             ensure!(!existing.is_complete, "backup {:?} already exists", existing.name);
             ensure!(
                 existing.has_volumes(&volumes),
@@ -102,7 +112,11 @@ impl BackupJob<'_> {
                 Err(error) if matches!(error.downcast_ref(), Some(WriteRefusal::Full(_))) => {
                     self.repository.release_reserve_during(|| {
                         self.discard_backup(backup, error.root_cause())?;
-                        self.repository.delete_garbage(&self.repository.load_catalog()?, &ProgressBar::hidden())
+                        self.repository.delete_garbage(
+                            &self.repository.load_catalog(&keys)?,
+                            None,
+                            &ProgressBar::hidden(),
+                        )
                     })?;
                 }
                 // Otherwise each failed command would leave one more snapshot.
@@ -120,7 +134,7 @@ impl BackupJob<'_> {
     /// Removes an incomplete backup and its snapshots.
     fn discard_backup(&self, backup: &Backup, cause: impl std::fmt::Display) -> Result<()> {
         self.print_note(format!("warning: discarding backup {:?}: {cause}", backup.name));
-        if self.repository.remove_incomplete_backup(backup.id)? {
+        if self.repository.remove_incomplete_backup(backup)? {
             // The next complete backup deletes a snapshot that remains.
             for volume in &backup.volumes {
                 if self.has_snapshot(volume, &volume.snapshot).unwrap_or(false) {
@@ -213,7 +227,7 @@ impl BackupJob<'_> {
                 let is_deleted =
                     |(volume, snapshot): &(&VolumeBackup, _)| matches!(self.has_snapshot(volume, snapshot), Ok(false));
                 let lost_snapshots = Vec::from_iter(used_snapshots.into_iter().filter(is_deleted));
-                let catalog = self.repository.load_catalog();
+                let catalog = self.repository.load_catalog(&backup.list_keys());
                 // A forced recovery deletes snapshots too. A new attempt would then store other content under this name.
                 let is_replaced = |(volume, snapshot): &(&VolumeBackup, SnapshotIdentity)| {
                     let backups = catalog.iter().flat_map(|catalog| &catalog.backups).filter(|other| other.is_complete);
@@ -232,7 +246,8 @@ impl BackupJob<'_> {
                         .context(format!("backup {:?} is incomplete; repeat the command to resume it", backup.name))),
                 }
             })?;
-        let result = self.repository.ensure_catalog_copy();
+        let result = self.repository.load_catalog(&backup.list_keys());
+        let result = result.and_then(|catalog| self.repository.ensure_version_copy(&catalog));
         result.with_context(|| format!("backup {:?} is complete, but the catalog has no second copy", backup.name))?;
         if let Err(error) = self.delete_earlier_snapshots(&backup) {
             self.print_note(format!("warning: an earlier snapshot remains until the next backup: {error:#}"));
@@ -263,7 +278,7 @@ impl BackupJob<'_> {
 
     /// Keeps those that an incomplete backup needs, and those of other repositories.
     fn delete_earlier_snapshots(&self, backup: &Backup) -> Result<()> {
-        let catalog = self.repository.load_catalog()?;
+        let catalog = self.repository.load_catalog(&backup.list_keys())?;
         let prefix = format_snapshot_prefix(catalog.repository_id);
         let needed_snapshots: Vec<_> = (catalog.backups.iter().filter(|other| !other.is_complete))
             .flat_map(|other| &other.volumes)

@@ -9,7 +9,10 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, Unbound
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 const MAGIC: &[u8; 4] = b"TVBK";
-const FORMAT_VERSION: u8 = 1;
+/// The version of every object that releases before 0.4.0 may read.
+pub(crate) const BASE_VERSION: u8 = 1;
+/// The version of the catalogs of a repository in format 2. Earlier releases name it in their refusal.
+pub(crate) const PARTITIONED_VERSION: u8 = 2;
 const PREFIX_SIZE: usize = 13;
 const HEADER_SIZE: usize = PREFIX_SIZE + 32;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -26,10 +29,15 @@ pub struct Key {
 pub(crate) enum EnvelopeError {
     #[error("it was encrypted with another key")]
     WrongKey,
-    #[error("it has format_version={0}, but this program reads only {FORMAT_VERSION}")]
+    #[error("it has format_version={0}, but this program reads only up to {PARTITIONED_VERSION}")]
     UnsupportedVersion(u8),
     #[error("it fails authentication")]
     Damaged,
+}
+
+/// An earlier release reports an unsupported version only if the authentication fails, and otherwise damage.
+fn build_aad(version: u8, name: &str) -> Aad<String> {
+    Aad::from(if version == BASE_VERSION { name.to_owned() } else { format!("{version} {name}") })
 }
 
 impl Key {
@@ -81,8 +89,8 @@ impl Key {
         u128::from_le_bytes(*blake3::keyed_hash(&self.hash_key, input).as_bytes().first_chunk().expect("32 bytes"))
     }
 
-    fn build_prefix(&self) -> Vec<u8> {
-        [&MAGIC[..], &[FORMAT_VERSION], &self.compute_hash(b"key ID").to_le_bytes()[..8]].concat()
+    fn build_prefix(&self, version: u8) -> Vec<u8> {
+        [&MAGIC[..], &[version], &self.compute_hash(b"key ID").to_le_bytes()[..8]].concat()
     }
 
     /// Each salt is random and gives a key for one object, so the nonce can be constant.
@@ -93,6 +101,10 @@ impl Key {
 
     /// The result can be opened only under the same `name`.
     pub(crate) fn seal_object(&self, name: &str, content: &[u8]) -> Result<Vec<u8>> {
+        self.seal_object_as(BASE_VERSION, name, content)
+    }
+
+    pub(crate) fn seal_object_as(&self, version: u8, name: &str, content: &[u8]) -> Result<Vec<u8>> {
         anyhow::ensure!(
             content.len() <= MAX_CONTENT_SIZE,
             "content_bytes={} exceeds {MAX_CONTENT_SIZE}",
@@ -101,11 +113,11 @@ impl Key {
         let salt: [u8; HEADER_SIZE - PREFIX_SIZE] = rand::random();
         let capacity = HEADER_SIZE + zstd::zstd_safe::compress_bound(content.len()) + MAX_TAG_LEN;
         let mut cursor = std::io::Cursor::new(Vec::with_capacity(capacity));
-        cursor.write_all(&[&self.build_prefix()[..], &salt].concat())?;
+        cursor.write_all(&[&self.build_prefix(version)[..], &salt].concat())?;
         zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?.compress_to_buffer(content, &mut cursor)?;
         let mut object = cursor.into_inner();
         let (cipher, nonce) = self.derive_cipher(&salt);
-        let tag = cipher.seal_in_place_separate_tag(nonce, Aad::from(name), &mut object[HEADER_SIZE..])?;
+        let tag = cipher.seal_in_place_separate_tag(nonce, build_aad(version, name), &mut object[HEADER_SIZE..])?;
         object.extend(tag.as_ref());
         Ok(object)
     }
@@ -113,14 +125,17 @@ impl Key {
     pub(crate) fn open_object(&self, name: &str, mut object: Vec<u8>) -> Result<Vec<u8>, EnvelopeError> {
         let (header, ciphertext) = object.split_at_mut_checked(HEADER_SIZE).ok_or(EnvelopeError::Damaged)?;
         let (prefix, salt) = header.split_at(PREFIX_SIZE);
-        let has_own_prefix = prefix == self.build_prefix();
+        let version = if prefix[MAGIC.len()] == PARTITIONED_VERSION { PARTITIONED_VERSION } else { BASE_VERSION };
+        let has_own_prefix = prefix == self.build_prefix(version);
         let (cipher, nonce) = self.derive_cipher(salt);
-        match (cipher.open_in_place(nonce, Aad::from(name), ciphertext), prefix.strip_prefix(MAGIC)) {
+        match (cipher.open_in_place(nonce, build_aad(version, name), ciphertext), prefix.strip_prefix(MAGIC)) {
             (Ok(frame), _) if has_own_prefix => {
                 let size = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten().unwrap_or(0);
                 zstd::bulk::decompress(frame, MAX_CONTENT_SIZE.min(size as usize)).map_err(|_| EnvelopeError::Damaged)
             }
-            (Err(_), Some(&[FORMAT_VERSION, ..])) if !has_own_prefix => Err(EnvelopeError::WrongKey),
+            (Err(_), Some(&[BASE_VERSION | PARTITIONED_VERSION, ..])) if !has_own_prefix => {
+                Err(EnvelopeError::WrongKey)
+            }
             (Err(_), Some(&[version, ..])) if !has_own_prefix => Err(EnvelopeError::UnsupportedVersion(version)),
             _ => Err(EnvelopeError::Damaged),
         }

@@ -57,12 +57,17 @@ pub(crate) struct NbdSource<'a> {
 
 impl<'a> NbdSource<'a> {
     pub fn connect(uri: &str, size_bytes: u64, base_name: Option<&str>, rate_limit: &'a RateLimit) -> Result<Self> {
-        let allocation = AllocationClient::connect(uri)?;
+        let allocation = AllocationClient::connect(uri)?.enable_read_ahead();
         let export_bytes = allocation.get_size_bytes();
         ensure!(export_bytes == size_bytes, "the gateway has size_bytes={export_bytes}, expected {size_bytes}");
         let bitmap = base_name.map(|name| AllocationClient::connect_to_bitmap(uri, name)).transpose()?;
         let pool = ConnectionPool::connect(uri, READ_CONNECTION_COUNT)?;
-        Ok(Self { pool, allocation: allocation.into(), bitmap: bitmap.map(Mutex::new), rate_limit })
+        Ok(Self {
+            pool,
+            allocation: allocation.into(),
+            bitmap: bitmap.map(|client| client.enable_read_ahead().into()),
+            rate_limit,
+        })
     }
 }
 

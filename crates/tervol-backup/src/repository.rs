@@ -1,4 +1,4 @@
-//! Encrypted, immutable objects, and atomic updates of the catalog.
+//! Encrypted, immutable objects in a bucket or a directory.
 
 #[cfg(test)]
 mod bucket_tests;
@@ -6,14 +6,21 @@ pub mod catalog;
 pub mod download;
 pub mod error;
 pub mod index;
+mod migration;
+pub mod names;
 pub mod pack_check;
+pub mod partitions;
 pub mod prune;
 pub mod retention;
+#[cfg(test)]
+mod simulation;
+mod sweep;
 pub mod upload;
+mod versions;
 
 use std::io::Write;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,22 +31,18 @@ use object_store::path::Path;
 use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::key::{EnvelopeError, Key, MAX_CONTENT_SIZE};
+use crate::key::{BASE_VERSION, EnvelopeError, Key, MAX_CONTENT_SIZE};
 use crate::location::{Directory, open_store};
-use crate::repository::catalog::Catalog;
+use crate::repository::catalog::{Catalog, Manifest};
 use crate::repository::error::{UnreadableObject, convert_write_error, is_connection_lost};
+use crate::repository::partitions::Partitioning;
 
-/// A version of the catalog is deleted only after this many later ones exist.
-const KEPT_VERSION_COUNT: u64 = 64;
 /// A file of a directory repository, whose deletion lets a prune write the catalog on a full disk.
 const RESERVE_NAME: &str = "catalog/reserve";
 const RESERVE_SIZE: usize = 1 << 20;
-const MAX_UPDATE_ATTEMPT_COUNT: u64 = 100;
 /// Of a conditional write whose connection is lost.
 const MAX_WRITE_ATTEMPT_COUNT: u32 = 5;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// Holds a second object for each version of the catalog, except those that release 0.3.0 writes.
-const COPY_PREFIX: &str = "catalog-copy";
 
 pub(crate) fn block_on<T>(future: impl Future<Output = T>) -> T {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -59,6 +62,10 @@ pub struct DamagedObject {
 pub(crate) trait Metadata: minicbor::Encode<()> + for<'a> minicbor::Decode<'a, ()> {
     fn is_well_formed(&self) -> bool;
 
+    fn get_envelope_version(&self) -> u8 {
+        BASE_VERSION
+    }
+
     fn encode_bytes(&self) -> Vec<u8> {
         minicbor::to_vec(self).expect("a vector accepts every write")
     }
@@ -68,20 +75,22 @@ pub(crate) trait Metadata: minicbor::Encode<()> + for<'a> minicbor::Decode<'a, (
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum RepositoryFormat {
+    /// Format 1, which every release reads: one catalog lists all backups.
+    SingleCatalog,
+    /// Format 2, from release 0.4.0: each volume has its own catalog.
+    Partitioned,
+}
+
 pub struct Repository {
     store: Box<dyn ObjectStore>,
     /// `None` for a bucket.
     pub(crate) directory: Option<Directory>,
     pub(crate) key: Key,
     uploaded_bytes: AtomicU64,
-}
-
-fn format_catalog_name(version: u64) -> String {
-    format!("catalog/{version:012}")
-}
-
-fn format_copy_name(version: u64) -> String {
-    format!("{COPY_PREFIX}/{version:012}")
+    /// Set once the repository is known to have format 2, which is final.
+    partitioning: OnceLock<Partitioning>,
 }
 
 /// An unwritable stderr is no reason to fail.
@@ -95,32 +104,49 @@ fn flatten_error(error: object_store::Error) -> anyhow::Error {
 }
 
 impl Repository {
+    fn new(store: Box<dyn ObjectStore>, directory: Option<Directory>, key: Key) -> Self {
+        Self { store, directory, key, uploaded_bytes: 0.into(), partitioning: OnceLock::new() }
+    }
+
     /// Calls `load_key` only if `location` is empty, so that no new key file is mistaken for that of an existing repository.
-    pub fn create(location: &str, load_key: impl FnOnce() -> Result<Key>) -> Result<Self> {
+    pub fn create(location: &str, format: RepositoryFormat, load_key: impl FnOnce() -> Result<Key>) -> Result<Self> {
         let (store, directory) = open_store(location, true)?;
-        for prefix in ["catalog", COPY_PREFIX, "data"] {
+        for prefix in ["catalog", "catalog-copy", "data", "names", "volumes"] {
             let object =
                 block_on(async { store.list(Some(&prefix.into())).try_next().await }).map_err(flatten_error)?;
             ensure!(object.is_none(), "a repository or other data already exists under {prefix}/");
         }
-        let repository = Self { store, directory, key: load_key()?, uploaded_bytes: 0.into() };
+        let repository = Self::new(store, directory, load_key()?);
         let probe_name = format!("probe-{:016x}", rand::random::<u64>());
         repository.create_object(&probe_name, Bytes::from_static(b"1"))?;
         let has_overwritten = repository.create_object(&probe_name, Bytes::from_static(b"2"))?;
         repository.delete_objects(vec![probe_name.into()])?;
         ensure!(!has_overwritten, "the store ignores If-None-Match, so concurrent commands could destroy backups");
-        let catalog = Catalog { repository_id: rand::random(), ..Catalog::default() };
-        ensure!(repository.create_catalog(&catalog)?, "a repository already exists");
+        repository.create_root(format)?;
         repository.release_reserve_during(|| ());
         Ok(repository)
+    }
+
+    fn create_root(&self, format: RepositoryFormat) -> Result<()> {
+        let manifest = Some(Manifest { first_version: 1, is_migrating: false });
+        let manifest = manifest.filter(|_| format == RepositoryFormat::Partitioned);
+        let root = Catalog { repository_id: rand::random(), manifest, ..Catalog::default() };
+        ensure!(self.append_version(&root)?, "a repository already exists");
+        self.ensure_version_copy(&root)?;
+        self.load_layout().map(drop)
     }
 
     /// Fails unless `key` is the repository's.
     pub fn open(location: &str, key: Key) -> Result<Self> {
         let (store, directory) = open_store(location, false)?;
-        let repository = Self { store, directory, key, uploaded_bytes: 0.into() };
-        repository.load_catalog()?;
+        let repository = Self::new(store, directory, key);
+        repository.load_layout()?;
         Ok(repository)
+    }
+
+    /// Returns the format that the last read of a catalog has found.
+    pub fn get_format(&self) -> RepositoryFormat {
+        self.partitioning.get().map_or(RepositoryFormat::SingleCatalog, |_| RepositoryFormat::Partitioned)
     }
 
     pub(crate) fn release_reserve_during<T>(&self, job: impl FnOnce() -> T) -> T {
@@ -180,7 +206,8 @@ impl Repository {
 
     /// Attributes `error` to the object only if the store still lists the catalog.
     fn convert_read_error(&self, name: &str, error: object_store::Error) -> anyhow::Error {
-        if !self.list_versions("catalog").is_ok_and(|mut versions| versions.next().is_some()) {
+        let has_objects = |prefix| self.list_children(prefix).is_ok_and(|children| !children.objects.is_empty());
+        if !has_objects("catalog") && !has_objects("catalog-copy") {
             anyhow::anyhow!("cannot read object={name}: {error}")
         } else if matches!(error, object_store::Error::NotFound { .. }) {
             DamagedObject { name: name.into(), cause: "it is missing".into() }.into()
@@ -214,9 +241,14 @@ impl Repository {
         Ok(result.map_err(|cause| DamagedObject { name: name.into(), cause: cause.to_string() })?)
     }
 
+    fn seal_metadata<T: Metadata>(&self, name: &str, value: &T) -> Result<Vec<u8>> {
+        let object = self.key.seal_object_as(value.get_envelope_version(), name, &value.encode_bytes());
+        object.with_context(|| format!("cannot write object={name}"))
+    }
+
     /// Returns what the object then holds, which differs from `value` if another process has created it first.
     pub(crate) fn create_metadata<T: Metadata>(&self, name: &str, value: T) -> Result<T> {
-        let object = self.key.seal_object(name, &value.encode_bytes())?;
+        let object = self.seal_metadata(name, &value)?;
         if self.create_object(name, object.into())? { Ok(value) } else { self.read_metadata(name) }
     }
 
@@ -233,104 +265,6 @@ impl Repository {
                 Err(error) => bail!("cannot delete an object: {error}"),
             }
         }
-        Ok(())
-    }
-
-    fn list_versions(&self, prefix: &str) -> Result<impl Iterator<Item = u64> + use<>> {
-        let objects = self.list_children(prefix)?.objects;
-        Ok(objects.into_iter().filter_map(|object| object.location.filename()?.parse().ok()))
-    }
-
-    fn find_last_version(&self) -> Result<u64> {
-        let versions = self.list_versions("catalog")?.chain(self.list_versions(COPY_PREFIX)?);
-        let mut version =
-            versions.max().context("it has no catalog: check the location, or run `tervol backup init`")?;
-        // MinIO omits an object with damaged metadata from its listings.
-        loop {
-            let name = format_catalog_name(version + 1);
-            match block_on(self.store.head(&name.as_str().into())) {
-                Ok(_) => version += 1,
-                // S3 answers 403 for a missing object unless the credentials may list the whole bucket.
-                Err(object_store::Error::NotFound { .. } | object_store::Error::PermissionDenied { .. }) => {
-                    return Ok(version);
-                }
-                Err(error) => bail!(UnreadableObject { name, cause: error.to_string() }),
-            }
-        }
-    }
-
-    pub fn load_catalog(&self) -> Result<Catalog> {
-        let version = self.find_last_version()?;
-        let result = self.read_metadata(&format_catalog_name(version));
-        let mut catalog: Catalog =
-            result.or_else(|error| self.read_metadata(&format_copy_name(version)).map_err(|_| error))?;
-        catalog.sort_backups();
-        Ok(catalog)
-    }
-
-    fn store_catalog_copy(&self, catalog: &Catalog) -> Result<()> {
-        let name = format_copy_name(catalog.version);
-        self.put_object(&name, self.key.seal_object(&name, &catalog.encode_bytes())?)
-    }
-
-    /// After this, the loss of one object of the catalog undoes no earlier update.
-    pub(crate) fn ensure_catalog_copy(&self) -> Result<()> {
-        let catalog = self.load_catalog()?;
-        match self.read_metadata::<Catalog>(&format_copy_name(catalog.version)) {
-            Ok(copy) if copy == catalog => Ok(()),
-            _ => self.store_catalog_copy(&catalog),
-        }
-    }
-
-    /// Returns false if another process has created that version. A retried request can find its own object.
-    fn create_catalog(&self, catalog: &Catalog) -> Result<bool> {
-        Ok(self.create_metadata(&format_catalog_name(catalog.version), catalog.clone())? == *catalog)
-    }
-
-    /// Applies `update` to the latest catalog, atomically. It sees the new version number, and may be called again.
-    pub(crate) fn update_catalog<T>(&self, mut update: impl FnMut(&mut Catalog) -> Result<T>) -> Result<T> {
-        for attempt in 1..=MAX_UPDATE_ATTEMPT_COUNT {
-            let mut catalog = self.load_catalog()?;
-            catalog.version += 1;
-            let output = update(&mut catalog)?;
-            catalog.sort_backups();
-            if self.create_catalog(&catalog)? {
-                // Otherwise this process may have been paused, and have recreated a version that was deleted meanwhile.
-                ensure!(
-                    self.find_last_version()? < catalog.version + KEPT_VERSION_COUNT,
-                    "catalog_version={} may have been superseded before it was written: repeat the command",
-                    catalog.version
-                );
-                // The update has taken effect, and a prune must be able to continue on a full disk.
-                _ = self.store_catalog_copy(&catalog);
-                return Ok(output);
-            }
-            std::thread::sleep(Duration::from_millis(rand::random_range(0..20 * attempt)));
-        }
-        bail!("other commands have changed the catalog during each of {MAX_UPDATE_ATTEMPT_COUNT} attempts")
-    }
-
-    pub(crate) fn delete_old_catalogs(&self, current: &Catalog) -> Result<()> {
-        let is_old = |version: &u64| current.version.saturating_sub(*version) >= KEPT_VERSION_COUNT;
-        let names = self.list_versions("catalog")?.filter(is_old).map(format_catalog_name);
-        let copy_names = self.list_versions(COPY_PREFIX)?.filter(is_old).map(format_copy_name);
-        self.delete_objects(copy_names.chain(names).map(Path::from).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn report_no_success_for_an_update_that_recreates_a_deleted_version() -> Result<()> {
-        let directory = tempfile::tempdir()?;
-        let repository = Repository::create(&directory.path().to_string_lossy(), || Ok(Key::from_secret([1; 32])))?;
-        let result = repository.update_catalog(|_| {
-            (0..=KEPT_VERSION_COUNT).try_for_each(|_| repository.update_catalog(|_| Ok(())))?;
-            repository.delete_old_catalogs(&repository.load_catalog()?)
-        });
-        assert!(result.unwrap_err().to_string().contains("superseded"));
         Ok(())
     }
 }

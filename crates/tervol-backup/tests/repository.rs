@@ -2,6 +2,8 @@
 
 #[path = "repository/damage.rs"]
 mod damage;
+#[path = "repository/partitions.rs"]
+mod partitions;
 #[path = "repository/retention.rs"]
 mod retention;
 
@@ -17,6 +19,7 @@ use indicatif::ProgressBar;
 use rand::prelude::*;
 use tervol_backup::*;
 
+const FORMATS: [RepositoryFormat; 2] = [RepositoryFormat::SingleCatalog, RepositoryFormat::Partitioned];
 const BLOCK_BYTES: u64 = 4096;
 const WINDOW_BLOCK_COUNT: u64 = WINDOW_BYTES / BLOCK_BYTES;
 
@@ -95,8 +98,13 @@ fn list_files(path: &Path) -> Vec<PathBuf> {
 
 impl Fixture {
     fn create() -> Result<Self> {
+        Self::create_in_format(RepositoryFormat::Partitioned)
+    }
+
+    fn create_in_format(format: RepositoryFormat) -> Result<Self> {
         let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
-        let repository = Repository::create(&directory.path().to_string_lossy(), || Ok(Key::from_secret([1; 32])))?;
+        let repository =
+            Repository::create(&directory.path().to_string_lossy(), format, || Ok(Key::from_secret([1; 32])))?;
         Ok(Self { directory, repository, snapshots: Mutex::default(), check: PackCheck::Content })
     }
 
@@ -108,6 +116,10 @@ impl Fixture {
         let (name, snapshot) = (volume_id.to_string(), identify_snapshot(bases.len()));
         let volume = VolumeBackup { name, volume_id, size_bytes: 3 * WINDOW_BYTES, snapshot, ..Default::default() };
         self.repository.start_backup(None, 0, &[volume], &bases)
+    }
+
+    fn list_backups(&self) -> Result<Vec<Backup>> {
+        Ok(self.repository.load_all_catalogs()?.require_intact()?.list_backups())
     }
 
     fn get_content(&self, snapshot: &SnapshotIdentity) -> Content {
@@ -139,7 +151,7 @@ impl Fixture {
     }
 
     fn check_all_backups(&self) -> Result<()> {
-        let backups = self.repository.load_catalog()?.backups;
+        let backups = self.list_backups()?;
         backups
             .iter()
             .filter(|backup| backup.is_complete)
@@ -178,15 +190,20 @@ fn build_content(blocks: Range<u64>) -> Content {
 
 #[test]
 fn restore_every_backup_after_random_interruptions_and_prunes() -> Result<()> {
+    FORMATS.into_iter().try_for_each(run_random_interruptions)
+}
+
+fn run_random_interruptions(format: RepositoryFormat) -> Result<()> {
     for seed in 0..std::env::var("TERVOL_SCENARIO_SEEDS").map_or(Ok(8), |count| count.parse())? {
-        println!("seed={seed}");
-        let (fixture, mut random, mut content) = (Fixture::create()?, SmallRng::seed_from_u64(seed), Content::new());
+        println!("format={format:?} seed={seed}");
+        let (fixture, mut random, mut content) =
+            (Fixture::create_in_format(format)?, SmallRng::seed_from_u64(seed), Content::new());
         let (mut started_backups, mut catalogs) = (Vec::new(), Vec::new());
         for _ in 0..25 {
             (0..random.random_range(0..4)).for_each(|_| change_content(&mut content, &mut random));
             started_backups.push(fixture.start_backup(random.random_range(0..2), &content)?);
-            catalogs.push(fixture.repository.load_catalog()?);
-            let backups = &catalogs.last().unwrap().backups;
+            catalogs.extend(fixture.repository.load_all_catalogs()?.catalogs);
+            let backups = fixture.list_backups()?;
             let pruned_backups = Vec::from_iter(backups.iter().filter(|_| random.random_ratio(1, 6)).cloned());
             assert!(fixture.prune_backups(3, &pruned_backups)?.damage.is_none());
             // The second is a process that was paused, and whose backup may be finished or pruned by now.
@@ -198,11 +215,11 @@ fn restore_every_backup_after_random_interruptions_and_prunes() -> Result<()> {
                 });
             }
             // So is this prune.
-            fixture.repository.delete_garbage(catalogs.choose(&mut random).unwrap(), &ProgressBar::hidden())?;
+            fixture.repository.delete_garbage(catalogs.choose(&mut random).unwrap(), None, &ProgressBar::hidden())?;
             fixture.check_all_backups()?;
         }
         fixture.check_restore(&fixture.create_backup(&content)?, &Target::default())?;
-        fixture.prune_backups(0, &fixture.repository.load_catalog()?.backups)?;
+        fixture.prune_backups(0, &fixture.list_backups()?)?;
         assert_eq!(fixture.list_data_files(), Vec::<PathBuf>::new());
     }
     Ok(())
@@ -210,7 +227,11 @@ fn restore_every_backup_after_random_interruptions_and_prunes() -> Result<()> {
 
 #[test]
 fn back_up_restore_and_prune_concurrently() -> Result<()> {
-    let fixture = &Fixture::create()?;
+    FORMATS.into_iter().try_for_each(run_concurrent_commands)
+}
+
+fn run_concurrent_commands(format: RepositoryFormat) -> Result<()> {
+    let fixture = &Fixture::create_in_format(format)?;
     let is_running = AtomicBool::new(true);
     let back_up_volume = |volume_id| {
         let (mut random, mut content) = (SmallRng::seed_from_u64(volume_id), Content::new());
@@ -230,9 +251,9 @@ fn back_up_restore_and_prune_concurrently() -> Result<()> {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while is_running.load(Ordering::Relaxed) {
-                // The version that this has listed may be deleted before it is read.
-                let Ok(catalog) = fixture.repository.load_catalog() else { continue };
-                fixture.repository.delete_garbage(&catalog, &ProgressBar::hidden()).unwrap();
+                for catalog in fixture.repository.load_all_catalogs().unwrap().require_intact().unwrap().catalogs {
+                    fixture.repository.delete_garbage(&catalog, None, &ProgressBar::hidden()).unwrap();
+                }
             }
         });
         let results =
@@ -253,7 +274,7 @@ fn resume_without_transferring_finished_packs_again() -> Result<()> {
         ensure!(read_count.fetch_add(1, Ordering::Relaxed) < 31, "the last read fails");
         Ok(())
     });
-    assert!(result.is_err() && fixture.repository.load_catalog()?.find_complete_backup(&backup.name).is_err());
+    assert!(result.is_err() && fixture.repository.get_complete_backup(&backup.name).is_err());
     assert_eq!(fixture.list_data_files().len(), 3);
     let partial_path = format!("{}#1", fixture.list_data_files()[0].display());
     fs::write(&partial_path, "partial")?;

@@ -58,7 +58,7 @@ fn open_mock_bucket(
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_http_connector(MockService(Arc::new(handler)))
         .build()?;
-    Ok(Repository { store: Box::new(store), directory: None, key: Key::from_secret([1; 32]), uploaded_bytes: 0.into() })
+    Ok(Repository::new(Box::new(store), None, Key::from_secret([1; 32])))
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn name_a_last_catalog_object_that_the_listing_omits() -> Result<()> {
         let listing = format!("<ListBucketResult><Contents>{object}</Contents></ListBucketResult>");
         Some(if uri.contains("list-type") { (200, listing) } else { (500, String::new()) })
     })?;
-    assert_eq!(repository.load_catalog().unwrap_err().downcast::<UnreadableObject>()?.name, format_catalog_name(5));
+    assert_eq!(repository.load_catalog(&[]).unwrap_err().downcast::<UnreadableObject>()?.name, "catalog/000000000005");
     Ok(())
 }
 

@@ -1,13 +1,17 @@
-//! The list of backups. It alone decides which objects are needed, and each change is one atomic update.
+//! A list of backups. It alone decides which objects of its volumes are needed, and each change is one atomic update.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use minicbor::{Decode, Encode};
 
+use crate::key::{BASE_VERSION, PARTITIONED_VERSION};
 use crate::repository::error::{RemovedBackup, WriteRefusal};
 use crate::repository::index::{BackupId, VolumePrefix};
 use crate::repository::{Metadata, Repository};
+
+/// Of a start whose name a concurrent backup of another partition takes too.
+const MAX_NAME_ATTEMPT_COUNT: u64 = 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub struct Catalog {
@@ -18,6 +22,64 @@ pub struct Catalog {
     /// Oldest first: see `sort_backups`.
     #[n(2)]
     pub backups: Vec<Backup>,
+    /// `None` for the root catalog.
+    #[n(3)]
+    pub(crate) partition: Option<Partition>,
+    /// Only in a root catalog, which then has no `backups`.
+    #[n(4)]
+    pub(crate) manifest: Option<Manifest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub(crate) struct Partition {
+    /// Names the partition's objects. The lowest of `volumes`.
+    #[n(0)]
+    pub key: VolumeKey,
+    #[n(1)]
+    pub volumes: BTreeSet<VolumeKey>,
+    /// See `Catalog::get_id_version`.
+    #[n(2)]
+    pub id_offset: u64,
+    /// The partition that this one is merged into. No later version follows.
+    #[n(3)]
+    pub successor: Option<VolumeKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+pub(crate) struct Manifest {
+    /// Of every partition. It exceeds all versions of format 1, so a paused prune of those deletes no later object.
+    #[n(0)]
+    pub first_version: u64,
+    #[n(1)]
+    pub is_migrating: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct VolumeKey {
+    #[n(0)]
+    pub cluster_id: u64,
+    #[n(1)]
+    pub volume_id: u64,
+}
+
+impl std::fmt::Display for VolumeKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{:016x}-{:016x}", self.cluster_id, self.volume_id)
+    }
+}
+
+impl VolumeKey {
+    /// Accepts only the results of `to_string`.
+    pub(crate) fn parse_name(name: &str) -> Option<Self> {
+        let (cluster_id, volume_id) = name.split_once('-')?;
+        let parse_id = |digits| u64::from_str_radix(digits, 16).ok();
+        Some(Self { cluster_id: parse_id(cluster_id)?, volume_id: parse_id(volume_id)? })
+            .filter(|key| key.to_string() == name)
+    }
+
+    pub(crate) fn format_prefix(self) -> VolumePrefix {
+        VolumePrefix(format!("data/{self}"))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -79,13 +141,30 @@ pub struct Base {
 
 impl Metadata for Catalog {
     fn is_well_formed(&self) -> bool {
-        self.backups.iter().all(|backup| backup.id.catalog_version <= self.version && !backup.volumes.is_empty())
+        let is_partition_valid = |partition: &Partition| {
+            partition.volumes.first() == Some(&partition.key)
+                && partition.successor.is_none_or(|successor| successor < partition.key)
+                && self.version.checked_add(partition.id_offset).is_some()
+                && self.backups.iter().flat_map(Backup::list_keys).all(|key| partition.volumes.contains(&key))
+        };
+        self.partition.as_ref().is_none_or(is_partition_valid)
+            && self.manifest.is_none_or(|manifest| manifest.first_version > 0 && self.partition.is_none())
+            && (self.backups.iter())
+                .all(|backup| backup.id.catalog_version <= self.get_id_version() && !backup.volumes.is_empty())
+    }
+
+    fn get_envelope_version(&self) -> u8 {
+        if self.partition.is_some() || self.manifest.is_some() { PARTITIONED_VERSION } else { BASE_VERSION }
     }
 }
 
 impl VolumeBackup {
+    pub fn get_key(&self) -> VolumeKey {
+        VolumeKey { cluster_id: self.cluster_id, volume_id: self.volume_id }
+    }
+
     pub(crate) fn get_prefix(&self) -> VolumePrefix {
-        VolumePrefix(format!("data/{:016x}-{:016x}", self.cluster_id, self.volume_id))
+        self.get_key().format_prefix()
     }
 }
 
@@ -98,7 +177,7 @@ impl Backup {
     }
 
     /// Of two backups of the same volumes, the one with the later content has the higher result.
-    fn find_last_snapshot_id(&self) -> Option<u64> {
+    pub(super) fn find_last_snapshot_id(&self) -> Option<u64> {
         self.volumes.iter().map(|volume| volume.snapshot.snapshot_id).max()
     }
 
@@ -107,18 +186,32 @@ impl Backup {
         self.volumes[0].cluster_id
     }
 
+    pub fn list_keys(&self) -> Vec<VolumeKey> {
+        self.volumes.iter().map(VolumeBackup::get_key).collect()
+    }
+
     pub fn list_volume_names(&self) -> Vec<&str> {
         self.volumes.iter().map(|volume| volume.name.as_str()).collect()
     }
 
     /// Compares IDs, in any order.
     pub(crate) fn has_volumes(&self, volumes: &[VolumeBackup]) -> bool {
-        let has_volume = |other: &VolumeBackup| self.volumes.iter().any(|own| own.get_prefix() == other.get_prefix());
+        let has_volume = |other: &VolumeBackup| self.volumes.iter().any(|own| own.get_key() == other.get_key());
         self.volumes.len() == volumes.len() && volumes.iter().all(has_volume)
     }
 }
 
 impl Catalog {
+    /// Rises with each update of the catalog of a volume, also across a merge of partitions.
+    pub(crate) fn get_id_version(&self) -> u64 {
+        self.version + self.partition.as_ref().map_or(0, |partition| partition.id_offset)
+    }
+
+    /// Returns the argument of [`Repository::load_catalog`] that yields the latest state of this catalog.
+    pub(crate) fn list_keys(&self) -> Vec<VolumeKey> {
+        self.partition.iter().map(|partition| partition.key).collect()
+    }
+
     /// Sorts by time, and each series by its snapshots, because a clock can be wrong. The order in which concurrent commands
     /// have added their entries says nothing about their content.
     pub(super) fn sort_backups(&mut self) {
@@ -134,17 +227,6 @@ impl Catalog {
         }
     }
 
-    pub fn find_backup(&self, name: &str) -> Result<&Backup> {
-        let backup = self.backups.iter().find(|backup| backup.name == name);
-        backup.with_context(|| format!("backup {name:?} does not exist: see `tervol backup list`"))
-    }
-
-    pub fn find_complete_backup(&self, name: &str) -> Result<&Backup> {
-        let backup = self.find_backup(name)?;
-        ensure!(backup.is_complete, "backup {name:?} is incomplete: repeat `tervol backup create` to resume it");
-        Ok(backup)
-    }
-
     fn find_entry(&mut self, backup: &Backup) -> Result<&mut Backup> {
         let entry = self.backups.iter_mut().find(|entry| entry.id == backup.id);
         Ok(entry.ok_or_else(|| RemovedBackup { name: backup.name.clone() })?)
@@ -152,19 +234,17 @@ impl Catalog {
 
     fn find_base(&self, volume: &VolumeBackup, snapshots: &[SnapshotIdentity]) -> Option<Base> {
         let bases = self.backups.iter().filter(|backup| backup.is_complete).filter_map(|backup| {
-            let earlier = backup.volumes.iter().find(|earlier| earlier.get_prefix() == volume.get_prefix())?;
+            let earlier = backup.volumes.iter().find(|earlier| earlier.get_key() == volume.get_key())?;
             (earlier.size_bytes <= volume.size_bytes && snapshots.contains(&earlier.snapshot))
                 .then(|| Base { backup_id: backup.id, snapshot: earlier.snapshot.clone() })
         });
         bases.max_by_key(|base| base.snapshot.snapshot_id)
     }
+}
 
-    fn generate_name(&self, volume_name: &str, unix_seconds: u64) -> String {
-        let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(unix_seconds);
-        let time = humantime::format_rfc3339_seconds(time).to_string().replace(['-', ':'], "");
-        let name = format!("{volume_name}-{time}");
-        if self.find_backup(&name).is_ok() { format!("{name}-{}", self.version) } else { name }
-    }
+fn format_default_name(volume_name: &str, unix_seconds: u64) -> String {
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(unix_seconds);
+    format!("{volume_name}-{}", humantime::format_rfc3339_seconds(time).to_string().replace(['-', ':'], ""))
 }
 
 impl Repository {
@@ -176,13 +256,40 @@ impl Repository {
         volumes: &[VolumeBackup],
         base_snapshots: &[SnapshotIdentity],
     ) -> Result<Backup> {
-        self.update_catalog(|catalog| {
-            let name = name.map_or_else(|| catalog.generate_name(&volumes[0].name, unix_seconds), str::to_owned);
-            ensure!(catalog.find_backup(&name).is_err(), "backup {name:?} already exists");
+        for attempt in 1..=MAX_NAME_ATTEMPT_COUNT {
+            let backup = self.add_backup(name, unix_seconds, volumes, base_snapshots)?;
+            // If the entry cannot be removed, another command has finished or superseded it.
+            if self.claim_name(&backup)? || !self.remove_incomplete_backup(&backup)? {
+                return Ok(backup);
+            }
+            std::thread::sleep(std::time::Duration::from_millis(rand::random_range(0..20 * attempt)));
+        }
+        bail!("other commands have taken the backup's name during each of {MAX_NAME_ATTEMPT_COUNT} attempts")
+    }
+
+    fn add_backup(
+        &self,
+        name: Option<&str>,
+        unix_seconds: u64,
+        volumes: &[VolumeBackup],
+        base_snapshots: &[SnapshotIdentity],
+    ) -> Result<Backup> {
+        self.update_catalog(&Vec::from_iter(volumes.iter().map(VolumeBackup::get_key)), |catalog| {
+            let is_taken = |name: &str| {
+                let is_listed = catalog.backups.iter().any(|backup| backup.name == name);
+                anyhow::Ok(is_listed || catalog.partition.is_some() && self.find_backup(name, None)?.is_some())
+            };
+            let mut unique_name =
+                name.map_or_else(|| format_default_name(&volumes[0].name, unix_seconds), str::to_owned);
+            let (stem, mut suffix) = (unique_name.clone(), catalog.version);
+            while is_taken(&unique_name)? {
+                ensure!(name.is_none(), "backup {unique_name:?} already exists");
+                (unique_name, suffix) = (format!("{stem}-{suffix}"), suffix + 1);
+            }
             let add_base = |volume| VolumeBackup { base: catalog.find_base(volume, base_snapshots), ..volume.clone() };
             let backup = Backup {
-                id: BackupId { catalog_version: catalog.version, nonce: rand::random() },
-                name,
+                id: BackupId { catalog_version: catalog.get_id_version(), nonce: rand::random() },
+                name: unique_name,
                 unix_seconds,
                 is_complete: false,
                 volumes: volumes.iter().map(add_base).collect(),
@@ -197,7 +304,11 @@ impl Repository {
     /// backups of the same volumes.
     pub fn finish_backup(&self, backup: &Backup, data_bytes: &[u64]) -> Result<Backup> {
         assert_eq!(backup.volumes.len(), data_bytes.len());
-        self.update_catalog(|catalog| {
+        // The command that has started the backup may have ended before its own claim.
+        if !self.claim_name(backup)? && self.remove_incomplete_backup(backup)? {
+            bail!(RemovedBackup { name: backup.name.clone() });
+        }
+        self.update_catalog(&backup.list_keys(), |catalog| {
             let is_superseded = |other: &Backup| {
                 other.has_volumes(&backup.volumes) && other.find_last_snapshot_id() < backup.find_last_snapshot_id()
             };
@@ -210,9 +321,9 @@ impl Repository {
     }
 
     /// Returns false if the backup is complete, or was removed before.
-    pub(crate) fn remove_incomplete_backup(&self, id: BackupId) -> Result<bool> {
-        self.update_catalog(|catalog| {
-            Ok(catalog.backups.extract_if(.., |backup| !backup.is_complete && backup.id == id).count() > 0)
+    pub(crate) fn remove_incomplete_backup(&self, backup: &Backup) -> Result<bool> {
+        self.update_catalog(&backup.list_keys(), |catalog| {
+            Ok(catalog.backups.extract_if(.., |entry| !entry.is_complete && entry.id == backup.id).count() > 0)
         })
     }
 
@@ -224,7 +335,7 @@ impl Repository {
     /// Starts or ends the protection of `backup` for the restore with `token`.
     pub fn set_restoring(&self, backup: &Backup, token: u64, is_restoring: bool) -> Result<()> {
         let update_tokens = || {
-            self.update_catalog(|catalog| {
+            self.update_catalog(&backup.list_keys(), |catalog| {
                 let tokens = &mut catalog.find_entry(backup)?.restore_tokens;
                 tokens.retain(|other| *other != token);
                 tokens.extend(is_restoring.then_some(token));

@@ -28,6 +28,11 @@ pub struct RemovedBackup {
     pub(crate) name: String,
 }
 
+/// The update may or may not have taken effect.
+#[derive(Debug, thiserror::Error)]
+#[error("catalog_version={0} may have been superseded before it was written: repeat the command")]
+pub(crate) struct SupersededVersion(pub u64);
+
 /// The store refuses a write until an operator changes something.
 #[derive(Debug, thiserror::Error)]
 pub enum WriteRefusal {

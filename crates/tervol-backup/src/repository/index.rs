@@ -21,7 +21,7 @@ pub(crate) type BlockSet = RoaringBitmap;
 /// Starts the name of every object that the backup has created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct BackupId {
-    /// The first version of the catalog that lists the backup.
+    /// The `Catalog::get_id_version` of the first version that lists the backup.
     #[n(0)]
     pub catalog_version: u64,
     /// Keeps the ID unique even if the latest versions of the catalog are lost.
@@ -37,7 +37,11 @@ impl std::fmt::Display for BackupId {
 
 impl BackupId {
     pub(crate) fn from_object_name(file_name: &str) -> Option<Self> {
-        let (version, nonce) = file_name.split_once('.')?.0.split_once('-').filter(|(_, nonce)| nonce.len() == 16)?;
+        Self::parse_name(file_name.split_once('.')?.0)
+    }
+
+    pub(crate) fn parse_name(name: &str) -> Option<Self> {
+        let (version, nonce) = name.split_once('-').filter(|(_, nonce)| nonce.len() == 16)?;
         Some(Self { catalog_version: version.parse().ok()?, nonce: u64::from_str_radix(nonce, 16).ok()? })
     }
 }

@@ -1,24 +1,20 @@
-//! Removes backups from the catalog, and then deletes the objects that it does not need.
-//!
-//! A backup refers only to its own objects and to those of a base that the catalog listed at its start. An object that one
-//! version of the catalog does not need is therefore never needed again, unless a later backup has created it. So the
-//! deletion needs no lock, and may be paused for any time.
+//! Removes backups from their catalogs, and then deletes their objects. Reads only the partitions that a request concerns.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use object_store::ObjectMeta;
 
 use crate::repository::Repository;
-use crate::repository::catalog::{Backup, Catalog, VolumeBackup};
+use crate::repository::catalog::{Backup, Catalog, VolumeBackup, VolumeKey};
 use crate::repository::error::{WriteRefusal, is_object_failure};
-use crate::repository::index::{BackupId, Index, Root, VolumePrefix, WINDOW_BYTES};
+use crate::repository::index::{BackupId, Root};
+use crate::repository::partitions::{CatalogSet, Layout};
 use crate::repository::retention::RetentionPolicy;
+use crate::repository::sweep::collect_root_ids;
 use crate::workers::run_store_workers;
 
 const MAX_FULL_RETRY_COUNT: u32 = 5;
@@ -43,40 +39,70 @@ pub struct PruneSummary {
     pub removed_names: Vec<String>,
     /// Expired, but kept for a restore.
     pub restoring_names: Vec<String>,
+    /// In the catalogs that the request concerns.
     pub remaining_count: usize,
     pub deleted_bytes: u64,
-    /// A damaged or unreadable root or index. The objects that it may refer to were kept.
+    /// A damaged or unreadable partition, root or index. The objects that it may refer to were kept.
     pub damage: Option<anyhow::Error>,
 }
 
 type Predicate<'a> = dyn FnMut(&Backup) -> Result<bool> + 'a;
 
 impl PruneRequest {
-    /// Returns the backups that `policy` applies to.
-    fn select_backups<'a>(&self, catalog: &'a Catalog) -> Result<Vec<&'a Backup>> {
+    /// Returns whether `policy` applies to `backup`.
+    fn is_selected(&self, backup: &Backup) -> bool {
         let volume_names = BTreeSet::from_iter(self.volume_names.iter().map(String::as_str));
-        let mut backups = Vec::from_iter(&catalog.backups);
-        if let Some(cluster_id) = self.cluster_id {
-            backups.retain(|backup| backup.get_cluster_id() == cluster_id);
-            ensure!(!backups.is_empty(), "no backup has cluster_id={cluster_id}");
+        self.cluster_id.is_none_or(|cluster_id| backup.get_cluster_id() == cluster_id)
+            && (volume_names.is_empty() || BTreeSet::from_iter(backup.list_volume_names()) == volume_names)
+    }
+
+    fn concerns_all_volumes(&self) -> bool {
+        self.volume_names.is_empty() && (self.backup_names.is_empty() || self.policy != RetentionPolicy::default())
+    }
+
+    /// Returns the one cluster that has selected backups, or `None` if the request selects all clusters.
+    fn resolve_cluster_id(&self, set: &CatalogSet) -> Result<Option<u64>> {
+        let selected = set.iter_backups().filter(|backup| self.is_selected(backup));
+        let cluster_ids = BTreeSet::from_iter(selected.map(Backup::get_cluster_id));
+        let volume_names = BTreeSet::from_iter(&self.volume_names);
+        if volume_names.is_empty() {
+            let missing_id = self.cluster_id.filter(|_| cluster_ids.is_empty());
+            return missing_id.map_or(Ok(self.cluster_id), |id| Err(anyhow::anyhow!("no backup has cluster_id={id}")));
         }
-        if !volume_names.is_empty() {
-            backups.retain(|backup| BTreeSet::from_iter(backup.list_volume_names()) == volume_names);
-            ensure!(!backups.is_empty(), "no backup has exactly the volumes {volume_names:?}");
-            let cluster_ids = BTreeSet::from_iter(backups.iter().map(|backup| backup.get_cluster_id()));
+        let suffix = self.cluster_id.map(|id| format!(" and cluster_id={id}")).unwrap_or_default();
+        ensure!(!cluster_ids.is_empty(), "no backup has exactly the volumes {volume_names:?}{suffix}");
+        ensure!(
+            cluster_ids.len() == 1,
+            "the clusters {cluster_ids:?} all have backups of the volumes {volume_names:?}: pass --cluster local, or \
+             --cluster ID"
+        );
+        Ok(cluster_ids.first().copied())
+    }
+
+    /// Fails if one of `backups` is in `backup_names` and must stay.
+    fn check_named_backups<'a>(&self, backups: impl Iterator<Item = &'a Backup>) -> Result<()> {
+        for Backup { name, is_complete, restore_tokens, .. } in backups {
             ensure!(
-                cluster_ids.len() == 1,
-                "the clusters {cluster_ids:?} all have backups of the volumes {volume_names:?}: pass --cluster local, or \
-                 --cluster ID"
+                !self.backup_names.contains(name) || self.is_forced || *is_complete && restore_tokens.is_empty(),
+                "backup {name:?} is being created or restored: pass --force if that command will not be resumed"
             );
         }
-        Ok(backups)
+        Ok(())
+    }
+
+    /// Returns the volumes whose objects the request may free in `catalog`, or `None` for all.
+    fn select_keys(&self, catalog: &Catalog) -> Option<BTreeSet<VolumeKey>> {
+        let is_concerned = |backup: &&Backup| {
+            self.backup_names.contains(&backup.name) || !self.volume_names.is_empty() && self.is_selected(backup)
+        };
+        let keys = catalog.backups.iter().filter(is_concerned).flat_map(Backup::list_keys);
+        (!self.concerns_all_volumes()).then(|| keys.collect())
     }
 
     /// A backup for which `is_restorable` returns false neither expires nor displaces another one. That is called only for
     /// the backups that are kept in place of expired ones.
     fn list_expired_ids(&self, catalog: &Catalog, is_restorable: &mut Predicate) -> Result<BTreeSet<BackupId>> {
-        let mut backups = self.select_backups(catalog)?;
+        let mut backups = Vec::from_iter(catalog.backups.iter().filter(|backup| self.is_selected(backup)));
         backups.retain(|backup| backup.is_complete && !self.backup_names.contains(&backup.name));
         loop {
             let expired_ids = self.policy.list_expired(backups.iter().copied());
@@ -97,13 +123,7 @@ impl PruneRequest {
 
     fn remove_backups(&self, catalog: &mut Catalog, is_restorable: &mut Predicate) -> Result<PruneSummary> {
         let expired_ids = self.list_expired_ids(catalog, is_restorable)?;
-        for name in &self.backup_names {
-            let backup = catalog.find_backup(name)?;
-            ensure!(
-                self.is_forced || backup.is_complete && backup.restore_tokens.is_empty(),
-                "backup {name:?} is being created or restored: pass --force if that command will not be resumed"
-            );
-        }
+        self.check_named_backups(catalog.backups.iter())?;
         let mut summary = PruneSummary::default();
         catalog.backups.retain(|backup| {
             let is_expired = expired_ids.contains(&backup.id);
@@ -138,42 +158,89 @@ impl PruneRequest {
 
 impl Repository {
     pub fn prune_backups(&self, request: &PruneRequest, bar: &ProgressBar) -> Result<PruneSummary> {
+        let has_name_index = matches!(self.load_layout()?, Layout::Partitioned(_));
+        let should_repair_names = has_name_index && request.concerns_all_volumes() && !request.is_dry_run;
+        let name_entries = should_repair_names.then(|| self.list_all_name_entries()).transpose()?;
+        let mut set = self.load_pruned_catalogs(request)?;
+        let request = &PruneRequest { cluster_id: request.resolve_cluster_id(&set)?, ..request.clone() };
+        request.check_named_backups(set.iter_backups())?;
+        // It fails in a full store, and a later prune repeats it.
+        _ = name_entries.map(|entries| self.repair_name_entries(&entries, &set));
+        let total = Mutex::new(PruneSummary { damage: set.damage.take(), ..PruneSummary::default() });
+        let prune_catalogs = || {
+            run_store_workers(set.catalogs.iter(), |catalog| {
+                let summary = self.prune_catalog(request, catalog, bar)?;
+                let mut total = total.lock().expect("no worker panicked");
+                total.removed_names.extend(summary.removed_names);
+                total.restoring_names.extend(summary.restoring_names);
+                total.remaining_count += summary.remaining_count;
+                total.deleted_bytes += summary.deleted_bytes;
+                total.damage = summary.damage.or(total.damage.take());
+                Ok(())
+            })
+        };
+        let result = if request.is_dry_run { prune_catalogs() } else { self.release_reserve_during(prune_catalogs) };
+        let mut total = total.into_inner().expect("no worker panicked");
+        let backups = set.list_backups();
+        let positions = BTreeMap::from_iter(backups.iter().map(|backup| &backup.name).zip(0..));
+        total.removed_names.sort_by_key(|name| positions.get(name).copied().unwrap_or(usize::MAX));
+        total.restoring_names.sort_by_key(|name| positions.get(name).copied().unwrap_or(usize::MAX));
+        match result {
+            Err(error) if !total.removed_names.is_empty() && !request.is_dry_run => {
+                Err(error.context(format!("the prune has stopped after removing backups={:?}", total.removed_names)))
+            }
+            result => result.map(|()| total),
+        }
+    }
+
+    /// Fails if one of `request.backup_names` does not exist.
+    fn load_pruned_catalogs(&self, request: &PruneRequest) -> Result<CatalogSet> {
+        let backups = request.backup_names.iter().map(|name| self.get_backup(name)).collect::<Result<Vec<_>>>()?;
+        if request.concerns_all_volumes() {
+            return self.load_all_catalogs();
+        }
+        let keys = backups.iter().map(|backup| backup.volumes[0].get_key());
+        self.load_volume_catalogs(&request.volume_names, request.cluster_id, keys)?.require_intact()
+    }
+
+    fn prune_catalog(&self, request: &PruneRequest, listed: &Catalog, bar: &ProgressBar) -> Result<PruneSummary> {
+        let (keys, selected_keys) = (listed.list_keys(), request.select_keys(listed));
         let mut results = BTreeMap::new();
         let mut is_restorable = |backup: &Backup| match results.entry(backup.id) {
             Entry::Occupied(entry) => Ok(*entry.get()),
             Entry::Vacant(entry) => Ok(*entry.insert(self.has_all_objects(backup)?)),
         };
         // This also fills `results`, which keeps the update of the catalog short.
-        let plan = request.remove_backups(&mut self.load_catalog()?, &mut is_restorable)?;
+        let plan = request.remove_backups(&mut listed.clone(), &mut is_restorable)?;
         if request.is_dry_run {
             return Ok(plan);
         }
-        self.release_reserve_during(|| {
-            let (mut retry_count, mut early_bytes, mut emptied_ids) = (0, 0, BTreeSet::new());
-            let (summary, catalog) = loop {
-                match self.update_catalog(|catalog| {
+        let (mut retry_count, mut early_bytes, mut emptied_ids) = (0, 0, BTreeSet::new());
+        let (summary, catalog) = if plan.removed_names.is_empty() {
+            (plan, listed.clone())
+        } else {
+            loop {
+                match self.update_catalog(&keys, |catalog| {
                     Ok((request.remove_with_emptied(catalog, &emptied_ids, &mut is_restorable)?, catalog.clone()))
                 }) {
                     Err(error)
                         if matches!(error.downcast_ref(), Some(WriteRefusal::Full(_)))
                             && retry_count < MAX_FULL_RETRY_COUNT =>
                     {
-                        early_bytes += self.delete_before_removal(request, &mut emptied_ids, &mut is_restorable)?;
+                        early_bytes +=
+                            self.delete_before_removal(request, &keys, &mut emptied_ids, &mut is_restorable)?;
                         // MinIO frees space in the background, and caches the free space.
                         std::thread::sleep(retry_count * FULL_RETRY_INTERVAL);
                         retry_count += 1;
                     }
                     result => break result?,
                 }
-            };
-            let (deleted_bytes, damage) = self.delete_garbage(&catalog, bar).with_context(|| {
-                format!(
-                    "backups={:?} were removed, but some of their objects remain: prune again",
-                    summary.removed_names
-                )
-            })?;
-            Ok(PruneSummary { deleted_bytes: early_bytes + deleted_bytes, damage, ..summary })
-        })
+            }
+        };
+        let (deleted_bytes, damage) = self.delete_garbage(&catalog, selected_keys.as_ref(), bar).with_context(|| {
+            format!("backups={:?} were removed, but some of their objects remain: run `tervol backup prune` without arguments", summary.removed_names)
+        })?;
+        Ok(PruneSummary { deleted_bytes: early_bytes + deleted_bytes, damage, ..summary })
     }
 
     /// For a store that is too full for a new catalog: deletes the objects of the backups that `request` removes while the
@@ -182,10 +249,11 @@ impl Repository {
     fn delete_before_removal(
         &self,
         request: &PruneRequest,
+        keys: &[VolumeKey],
         emptied_ids: &mut BTreeSet<BackupId>,
         is_restorable: &mut Predicate,
     ) -> Result<u64> {
-        let listed = self.load_catalog()?;
+        let listed = self.load_catalog(keys)?;
         let mut catalog = listed.clone();
         let removed_names = request.remove_with_emptied(&mut catalog, emptied_ids, is_restorable)?.removed_names;
         let has_successor = |volume: &VolumeBackup| {
@@ -204,7 +272,7 @@ impl Repository {
         let restoring_backups = self.delete_roots_unless_restoring(&protectable, &catalog)?;
         catalog.backups.extend(restoring_backups);
         emptied_ids.extend(listed.backups.iter().filter(|backup| is_emptied(backup, &catalog)).map(|backup| backup.id));
-        Ok(self.delete_garbage(&catalog, &ProgressBar::hidden())?.0)
+        Ok(self.delete_garbage(&catalog, None, &ProgressBar::hidden())?.0)
     }
 
     /// A restore records its protection and then reads a root, and this function deletes the roots and then reads the
@@ -223,119 +291,13 @@ impl Repository {
             }
         }
         self.delete_objects(roots.iter().map(|(_, name, _)| name.as_str().into()).collect())?;
-        let mut restoring = self.load_catalog()?.backups;
+        let mut restoring = self.load_catalog(&remaining.list_keys())?.backups;
         restoring
             .retain(|entry| !entry.restore_tokens.is_empty() && backups.iter().any(|backup| backup.id == entry.id));
         for (_, name, root) in roots.into_iter().filter(|(id, ..)| restoring.iter().any(|backup| backup.id == *id)) {
             self.create_metadata(&name, root)?;
         }
         Ok(restoring)
-    }
-
-    /// `catalog` may be outdated. Returns the fields `deleted_bytes` and `damage` of a [`PruneSummary`].
-    pub fn delete_garbage(&self, catalog: &Catalog, bar: &ProgressBar) -> Result<(u64, Option<anyhow::Error>)> {
-        let mut root_ids = collect_root_ids(catalog);
-        let sweep = Sweep { repository: self, catalog, deleted_bytes: 0.into(), damage: Mutex::default() };
-        for path in self.list_children("data")?.common_prefixes {
-            let prefix = VolumePrefix(path.into());
-            sweep.record_damage(sweep.sweep_volume(&prefix, &root_ids.remove(&prefix).unwrap_or_default(), bar))?;
-        }
-        self.delete_old_catalogs(catalog)?;
-        let damage = sweep.damage.into_inner().expect("no worker panicked");
-        // Otherwise a concurrent prune may have deleted the object.
-        let is_damage_certain = damage.is_some() && self.load_catalog()?.backups == catalog.backups;
-        Ok((sweep.deleted_bytes.into_inner(), damage.filter(|_| is_damage_certain)))
-    }
-}
-
-/// Returns the backups whose roots `catalog` needs.
-fn collect_root_ids(catalog: &Catalog) -> BTreeMap<VolumePrefix, BTreeSet<BackupId>> {
-    let mut root_ids = BTreeMap::<_, BTreeSet<_>>::new();
-    for backup in &catalog.backups {
-        for volume in &backup.volumes {
-            let base_id = volume.base.as_ref().map(|base| base.backup_id);
-            let root_id = if backup.is_complete { Some(backup.id) } else { base_id };
-            root_ids.entry(volume.get_prefix()).or_default().extend(root_id);
-        }
-    }
-    root_ids
-}
-
-struct Sweep<'a> {
-    repository: &'a Repository,
-    catalog: &'a Catalog,
-    deleted_bytes: AtomicU64,
-    damage: Mutex<Option<anyhow::Error>>,
-}
-
-impl Sweep<'_> {
-    fn record_damage(&self, result: Result<()>) -> Result<()> {
-        match result {
-            Err(error) if is_object_failure(&error) => *self.damage.lock().expect("no worker panicked") = Some(error),
-            result => result?,
-        }
-        Ok(())
-    }
-
-    fn sweep_volume(&self, prefix: &VolumePrefix, root_ids: &BTreeSet<BackupId>, bar: &ProgressBar) -> Result<()> {
-        let root_names: BTreeSet<_> = root_ids.iter().map(|id| prefix.format_root_name(*id)).collect();
-        let mut creator_ids = BTreeMap::<u32, BTreeSet<_>>::new();
-        for name in &root_names {
-            for entry in self.repository.read_metadata::<Root>(name)?.windows {
-                creator_ids.entry(entry.window).or_default().insert(entry.creator_id);
-            }
-        }
-        let children = self.repository.list_children(&prefix.0)?;
-        let windows = children.common_prefixes.iter().filter_map(|path| path.filename()?.parse::<u32>().ok());
-        bar.inc_length(windows.clone().count() as u64 * WINDOW_BYTES);
-        run_store_workers(windows, |window| {
-            let result = self.sweep_window(prefix, window, creator_ids.get(&window).unwrap_or(&BTreeSet::new()));
-            bar.inc(WINDOW_BYTES);
-            self.record_damage(result)
-        })?;
-        self.delete_unneeded(&prefix.0, children.objects, &root_names)
-    }
-
-    fn sweep_window(&self, prefix: &VolumePrefix, window: u32, creator_ids: &BTreeSet<BackupId>) -> Result<()> {
-        let mut needed_names = BTreeSet::new();
-        for name in creator_ids.iter().map(|id| prefix.format_index_name(window, *id)) {
-            let index: Index = self.repository.read_metadata(&name)?;
-            needed_names
-                .extend(index.packs.iter().map(|pack| prefix.format_pack_name(&self.repository.key, window, pack)));
-            needed_names.insert(name);
-        }
-        let prefix = prefix.format_window_prefix(window);
-        self.delete_unneeded(&prefix, self.repository.list_children(&prefix)?.objects, &needed_names)
-    }
-
-    /// Returns false for a file that no backup has created.
-    fn has_creator_ended(&self, file_name: &str) -> bool {
-        BackupId::from_object_name(file_name).is_some_and(|id| {
-            id.catalog_version <= self.catalog.version
-                && self.catalog.backups.iter().all(|backup| backup.is_complete || backup.id != id)
-        })
-    }
-
-    fn delete_unneeded(
-        &self,
-        prefix: &str,
-        mut objects: Vec<ObjectMeta>,
-        needed_names: &BTreeSet<String>,
-    ) -> Result<()> {
-        objects.retain(|ObjectMeta { location, .. }| {
-            !needed_names.contains(location.as_ref())
-                && location.filename().is_some_and(|name| self.has_creator_ended(name))
-        });
-        self.deleted_bytes.fetch_add(objects.iter().map(|object| object.size).sum(), Ordering::Relaxed);
-        self.repository.delete_objects(objects.into_iter().map(|object| object.location).collect())?;
-        // A killed process leaves its partial files as `NAME#N`, which `object_store` neither lists nor deletes.
-        let entries = self.repository.directory.iter().flat_map(|directory| directory.join_path(prefix).read_dir());
-        for entry in entries.flatten().flatten() {
-            if entry.file_name().to_str().is_some_and(|name| name.contains('#') && self.has_creator_ended(name)) {
-                _ = std::fs::remove_file(entry.path());
-            }
-        }
-        Ok(())
     }
 }
 
@@ -344,9 +306,14 @@ mod tests {
     use super::*;
     use crate::{Key, SnapshotIdentity};
 
+    const KEYS: [VolumeKey; 1] = [VolumeKey { cluster_id: 0, volume_id: 0 }];
+
     /// Returns a repository with the backups `monday` and `tuesday`, and a request that removes the first.
     fn create_repository(directory: &tempfile::TempDir) -> Result<(Repository, PruneRequest)> {
-        let repository = Repository::create(&directory.path().to_string_lossy(), || Ok(Key::from_secret([1; 32])))?;
+        let repository =
+            Repository::create(&directory.path().to_string_lossy(), crate::RepositoryFormat::Partitioned, || {
+                Ok(Key::from_secret([1; 32]))
+            })?;
         for (snapshot_id, name) in [(1, "monday"), (2, "tuesday")] {
             let snapshot = SnapshotIdentity { snapshot_id, ..Default::default() };
             let volume = VolumeBackup { snapshot, ..Default::default() };
@@ -362,11 +329,12 @@ mod tests {
     fn keep_backup_whose_restore_starts_after_the_plan_of_a_full_store() -> Result<()> {
         let directory = tempfile::tempdir()?;
         let (repository, request) = create_repository(&directory)?;
-        let (backup, mut emptied_ids) = (repository.load_catalog()?.backups.remove(0), BTreeSet::new());
+        let (backup, mut emptied_ids) = (repository.load_catalog(&KEYS)?.backups.remove(0), BTreeSet::new());
         let mut start_restore = |_: &Backup| repository.set_restoring(&backup, 7, true).map(|()| true);
-        repository.delete_before_removal(&request, &mut emptied_ids, &mut start_restore)?;
+        repository.delete_before_removal(&request, &KEYS, &mut emptied_ids, &mut start_restore)?;
         assert!(repository.has_all_objects(&backup)?);
-        let summary = request.remove_with_emptied(&mut repository.load_catalog()?, &emptied_ids, &mut |_| Ok(true))?;
+        let summary =
+            request.remove_with_emptied(&mut repository.load_catalog(&KEYS)?, &emptied_ids, &mut |_| Ok(true))?;
         assert_eq!((summary.restoring_names, summary.remaining_count), (vec!["monday".into()], 2));
         Ok(())
     }
@@ -376,8 +344,8 @@ mod tests {
         let directory = tempfile::tempdir()?;
         let (repository, request) = create_repository(&directory)?;
         let mut emptied_ids = BTreeSet::new();
-        repository.delete_before_removal(&request, &mut emptied_ids, &mut |_| Ok(true))?;
-        let mut catalog = repository.load_catalog()?;
+        repository.delete_before_removal(&request, &KEYS, &mut emptied_ids, &mut |_| Ok(true))?;
+        let mut catalog = repository.load_catalog(&KEYS)?;
         catalog.backups[0].restore_tokens.extend([7]);
         let summary = request.remove_with_emptied(&mut catalog, &emptied_ids, &mut |_| Ok(true))?;
         assert_eq!((summary.removed_names, summary.remaining_count), (vec!["monday".into()], 1));

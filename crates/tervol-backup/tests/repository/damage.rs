@@ -107,12 +107,18 @@ fn write_to_the_opened_directory_after_its_path_has_changed() -> Result<()> {
 #[test]
 fn keep_the_last_backup_after_the_loss_of_one_catalog_object() -> Result<()> {
     for damage_object in [flip_bit, remove_object] {
-        for prefix in ["catalog", "catalog-copy"] {
-            let fixture = Fixture::create()?;
+        for (format, prefix) in FORMATS.into_iter().flat_map(|format| [(format, "catalog"), (format, "catalog-copy")]) {
+            let fixture = Fixture::create_in_format(format)?;
             let backup = fixture.create_backup(&build_content(0..10))?;
-            let catalog = fixture.repository.load_catalog()?;
-            damage_object(&fixture.directory.path().join(format!("{prefix}/{:012}", catalog.version)))?;
-            assert_eq!(fixture.repository.load_catalog()?, catalog);
+            let catalog = fixture.repository.load_catalog(&backup.list_keys())?;
+            let mut directory = fixture.directory.path().to_owned();
+            if format == RepositoryFormat::Partitioned {
+                damage_object(&directory.join(format!("{prefix}/{:012}", 0)))?;
+                Repository::open(&directory.to_string_lossy(), Key::from_secret([1; 32]))?;
+                directory.push(format!("volumes/{}", backup.volumes[0].get_key()));
+            }
+            damage_object(&directory.join(format!("{prefix}/{:012}", catalog.version)))?;
+            assert_eq!(fixture.repository.load_catalog(&backup.list_keys())?, catalog);
             fixture.create_backup(&build_content(0..11))?;
             assert_eq!(fixture.prune_backups(2, &[])?.remaining_count, 2);
             fixture.check_restore(&backup, &Target::default())?;
@@ -146,7 +152,7 @@ fn keep_the_packs_of_an_unreadable_index_and_prune_the_other_volumes() -> Result
     let kept_paths = fixture.list_objects("pack");
     make_unreadable(&fixture.list_objects("index")[0])?;
     let other_backup = fixture.upload_backup(&fixture.start_backup(1, &build_content(0..1))?, &|| Ok(()))?;
-    assert!(fixture.prune_backups(0, &[other_backup])?.damage.unwrap().is::<UnreadableObject>());
+    assert!(fixture.prune_backups(9, &[other_backup])?.damage.unwrap().is::<UnreadableObject>());
     assert_eq!(fixture.list_objects("pack"), kept_paths);
     assert!(!fixture.check_restore(&backup, &Target::default()).unwrap_err().is::<DamagedObject>());
     Ok(())

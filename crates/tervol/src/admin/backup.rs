@@ -1,22 +1,24 @@
 //! `tervol backup`
 
+mod format;
 mod listing;
 mod metrics;
 mod protection;
 mod prune;
 mod restore;
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use tervol_backup::{BackupJob, Key, PackCheck, Repository};
+use tervol_backup::{Backup, BackupJob, Key, PackCheck, Repository};
 
 use self::listing::{BackupStatus, ListCommand};
 use super::Client;
 use super::image::progress::{run_interruptibly, run_with_progress};
 use super::image::transfer::RateArgument;
-use crate::output::{Format, format_bytes, format_table, print_line};
+use crate::output::{Format, format_bytes, format_table};
 
 #[derive(clap::Args)]
 pub struct BackupCommand {
@@ -33,7 +35,7 @@ pub struct BackupCommand {
 #[derive(clap::Subcommand)]
 enum BackupAction {
     /// Create a repository, and the key file if it is missing
-    Init,
+    Init(format::InitCommand),
     /// Back up 1 to 16 volumes at one instant, or resume an interrupted backup
     Create(CreateCommand),
     /// List the backups, oldest first
@@ -50,6 +52,8 @@ enum BackupAction {
     Restore(restore::RestoreCommand),
     /// Remove backups, and delete the data that no remaining one needs
     Prune(prune::PruneCommand),
+    /// Give each volume its own catalog (format 2). Releases before 0.4.0 cannot read the repository afterwards
+    Migrate(format::MigrateCommand),
 }
 
 #[derive(clap::Args)]
@@ -75,7 +79,7 @@ struct CreateCommand {
 }
 
 impl BackupCommand {
-    /// Only `create`, `restore`, `list --volumes` and `prune --cluster local` need a cluster.
+    /// Only `create`, `restore`, `migrate`, `list --metrics-file --volumes` and `prune --cluster local` need a cluster.
     pub async fn run_command(self, load_client: impl FnOnce() -> Result<Client>) -> Result<()> {
         let get_paths = || {
             let location = self.repository.clone().filter(|location| !location.is_empty());
@@ -87,14 +91,15 @@ impl BackupCommand {
             open_repository(location, key_path).await
         };
         match self.action {
-            BackupAction::Init => {
+            BackupAction::Init(command) => {
                 let (location, key_path) = get_paths()?;
-                run_interruptibly(move || create_repository(&location, &key_path)).await
+                command.run_command(location, key_path, load_client).await
             }
             BackupAction::Create(command) => command.run_command(repository.await?, &load_client()?).await,
             BackupAction::List(command) => command.run_command(repository.await, load_client).await,
             BackupAction::Verify { names, format } => verify_backups(repository.await?, names, format).await,
             BackupAction::Restore(command) => command.run_command(repository.await?, &load_client()?).await,
+            BackupAction::Migrate(command) => command.run_command(repository.await?, load_client).await,
             BackupAction::Prune(command) => command.run_command(repository.await?, load_client).await,
         }
     }
@@ -105,21 +110,6 @@ async fn open_repository(location: String, key_path: PathBuf) -> Result<Reposito
         Repository::open(&location, Key::load(&key_path)?).with_context(|| format!("cannot open repository={location}"))
     })
     .await
-}
-
-fn create_repository(location: &str, key_path: &Path) -> Result<()> {
-    let load_key = || {
-        if !key_path.try_exists()? {
-            Key::create_file(key_path)?;
-            let path = key_path.display();
-            print_line(format_args!(
-                "Created the key {path}. Copy it elsewhere: no backup can be restored without it"
-            ))?;
-        }
-        Key::load(key_path)
-    };
-    Repository::create(location, load_key).with_context(|| format!("cannot create repository={location}"))?;
-    print_line(format_args!("Created the repository {location}"))
 }
 
 impl CreateCommand {
@@ -164,22 +154,31 @@ async fn verify_backups(repository: Repository, names: Vec<String>, format: Form
         /// One message for each damaged or unreadable object.
         damaged_objects: Vec<String>,
     }
-    let verdicts: Vec<_> = run_with_progress("Verifying".into(), move |bar| {
-        let mut catalog = repository.load_catalog()?;
-        names.iter().try_for_each(|name| catalog.find_complete_backup(name).map(drop))?;
-        catalog.backups.retain(|backup| backup.is_complete && (names.is_empty() || names.contains(&backup.name)));
-        let mut damage = repository.verify_backups(&catalog.backups, bar)?.damage;
-        let remaining_backups = repository.load_catalog()?.backups;
-        for backup in
-            catalog.backups.extract_if(.., |backup| remaining_backups.iter().all(|other| other.id != backup.id))
-        {
-            ensure!(names.is_empty(), "backup {:?} was pruned during its verification", backup.name);
+    let (verdicts, catalog_damage) = run_with_progress("Verifying".into(), move |bar| {
+        let named_backups =
+            names.iter().map(|name| repository.get_complete_backup(name)).collect::<Result<Vec<_>>>()?;
+        let load_catalogs = || match names.is_empty() {
+            true => repository.load_all_catalogs(),
+            false => repository.load_volume_catalogs(&[], None, named_backups.iter().flat_map(Backup::list_keys)),
+        };
+        let catalogs = load_catalogs()?;
+        let mut backups = catalogs.list_backups();
+        backups.retain(|backup| {
+            backup.is_complete && (names.is_empty() || named_backups.iter().any(|named| named.id == backup.id))
+        });
+        let mut damage = repository.verify_backups(&backups, bar)?.damage;
+        let remaining = load_catalogs()?;
+        let remaining_ids = BTreeSet::from_iter(remaining.iter_backups().map(|backup| backup.id));
+        backups.retain(|backup| remaining_ids.contains(&backup.id));
+        let catalog_damage = catalogs.damage.or(remaining.damage);
+        for backup in named_backups.iter().filter(|_| catalog_damage.is_none()) {
+            ensure!(remaining_ids.contains(&backup.id), "backup {:?} was pruned during its verification", backup.name);
         }
-        let build_verdict = |backup: tervol_backup::Backup| {
+        let build_verdict = |backup: Backup| {
             let damaged_objects = Vec::from_iter(damage.remove(&backup.id).unwrap_or_default());
             Verdict { name: backup.name, damage: damaged_objects.first().cloned(), damaged_objects }
         };
-        Ok(catalog.backups.into_iter().map(build_verdict).collect())
+        Ok((Vec::from_iter(backups.into_iter().map(build_verdict)), catalog_damage))
     })
     .await?;
     let format_rows = |Verdict { name, damaged_objects, .. }: &Verdict| match &damaged_objects[..] {
@@ -187,6 +186,7 @@ async fn verify_backups(repository: Repository, names: Vec<String>, format: Form
         messages => messages.iter().map(|message| format!("{name}\t{message}")).collect(),
     };
     format.print_value(&verdicts, |verdicts| format_table("BACKUP\tRESULT", verdicts.iter().flat_map(format_rows)))?;
+    catalog_damage.map_or(Ok(()), Err).context("the backups of some volumes are not verified")?;
     let mut damages = verdicts.iter().filter_map(|verdict| verdict.damage.as_ref()).peekable();
     let Some(first_damage) = damages.peek().copied() else { return Ok(()) };
     anyhow::bail!(

@@ -106,6 +106,34 @@ fn restore_backups_across_trims_rollbacks_resizes_and_reused_names() -> Result<(
     Ok(())
 }
 
+/// The changes lie at the borders of windows, and of the batches in which the client queries those.
+#[test]
+fn transfer_scattered_changes_of_a_large_volume() -> Result<()> {
+    let repository = TestRepository::new(false)?;
+    let cluster = repository.start_cluster(3)?;
+    let run = |line: &str| run_line(&cluster, line);
+    let offsets = [1, 5, 21, 22, 85, 300, 301, 600].map(|window: u64| (window << 30) - 4096);
+    run("backup init")?;
+    run("volume create db --size 614401MiB")?;
+    let stream_path = cluster.get_scratch_directory().join("stream").display().to_string();
+    for (round, base_option) in [(0, ""), (1, " --base s0")] {
+        offsets.iter().skip(round).try_for_each(|offset| write_random_data(&cluster, "db", *offset, 8192))?;
+        run(&format!("backup create db --name b{round}"))?;
+        run(&format!("snapshot create db s{round}"))?;
+        run(&format!("snapshot export db s{round} {stream_path}{round}{base_option}"))?;
+        run(&format!("snapshot import streamed {stream_path}{round}"))?;
+    }
+    run("backup restore b1 restored")?;
+    let read_changes = |name| {
+        let mut client = cluster.connect_export(name)?;
+        offsets.iter().map(|offset| Ok(client.read_at(*offset, 8192)?)).collect::<Result<Vec<_>>>()
+    };
+    let expected = read_changes("db")?;
+    ensure!(read_changes("restored")? == expected && read_changes("streamed")? == expected, "a change is missing");
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn create_no_volume_from_a_damaged_backup_or_with_a_wrong_key() -> Result<()> {
     let repository = TestRepository::new(false)?;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
-use tervol_backup::{Backup, Repository};
+use tervol_backup::{Backup, Repository, VolumeKey};
 
 use super::metrics::MetricsFile;
 use crate::admin::Client;
@@ -18,8 +18,9 @@ pub struct ListCommand {
     /// Also write the time of each volume's latest backup, for the textfile collector of Prometheus's node exporter
     #[arg(long, value_name = "FILE")]
     metrics_file: Option<PathBuf>,
-    /// Write the metrics of exactly these volumes of the configured cluster, even without a backup or after an error
-    #[arg(long, value_name = "VOLUME", num_args = 1.., requires = "metrics_file")]
+    /// List only the backups that contain one of these volumes. --metrics-file then gets exactly these volumes of the
+    /// configured cluster, even without a backup or after an error
+    #[arg(long, value_name = "VOLUME", num_args = 1..)]
     volumes: Vec<String>,
     #[command(flatten)]
     format: Format,
@@ -83,31 +84,44 @@ impl ListCommand {
         repository: Result<Repository>,
         load_client: impl FnOnce() -> Result<Client>,
     ) -> Result<()> {
-        let catalog = run_interruptibly(move || repository?.load_catalog()).await;
-        let catalog = match self.metrics_file.as_deref().map(|path| MetricsFile { path }) {
-            None => catalog?,
-            Some(file) if self.volumes.is_empty() => {
-                catalog.and_then(|catalog| file.write_all_volumes(&catalog).map(|()| catalog))?
+        let mut keys = BTreeMap::from_iter(self.volumes.iter().map(|name| (name.as_str(), None)));
+        let needs_keys = self.metrics_file.is_some() && !self.volumes.is_empty();
+        let identify_volumes = async {
+            if !needs_keys {
+                return Ok(());
             }
-            Some(file) => {
-                let mut volumes = BTreeMap::from_iter(self.volumes.iter().map(|name| (name.as_str(), None)));
-                let identify_volumes = async {
-                    let client = load_client()?;
-                    for (name, identity) in &mut volumes {
-                        *identity = Some(client.api.get_volume_identity(name, None).await?);
-                    }
-                    anyhow::Ok(())
-                };
-                let result = identify_volumes.await;
-                file.write_volumes(catalog.as_ref().ok(), &volumes)?;
-                catalog.and_then(|catalog| result.map(|()| catalog))?
+            let client = load_client()?;
+            for (name, key) in &mut keys {
+                let identity = client.api.get_volume_identity(name, None).await?;
+                *key = Some(VolumeKey { cluster_id: identity.cluster_id.parse()?, volume_id: identity.volume_id.0 });
             }
+            anyhow::Ok(())
         };
-        self.format.print_value(&Vec::from_iter(catalog.backups.iter().map(BackupStatus::from)), |backups| {
+        let identity_result = identify_volumes.await;
+        let (names, known_keys) = (self.volumes.clone(), Vec::from_iter(keys.values().flatten().copied()));
+        let catalogs = run_interruptibly(move || match names.is_empty() {
+            true => repository?.load_all_catalogs(),
+            false => repository?.load_volume_catalogs(&names, None, known_keys),
+        })
+        .await;
+        // Without the damaged catalog, a volume would seem to have no backup.
+        let intact_catalogs = catalogs.as_ref().ok().filter(|catalogs| catalogs.damage.is_none());
+        match (self.metrics_file.as_deref().map(|path| MetricsFile { path }), intact_catalogs) {
+            (Some(file), _) if needs_keys => file.write_volumes(intact_catalogs, &keys)?,
+            (Some(file), Some(catalogs)) => file.write_all_volumes(catalogs)?,
+            _ => {}
+        }
+        let catalogs = catalogs?;
+        identity_result?;
+        let mut backups = catalogs.list_backups();
+        backups
+            .retain(|backup| keys.is_empty() || backup.list_volume_names().iter().any(|name| keys.contains_key(name)));
+        self.format.print_value(&Vec::from_iter(backups.iter().map(BackupStatus::from)), |backups| {
             format_table(
                 "BACKUP\tTIME\tSTATE\tSIZE\tDATA\tVOLUMES\tCLUSTER",
                 backups.iter().map(BackupStatus::format_row),
             )
-        })
+        })?;
+        catalogs.damage.map_or(Ok(()), Err).context("the backups of some volumes are not listed")
     }
 }

@@ -55,9 +55,10 @@ impl RestoreCommand {
     pub async fn run_command(self, repository: Repository, client: &Client) -> Result<()> {
         let start_time = Instant::now();
         let socket_path = client.get_socket_path(self.gateway.as_deref())?;
-        let (catalog, repository) =
-            run_interruptibly(|| Ok((repository.load_catalog()?, Arc::new(repository)))).await?;
-        let backup = catalog.find_complete_backup(&self.backup)?;
+        let name = self.backup.clone();
+        let (backup, repository) =
+            run_interruptibly(move || Ok((repository.get_complete_backup(&name)?, Arc::new(repository)))).await?;
+        let backup = &backup;
         let targets = self.inspect_targets(&repository, backup, client).await?;
         let names = Vec::from_iter(targets.iter().map(|target| target.name.as_str())).join(", ");
         let are_complete = targets.iter().all(|target| target.state == TargetState::Complete);

@@ -125,8 +125,9 @@ fn write_changes(
         let frame = Frame::encode(&changes)?;
         writer.lock().expect("no worker panicked").write_frame(&frame).context("cannot write the stream")
     };
-    let mut bitmap = base_name.map(|name| AllocationClient::connect_to_bitmap(uri, name)).transpose()?;
-    let mut allocation = AllocationClient::connect(uri)?;
+    let bitmap = base_name.map(|name| AllocationClient::connect_to_bitmap(uri, name)).transpose()?;
+    let mut bitmap = bitmap.map(AllocationClient::enable_read_ahead);
+    let mut allocation = AllocationClient::connect(uri)?.enable_read_ahead();
     bar.set_length(0);
     let plan_window = |window| {
         let (data_ranges, trims) = match &mut bitmap {

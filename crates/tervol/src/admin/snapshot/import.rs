@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io::{self, BufReader, Seek};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -163,16 +162,13 @@ impl ImportCommand {
         let uri = client.resolve_snapshot_uri(volume, &name, None, self.gateway.as_deref()).await?;
         client.api.create_snapshot(volume, &name).await?;
         let find_change = move |uri: &str, size_bytes, _: &ProgressBar| {
-            let has_changed = AtomicBool::new(false);
-            let connect = || Ok(AllocationClient::connect_to_bitmap(uri, &base_name)?);
-            run_workers(WORKER_COUNT, split_range(0..size_bytes, MAX_RANGE_BYTES), connect, |bitmap, window| {
-                has_changed.fetch_or(!bitmap.list_data_ranges(window)?.is_empty(), Ordering::Relaxed);
-                Ok(())
-            })?;
-            ensure!(
-                !has_changed.into_inner(),
-                "its content has changed since snapshot {base_name:?}: pass --roll-back to discard that"
-            );
+            let mut bitmap = AllocationClient::connect_to_bitmap(uri, &base_name)?.enable_read_ahead();
+            for window in split_range(0..size_bytes, MAX_RANGE_BYTES) {
+                ensure!(
+                    bitmap.list_data_ranges(window)?.is_empty(),
+                    "its content has changed since snapshot {base_name:?}: pass --roll-back to discard that"
+                );
+            }
             Ok(())
         };
         let result = run_transfer(format!("Checking {}", self.volume), uri, find_change).await;

@@ -69,6 +69,36 @@ fn end_the_protection_of_a_restore_from_another_host_or_after_its_completion() -
 }
 
 #[test]
+fn continue_incrementally_after_a_migration() -> Result<()> {
+    let repository = TestRepository::new(true)?;
+    let cluster = repository.start_cluster(3)?;
+    let _minio = repository.start_minio(&cluster)?;
+    ["db", "wal", "other"].iter().try_for_each(|name| cluster.create_volume(name, 4 * MIB)?.fill())?;
+    // Without a cluster, nothing shows that its upgrade is finalized.
+    run_script(&cluster, "TERVOL_CONFIG=missing tervol backup init 2>&1 | grep 'it has format 1'")?;
+    for line in ["db --name single", "wal db --name group", "other --name other"] {
+        run_line(&cluster, &format!("backup create {line}"))?;
+    }
+    let expected = read_json(&cluster, "backup list")?;
+    run_script(&cluster, "TERVOL_CONFIG=missing tervol backup migrate 2>&1 | grep -e --force")?;
+    for has_changed in [true, false] {
+        assert_eq!(read_json(&cluster, "backup migrate")?["has_changed"], has_changed);
+    }
+    check_refusal(&cluster, "backup migrate --abort", "cannot return to format 1")?;
+    assert_eq!(read_json(&cluster, "backup list")?, expected);
+    assert_eq!(read_json(&cluster, "backup list --volumes wal")?, serde_json::json!([expected[1]]));
+    check_refusal(&cluster, "backup create other --name group", "already exists")?;
+    let result = read_json(&cluster, "backup create db other --name merged")?;
+    ensure!(result["uploaded_bytes"].as_u64() < Some(MIB), "result={result}");
+    for line in ["prune single group other", "verify", "restore merged db=copy"] {
+        run_line(&cluster, &format!("backup {line}"))?;
+    }
+    cluster.check_export("copy", &cluster.read_export("db")?)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn replace_an_incomplete_backup_that_does_not_fit() -> Result<()> {
     let repository = TestRepository::new(false)?;
     let cluster = repository.start_cluster(3)?;

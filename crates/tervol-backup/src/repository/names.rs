@@ -1,0 +1,182 @@
+//! The index from the names of backups and volumes to partitions, in format 2. It consists of empty objects.
+//!
+//! An entry only says where to look: the partition decides whether the backup exists. A backup's entry is written after
+//! its partition lists it, and contains its ID, so an entry whose backup is not listed can be deleted at any later time.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
+use object_store::path::Path;
+
+use crate::repository::catalog::{Backup, VolumeKey};
+use crate::repository::index::BackupId;
+use crate::repository::partitions::CatalogSet;
+use crate::repository::{Repository, block_on, flatten_error};
+use crate::workers::run_store_workers;
+
+/// Is stored as `names/PREFIX/HASH.VOLUME_KEY`, with `.BACKUP_ID` for the name of a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct NameEntry {
+    /// Keyed, so that the store learns no name.
+    name_hash: u128,
+    key: VolumeKey,
+    backup_id: Option<BackupId>,
+}
+
+/// A directory can only be listed whole, so the entries are spread over 65,536 of them.
+fn format_directory(name_hash: u128) -> String {
+    format!("names/{:04x}", name_hash >> 112)
+}
+
+impl NameEntry {
+    pub(crate) fn format_file_name(&self) -> String {
+        let suffix = self.backup_id.map(|id| format!(".{id}")).unwrap_or_default();
+        format!("{:032x}.{}{suffix}", self.name_hash, self.key)
+    }
+
+    fn format_name(&self) -> String {
+        format!("{}/{}", format_directory(self.name_hash), self.format_file_name())
+    }
+
+    /// Accepts only the results of `format_file_name`.
+    pub(crate) fn parse_file_name(file_name: &str) -> Option<Self> {
+        let mut parts = file_name.split('.');
+        let entry = Self {
+            name_hash: u128::from_str_radix(parts.next()?, 16).ok()?,
+            key: VolumeKey::parse_name(parts.next()?)?,
+            backup_id: parts.next().and_then(BackupId::parse_name),
+        };
+        (entry.format_file_name() == file_name).then_some(entry)
+    }
+}
+
+impl Repository {
+    fn hash_backup_name(&self, name: &str) -> u128 {
+        self.key.compute_hash(format!("backup name {name}").as_bytes())
+    }
+
+    fn hash_volume_name(&self, name: &str) -> u128 {
+        self.key.compute_hash(format!("volume name {name}").as_bytes())
+    }
+
+    fn build_backup_entry(&self, backup: &Backup) -> NameEntry {
+        let key = backup.volumes[0].get_key();
+        NameEntry { name_hash: self.hash_backup_name(&backup.name), key, backup_id: Some(backup.id) }
+    }
+
+    /// Returns the entries of `backups` and of their volumes.
+    fn build_name_entries<'a>(&self, backups: impl IntoIterator<Item = &'a Backup>) -> BTreeSet<NameEntry> {
+        let mut entries = BTreeSet::new();
+        for backup in backups {
+            entries.insert(self.build_backup_entry(backup));
+            entries.extend(backup.volumes.iter().map(|volume| NameEntry {
+                name_hash: self.hash_volume_name(&volume.name),
+                key: volume.get_key(),
+                backup_id: None,
+            }));
+        }
+        entries
+    }
+
+    fn list_name_entries(&self, name_hash: u128) -> Result<BTreeSet<NameEntry>> {
+        let objects = self.list_children(&format_directory(name_hash))?.objects;
+        let entries = objects.iter().filter_map(|object| NameEntry::parse_file_name(object.location.filename()?));
+        Ok(entries.filter(|entry| entry.name_hash == name_hash).collect())
+    }
+
+    pub(super) fn list_all_name_entries(&self) -> Result<BTreeSet<NameEntry>> {
+        let entries = self
+            .store
+            .list(Some(&"names".into()))
+            .try_filter_map(async |object| Ok(object.location.filename().and_then(NameEntry::parse_file_name)));
+        block_on(entries.try_collect()).map_err(flatten_error).context("cannot list prefix=names")
+    }
+
+    /// Writes the entries of `backups` and of their volumes, except `stored_entries`.
+    pub(super) fn store_name_entries<'a>(
+        &self,
+        backups: impl IntoIterator<Item = &'a Backup>,
+        stored_entries: &BTreeSet<NameEntry>,
+    ) -> Result<()> {
+        let entries = self.build_name_entries(backups);
+        run_store_workers(entries.difference(stored_entries), |entry| self.put_object(&entry.format_name(), Vec::new()))
+    }
+
+    pub(super) fn delete_name_entries(&self, backups: &[Backup]) -> Result<()> {
+        self.delete_objects(backups.iter().map(|backup| self.build_backup_entry(backup).format_name().into()).collect())
+    }
+
+    /// Adds missing entries, and deletes those of removed backups. `stored_entries` must be listed before `set`, which
+    /// has all catalogs, is loaded.
+    pub(super) fn repair_name_entries(&self, stored_entries: &BTreeSet<NameEntry>, set: &CatalogSet) -> Result<()> {
+        let listed_ids = BTreeSet::from_iter(set.iter_backups().map(|backup| backup.id));
+        let is_stale = |entry: &&NameEntry| entry.backup_id.is_some_and(|id| !listed_ids.contains(&id));
+        let stale_entries = stored_entries.iter().filter(is_stale).filter(|_| set.damage.is_none());
+        self.delete_objects(stale_entries.map(|entry| Path::from(entry.format_name())).collect())?;
+        self.store_name_entries(set.iter_backups().filter(|backup| backup.is_complete), stored_entries)
+    }
+
+    /// Returns the catalogs of `keys`, and of all volumes that have had a backup under one of `names`. With `cluster_id`,
+    /// it may omit those of other clusters.
+    pub fn load_volume_catalogs(
+        &self,
+        names: &[String],
+        cluster_id: Option<u64>,
+        keys: impl IntoIterator<Item = VolumeKey>,
+    ) -> Result<CatalogSet> {
+        self.load_catalogs(|| {
+            let mut keys = BTreeSet::from_iter(keys);
+            for name in names {
+                let named_keys =
+                    self.list_name_entries(self.hash_volume_name(name))?.into_iter().map(|entry| entry.key);
+                keys.extend(named_keys.filter(|key| cluster_id.is_none_or(|id| id == key.cluster_id)));
+            }
+            Ok(keys)
+        })
+    }
+
+    /// Returns a backup called `name` whose ID is not `excluded_id`. Misses one without an entry.
+    pub(crate) fn find_backup(&self, name: &str, excluded_id: Option<BackupId>) -> Result<Option<Backup>> {
+        let set = self.load_catalogs(|| {
+            let entries = self.list_name_entries(self.hash_backup_name(name))?.into_iter();
+            Ok(entries.filter(|entry| entry.backup_id != excluded_id).map(|entry| entry.key).collect())
+        })?;
+        Ok(select_backup(&set.require_intact()?, name, excluded_id))
+    }
+
+    /// Returns the backup called `name`. If the index has none, this reads all catalogs, so a lost entry hides no backup.
+    pub fn get_backup(&self, name: &str) -> Result<Backup> {
+        if let Some(backup) = self.find_backup(name, None)? {
+            return Ok(backup);
+        }
+        let set = self.load_all_catalogs()?;
+        match (select_backup(&set, name, None), set.damage) {
+            (Some(backup), _) => Ok(backup),
+            (None, Some(error)) => Err(error.context(format!("no readable catalog lists backup {name:?}"))),
+            (None, None) => anyhow::bail!("backup {name:?} does not exist: see `tervol backup list`"),
+        }
+    }
+
+    pub fn get_complete_backup(&self, name: &str) -> Result<Backup> {
+        let backup = self.get_backup(name)?;
+        ensure!(backup.is_complete, "backup {name:?} is incomplete: repeat `tervol backup create` to resume it");
+        Ok(backup)
+    }
+
+    /// Returns false if another backup has the name of the listed `backup`. Each command writes its entry before it reads the
+    /// others, so this returns true for at most one of two backups. In format 1, the catalog ensures that.
+    pub(super) fn claim_name(&self, backup: &Backup) -> Result<bool> {
+        if self.partitioning.get().is_none() {
+            return Ok(true);
+        }
+        self.store_name_entries([backup], &BTreeSet::new())?;
+        Ok(self.find_backup(&backup.name, Some(backup.id))?.is_none())
+    }
+}
+
+/// An incomplete backup can have the name of another one until its `claim_name`.
+fn select_backup(set: &CatalogSet, name: &str, excluded_id: Option<BackupId>) -> Option<Backup> {
+    let backups = set.iter_backups().filter(|backup| backup.name == name && Some(backup.id) != excluded_id);
+    backups.max_by_key(|backup| backup.is_complete).cloned()
+}

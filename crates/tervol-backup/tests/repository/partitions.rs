@@ -1,0 +1,148 @@
+//! Format 2: groups across partitions, the index of names, damaged partitions, and the migration.
+
+use super::*;
+
+impl Fixture {
+    /// Backs up volumes that all have `content`. Each is named after its ID.
+    fn create_group_backup(&self, name: &str, volume_ids: &[u64], content: &Content) -> Result<Backup> {
+        let mut snapshots = self.snapshots.lock().unwrap();
+        let bases = Vec::from_iter((0..snapshots.len()).map(identify_snapshot));
+        snapshots.push(content.clone());
+        drop(snapshots);
+        let volumes = Vec::from_iter(volume_ids.iter().map(|&volume_id| VolumeBackup {
+            name: volume_id.to_string(),
+            volume_id,
+            size_bytes: WINDOW_BYTES,
+            snapshot: identify_snapshot(bases.len()),
+            ..Default::default()
+        }));
+        let backup = self.repository.start_backup(Some(name), 0, &volumes, &bases)?;
+        let upload_volume = |volume: &VolumeBackup| {
+            let base = volume.base.as_ref().map(|base| self.get_content(&base.snapshot));
+            let source = Source { content, base: base.as_ref(), before_read: &|| Ok(()) };
+            let options = UploadOptions { is_resumed: false, check: self.check };
+            self.repository.upload_volume(backup.id, volume, &source, options, &ProgressBar::hidden())
+        };
+        self.repository.finish_backup(&backup, &backup.volumes.iter().map(upload_volume).collect::<Result<Vec<_>>>()?)
+    }
+
+    fn list_backup_entries(&self) -> Vec<PathBuf> {
+        let mut paths = list_files(&self.directory.path().join("names"));
+        paths.retain(|path| path.file_name().unwrap().to_str().unwrap().split('.').count() == 3);
+        paths
+    }
+}
+
+#[test]
+fn share_objects_between_a_volume_and_its_groups() -> Result<()> {
+    let (fixture, content) = (Fixture::create()?, build_content(0..10));
+    let singles =
+        [fixture.create_group_backup("a", &[2], &content)?, fixture.create_group_backup("b", &[1], &content)?];
+    let group = fixture.create_group_backup("group", &[2, 1], &content)?;
+    let base_ids = Vec::from_iter(group.volumes.iter().map(|volume| volume.base.as_ref().unwrap().backup_id));
+    assert_eq!(base_ids, [singles[0].id, singles[1].id]);
+    assert_eq!(fixture.prune_backups(0, &singles)?.remaining_count, 1);
+    let later = fixture.create_group_backup("later", &[2], &content)?;
+    assert_eq!(later.volumes[0].base.as_ref().unwrap().backup_id, group.id);
+    assert!(fixture.repository.verify_backups(&[group, later], &ProgressBar::hidden())?.damage.is_empty());
+    fixture.prune_backups(0, &fixture.list_backups()?)?;
+    assert_eq!([fixture.list_data_files(), fixture.list_backup_entries()].concat(), Vec::<PathBuf>::new());
+    Ok(())
+}
+
+#[test]
+fn keep_names_unique_across_volumes() -> Result<()> {
+    let fixture = Fixture::create()?;
+    let first = fixture.create_group_backup("monday", &[1], &Content::new())?;
+    let error = fixture.create_group_backup("monday", &[2], &Content::new()).unwrap_err();
+    assert_eq!(error.to_string(), "backup \"monday\" already exists");
+    fixture.prune_backups(0, &[first])?;
+    let second = fixture.create_group_backup("monday", &[2], &Content::new())?;
+    assert_eq!(fixture.repository.get_backup("monday")?, second);
+    // Three clusters back up a volume of the same name in the same second.
+    let start_backup = |cluster_id| {
+        let volume = VolumeBackup { name: "db".into(), cluster_id, ..Default::default() };
+        fixture.repository.start_backup(None, 0, &[volume], &[]).unwrap().name
+    };
+    let expected = ["db-19700101T000000Z", "db-19700101T000000Z-1", "db-19700101T000000Z-2"];
+    assert_eq!([1, 2, 3].map(start_backup), expected);
+    Ok(())
+}
+
+#[test]
+fn find_a_backup_without_its_name_entry_and_repair_the_index() -> Result<()> {
+    let fixture = Fixture::create()?;
+    let removed = fixture.create_group_backup("removed", &[1], &Content::new())?;
+    let stale_path = fixture.list_backup_entries().remove(0);
+    fixture.prune_backups(0, &[removed])?;
+    let backup = fixture.create_group_backup("kept", &[1], &Content::new())?;
+    let expected_paths = fixture.list_backup_entries();
+    fs::rename(&expected_paths[0], stale_path)?;
+    assert_eq!(fixture.repository.get_backup("kept")?, backup);
+    assert!(fixture.repository.get_backup("removed").unwrap_err().to_string().contains("does not exist"));
+    fixture.prune_backups(0, &[])?;
+    assert_eq!(fixture.list_backup_entries(), expected_paths);
+    Ok(())
+}
+
+#[test]
+fn report_a_lost_partition_and_keep_its_objects() -> Result<()> {
+    let truncate_objects = |path: &Path| list_files(path).iter().try_for_each(|path| fs::write(path, ""));
+    for damage_partition in [truncate_objects, |path: &Path| fs::remove_dir_all(path)] {
+        let fixture = Fixture::create()?;
+        let lost = fixture.create_group_backup("lost", &[1], &build_content(0..10))?;
+        let kept_paths = fixture.list_data_files();
+        fixture.create_group_backup("expired", &[2], &Content::new())?;
+        let partition_name = format!("volumes/{}", lost.volumes[0].get_key());
+        damage_partition(&fixture.directory.path().join(&partition_name))?;
+        let latest = fixture.create_group_backup("latest", &[2], &Content::new())?;
+        let summary = fixture.prune_backups(1, &[])?;
+        assert_eq!(summary.removed_names, ["expired"]);
+        assert!(summary.damage.unwrap().to_string().contains(&partition_name));
+        assert!(format!("{:#}", fixture.repository.get_backup("lost").unwrap_err()).contains(&partition_name));
+        assert!(kept_paths.iter().all(|path| path.exists()));
+        assert_eq!(fixture.repository.load_all_catalogs()?.list_backups(), [latest]);
+    }
+    Ok(())
+}
+
+#[test]
+fn keep_later_backups_from_a_prune_that_was_paused_before_the_migration() -> Result<()> {
+    let (fixture, content) = (Fixture::create_in_format(RepositoryFormat::SingleCatalog)?, build_content(0..10));
+    let protected = fixture.create_group_backup("single", &[3], &content)?;
+    fixture.repository.set_restoring(&protected, 7, true)?;
+    fixture.create_group_backup("first group", &[3, 2], &content)?;
+    fixture.create_group_backup("second group", &[1, 2], &content)?;
+    let incomplete = fixture.start_backup(4, &content)?;
+    let old_catalog = fixture.repository.load_catalog(&[])?;
+    assert!(fixture.repository.migrate_catalog(&ProgressBar::hidden())?);
+    assert!(!fixture.repository.migrate_catalog(&ProgressBar::hidden())?);
+    assert_eq!(fixture.list_backups()?, old_catalog.backups);
+    assert_eq!(fixture.repository.load_all_catalogs()?.catalogs.len(), 2);
+    assert!(fixture.repository.abort_migration().is_err());
+
+    fixture.upload_backup(&incomplete, &|| Ok(()))?;
+    fixture.create_group_backup("new volume", &[5], &content)?;
+    assert!(fixture.create_group_backup("old volume", &[3], &content)?.volumes[0].base.is_some());
+    assert_eq!(fixture.repository.delete_garbage(&old_catalog, None, &ProgressBar::hidden())?.0, 0);
+    fixture.check_all_backups()
+}
+
+#[test]
+fn return_to_format_1_after_a_failed_migration() -> Result<()> {
+    let fixture = Fixture::create_in_format(RepositoryFormat::SingleCatalog)?;
+    let backup = fixture.create_group_backup("first", &[1], &Content::new())?;
+    // No object can be written under a file.
+    fs::write(fixture.directory.path().join("names"), "")?;
+    assert!(fixture.repository.migrate_catalog(&ProgressBar::hidden()).is_err());
+    assert_eq!(fixture.repository.get_complete_backup("first")?, backup);
+    assert!(fixture.repository.set_restoring(&backup, 7, true).unwrap_err().is::<WriteRefusal>());
+    assert!(fixture.repository.abort_migration()? && !fixture.repository.abort_migration()?);
+
+    fixture.prune_backups(0, &[backup])?;
+    fs::remove_dir_all(fixture.directory.path().join("data"))?;
+    fs::remove_file(fixture.directory.path().join("names"))?;
+    fixture.repository.migrate_catalog(&ProgressBar::hidden())?;
+    assert_eq!(fixture.list_backups()?, [], "a partition of the aborted migration counts");
+    Ok(())
+}
