@@ -49,6 +49,8 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [The control plane at fleet size](fleet-scale.md)
 - [An instrument for flow control](flow-control-matrix.md)
 - [A rebuild benchmark that reports its own noise](rebuild-rig.md)
+- [Correcting the rig](rig-corrections.md)
+- [A storm on separate machines](storm-on-machines.md)
 - [Results of the flow-control redesign](flow-control-results.md)
 - [Forced recovery](forced-recovery.md)
 - [What fuzzing and mutations found](fuzzing-and-mutations.md)

@@ -93,6 +93,12 @@ pub struct Load {
 
 impl Load {
     pub fn start(volumes: &[CheckedVolume], options: LoadOptions) -> Result<Self> {
+        let shares = options.compute_volume_shares(volumes.len());
+        Self::start_with_shares(volumes, options, &shares)
+    }
+
+    /// `shares` has each volume's fraction of `requests_per_second`, and replaces `volume_skew`.
+    pub fn start_with_shares(volumes: &[CheckedVolume], options: LoadOptions, shares: &[f64]) -> Result<Self> {
         let mut sizes = options.request_sizes.iter().map(|(length, _)| u64::from(*length));
         let is_valid = |size: u64| {
             size > 0
@@ -105,7 +111,6 @@ impl Load {
         );
         ensure!(options.requests_per_second.is_none_or(|rate| rate > 0.0), "requests_per_second must be positive");
         let clients = volumes.iter().map(|volume| NbdClient::connect(&volume.uri)).collect::<Result<Vec<_>, _>>()?;
-        let shares = options.compute_volume_shares(volumes.len());
         let mut load = Self { start_time: Instant::now(), drain_timeout: options.drain_timeout, workers: Vec::new() };
         for (index, (volume, client)) in volumes.iter().zip(clients).enumerate() {
             let schedule = Schedule {

@@ -9,7 +9,6 @@ use tervol_harness::bench::data_path::{self, DataPathArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::failover::{self, FailoverArguments};
 use tervol_harness::bench::mass_start::{self, MassStartArguments};
-use tervol_harness::bench::matrix::storm::{self, StormArguments};
 use tervol_harness::bench::neighbor::{self, NeighborArguments};
 use tervol_harness::bench::overload::{self, OverloadArguments};
 use tervol_harness::bench::restart::{self, RestartArguments};
@@ -31,8 +30,6 @@ use tervol_harness::upgrade::{self, UpgradeArguments};
 /// Benchmarks and acceptance checks for Tervol. Results are printed last, as `name: number` lines.
 #[derive(Parser)]
 enum Arguments {
-    /// Measure a rebuild under load on the empty cluster of TERVOL_CONFIG. It asks you to fail a server
-    Storm(StormArguments),
     /// Measure the stall when a primary is killed, paused or cut off, and the cost of false alarms
     Failover(FailoverArguments),
     /// Slow one server's disk, link or process, and measure when latency recovers and its replica is replaced
@@ -87,7 +84,6 @@ enum Arguments {
 
 fn main() -> Result<()> {
     match Arguments::parse() {
-        Arguments::Storm(arguments) => storm::run_storm(&arguments),
         Arguments::Failover(arguments) => failover::run_benchmark(&arguments),
         Arguments::SlowServer(arguments) => slow_server::run_benchmark(&arguments),
         Arguments::Noise(arguments) => noise::run_benchmark(&arguments),

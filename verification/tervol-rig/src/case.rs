@@ -53,6 +53,8 @@ pub struct Case {
     pub has_cpu_contention: bool,
     /// Each server's control group may use this many cores, as under a container's `cpu.max`.
     pub cpu_quota_core_count: Option<f64>,
+    /// Whether the CPU time that the rebuild took counts as a limit of its duration.
+    pub has_cpu_limit: bool,
     pub link_limit: LinkLimit,
     /// Between servers, from their start.
     pub delay: Option<PathDelay>,
@@ -83,6 +85,11 @@ fn create_targets(p99_ratio: impl Into<Option<f64>>, time_ratio: impl Into<Optio
     Targets { p99_ratio: p99_ratio.into(), time_ratio: time_ratio.into(), ..Targets::default() }
 }
 
+/// Panics if no case has `name`.
+pub fn find_case(name: &str) -> Case {
+    list_cases().into_iter().find(|case| case.name == name).unwrap_or_else(|| panic!("no case has name={name}"))
+}
+
 pub fn list_cases() -> Vec<Case> {
     let storm_load = LoadOptions {
         requests_per_second: Some(6000.0),
@@ -98,6 +105,7 @@ pub fn list_cases() -> Vec<Case> {
         server_core_count: 3,
         has_cpu_contention: false,
         cpu_quota_core_count: None,
+        has_cpu_limit: true,
         link_limit: LinkLimit::PerServer(100e6),
         delay: None,
         tcp_rate_share: None,

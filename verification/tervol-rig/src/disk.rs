@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use crate::network::run_script;
 
 const CHUNK_BYTES: u64 = 2 << 20;
-const SECTOR_BYTES: f64 = 512.0;
 
 /// The loop device is released with the rig's mount namespace.
 pub struct Disk {
@@ -35,21 +34,5 @@ impl Disk {
         let mount_point = PathBuf::from(format!("/run/{name}"));
         let device = fs::metadata(&mount_point)?.dev();
         Ok(Self { mount_point, device: (rustix::fs::major(device), rustix::fs::minor(device)) })
-    }
-
-    /// Returns the bytes read and written.
-    pub fn read_byte_counts(&self) -> Result<[f64; 2]> {
-        let fields = self.read_statistics()?;
-        Ok([fields[2] * SECTOR_BYTES, fields[6] * SECTOR_BYTES])
-    }
-
-    pub fn has_request_in_flight(&self) -> Result<bool> {
-        Ok(self.read_statistics()?[8] > 0.0)
-    }
-
-    fn read_statistics(&self) -> Result<Vec<f64>> {
-        let (major, minor) = self.device;
-        let text = fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat"))?;
-        Ok(text.split_whitespace().map(str::parse).collect::<Result<_, _>>()?)
     }
 }

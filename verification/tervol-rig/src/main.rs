@@ -1,12 +1,17 @@
 //! Measures what a rebuild costs guests and how long it takes. The method is in `docs/development/rig.md`.
 
+mod binary;
 mod bulk_traffic;
 mod case;
+mod config;
 mod cores;
 mod delay;
 mod disk;
+mod evaluation;
 mod kernel_setting;
 mod latency;
+mod machines;
+mod meter;
 mod network;
 mod periodic_load;
 mod phase;
@@ -17,8 +22,6 @@ mod time_limit;
 mod time_table;
 mod trace;
 
-use std::fs::File;
-use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -29,7 +32,7 @@ use bytesize::ByteSize;
 use clap::Parser;
 use clap::builder::PossibleValuesParser;
 
-use crate::case::{Case, list_cases};
+use crate::case::{Case, find_case, list_cases};
 use crate::cores::{CoreAssignment, Cores};
 use crate::kernel_setting::{KernelSetting, WORKER_MASK_PATH};
 use crate::run::RunOptions;
@@ -37,9 +40,12 @@ use crate::run::RunOptions;
 /// Runs one rebuild benchmark on a temporary cluster, as root. A missed target is a result. An error reply, a wrong
 /// block or a differing replica fails the command
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 struct Arguments {
-    #[arg(value_parser = PossibleValuesParser::new(list_cases().iter().map(|case| case.name)))]
-    case: String,
+    #[command(subcommand)]
+    subcommand: Option<Subcommand>,
+    #[arg(required = true, value_parser = PossibleValuesParser::new(list_cases().iter().map(|case| case.name)))]
+    case: Option<String>,
     /// Replaces the case's volume size
     #[arg(long)]
     volume_size: Option<ByteSize>,
@@ -58,9 +64,16 @@ struct Arguments {
     is_in_namespaces: bool,
 }
 
+#[derive(clap::Subcommand)]
+enum Subcommand {
+    /// Measure a storm on separate machines
+    #[command(subcommand)]
+    Machines(machines::MachinesCommand),
+}
+
 impl Arguments {
     fn build_case(&self) -> Result<Case> {
-        let mut case = list_cases().into_iter().find(|case| case.name == self.case).expect("clap checks the name");
+        let mut case = find_case(self.case.as_deref().expect("clap requires a case"));
         case.volume_bytes = self.volume_size.map_or(case.volume_bytes, |size| size.0);
         case.window = self.window.unwrap_or(case.window);
         if let Some(rate) = self.undelayed_rate {
@@ -76,6 +89,9 @@ impl Arguments {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    if let Some(Subcommand::Machines(command)) = &arguments.subcommand {
+        return machines::run_command(command);
+    }
     let case = arguments.build_case()?;
     if !arguments.is_in_namespaces {
         ensure!(rustix::process::geteuid().is_root(), "the rig needs root for namespaces and loop devices");
@@ -93,12 +109,9 @@ fn main() -> Result<()> {
     }
     let report = run::run_case(&case, &arguments.options)
         .inspect_err(|_| eprintln!("{}", testbed::read_log_warnings().unwrap_or_default()))?;
-    let json = serde_json::to_string(&report)?;
     match &arguments.json {
-        Some(path) => (File::options().create(true).append(true).open(path))
-            .and_then(|mut file| writeln!(file, "{json}"))
-            .with_context(|| format!("cannot append to {}", path.display()))?,
-        None => println!("{json}"),
+        Some(path) => report.append_json(path)?,
+        None => println!("{}", serde_json::to_string(&report)?),
     }
     print!("{report}");
     Ok(())

@@ -1,15 +1,16 @@
 //! A bridge in the rig's namespace, and a namespace with a veth pair and traffic shapers for each node.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tervol_harness::process::run_command;
 use tervol_matrix::QueueDiscipline;
 
 use crate::cores::Cores;
+use crate::meter::read_interface_bytes;
 
 pub const MTU: u32 = 9000;
 /// DSCP CS1, which marks the base lane.
@@ -112,11 +113,9 @@ impl Link {
 
     /// Returns the bytes that the node has sent and received, headers included.
     pub fn read_byte_counts(&self) -> Result<[f64; 2]> {
-        let read_counter = |counter| -> Result<f64> {
-            let path = format!("/run/sys/class/net/{}-in/statistics/{counter}", self.name);
-            Ok(fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?.trim().parse()?)
-        };
-        Ok([read_counter("rx_bytes")?, read_counter("tx_bytes")?])
+        let [port_sent_bytes, port_received_bytes] =
+            read_interface_bytes(&format!("/run/sys/class/net/{}-in", self.name))?;
+        Ok([port_received_bytes, port_sent_bytes])
     }
 }
 

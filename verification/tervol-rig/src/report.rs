@@ -2,13 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
 
+use anyhow::{Context, Result};
 use serde::Serialize;
 
 use crate::bulk_traffic::TcpReference;
 use crate::case::Targets;
 use crate::latency::{LatencyGroup, MIN_WRITE_COUNT};
-use crate::phase::{Phase, Phases, Usage};
+use crate::meter::Usage;
+use crate::phase::{Phase, Phases};
 use crate::trace::TraceSummary;
 
 const MAX_AA_RATIO: f64 = 1.15;
@@ -27,8 +32,8 @@ pub struct Report {
     pub targets: Targets,
     pub tcp_reference: Option<TcpReference>,
     pub has_dedicated_cores: bool,
-    /// `None` in a control case.
-    pub failed_server: Option<String>,
+    /// Empty in a control case.
+    pub failed_servers: Vec<String>,
     pub phases: Phases<Phase>,
     pub groups: Vec<LatencyGroup>,
     pub all_writes: LatencyGroup,
@@ -89,6 +94,13 @@ fn describe_excess(name: &str, value: f64, bound: Option<f64>) -> Option<String>
 }
 
 impl Report {
+    pub fn append_json(&self, path: &Path) -> Result<()> {
+        let json = serde_json::to_string(self)?;
+        let file = File::options().create(true).append(true).open(path);
+        file.and_then(|mut file| writeln!(file, "{json}"))
+            .with_context(|| format!("cannot append to {}", path.display()))
+    }
+
     pub fn compute_verdict(&self) -> Verdict {
         let aa_ratio = find_max(self.groups.iter().map(|group| group.aa_ratio));
         let p99_ratio = find_max(self.groups.iter().map(|group| group.p99_ratio));
@@ -129,7 +141,7 @@ impl Report {
     /// Returns the highest percentage of any server, without a fault and during the rebuild.
     fn format_busiest(&self, get_fraction: fn(&Usage) -> f64) -> String {
         let percents = [&self.phases.no_fault[1], &self.phases.rebuild].map(|phase| {
-            let servers = phase.usage.iter().filter(|(name, _)| *name != "gateway");
+            let servers = phase.usage.iter().filter(|(name, _)| name.starts_with("server-"));
             format!("{:.0}%", 100.0 * find_max(servers.map(|(_, usage)| get_fraction(usage))))
         });
         percents.join(",")

@@ -10,30 +10,32 @@ use anyhow::{Context, Result, ensure};
 use tervol_harness::bench::matrix::client::{Client, ClusterSummary, Placements};
 use tervol_harness::bench::matrix::dataset::Dataset;
 use tervol_harness::cluster::STEP_TIMEOUT;
-use tervol_harness::process::{locate_binary, map_in_parallel};
+use tervol_harness::process::map_in_parallel;
 use tervol_harness::{Load, LoadReport};
 use tervol_matrix::QueueDiscipline;
 
-use crate::bulk_traffic::{TcpReference, measure_plain_tcp, send_bulk_traffic};
+use crate::binary::BinaryOption;
+use crate::bulk_traffic::{measure_plain_tcp, send_bulk_traffic};
 use crate::case::{Case, Disturbance, LinkLimit};
 use crate::cores::prevent_halting;
+use crate::evaluation::{Evaluation, Incident};
 use crate::network::add_shared_uplink;
 use crate::periodic_load::run_beside_periodic_load;
 use crate::phase::{Phase, Phases, record_phase};
 use crate::report::Report;
 use crate::testbed::{Node, Testbed};
-use crate::time_table::TimeTable;
+use crate::time_table::{FaultClock, TimeTable};
 use crate::trace::Trace;
 
-mod evaluation;
+mod traces;
 
 /// The number of volumes that are verified at once.
 const VERIFIED_VOLUME_COUNT: usize = 25;
-const WARMUP: Duration = Duration::from_secs(5);
+pub const WARMUP: Duration = Duration::from_secs(5);
 /// Between the fault and the floor phase.
-const FAILOVER_DURATION: Duration = Duration::from_secs(3);
+pub const FAILOVER_DURATION: Duration = Duration::from_secs(3);
 /// Between the floor phase and the rebuild. A write burst fills it.
-const GAP_DURATION: Duration = Duration::from_secs(3);
+pub const GAP_DURATION: Duration = Duration::from_secs(3);
 /// A write burst gets this long to complete its requests. They overload the links, with or without a rebuild.
 const BURST_DRAIN_DURATION: Duration = Duration::from_secs(1);
 /// From the start of a phase until its trace starts.
@@ -41,9 +43,8 @@ const TRACE_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct RunOptions {
-    /// The build to measure [default: the tervol beside this program]
-    #[arg(long, env = "TERVOL_BINARY")]
-    binary: Option<PathBuf>,
+    #[command(flatten)]
+    binary: BinaryOption,
     /// A rebuild that takes longer is reported as unfinished
     #[arg(long, default_value = "150s", value_parser = humantime::parse_duration)]
     rebuild_timeout: Duration,
@@ -61,20 +62,6 @@ pub struct RunOptions {
     time_table: Option<PathBuf>,
 }
 
-/// What happened in a run, apart from the guests' samples.
-struct Incident {
-    phases: Phases<Phase>,
-    /// Just before the fault.
-    initial: Placements,
-    /// After the failover.
-    degraded: Placements,
-    /// `None` in a control case.
-    failed_server: Option<String>,
-    fault_time: Instant,
-    /// By volume, at the end of the floor phase.
-    stored_bytes: BTreeMap<String, u64>,
-}
-
 struct Run<'a> {
     case: &'a Case,
     options: &'a RunOptions,
@@ -83,7 +70,6 @@ struct Run<'a> {
     dataset: &'a Dataset,
     /// The rate of each shaper.
     link_rate: Option<f64>,
-    tcp_reference: Option<TcpReference>,
     settings: Vec<String>,
     unsupported_settings: Vec<String>,
     /// By phase name, with the recorded interval.
@@ -96,8 +82,7 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     let is_table_supported =
         matches!(case.link_limit, LinkLimit::PerServer(_)) && case.disturbance == Disturbance::KillPrimary;
     ensure!(options.time_table.is_none() || is_table_supported, "--time-table does not support case={}", case.name);
-    let binary = options.binary.clone().map_or_else(locate_binary, Ok)?;
-    let binary = binary.canonicalize().with_context(|| format!("cannot resolve --binary={}", binary.display()))?;
+    let binary = options.binary.resolve_path()?;
     let drain_duration = if case.has_write_burst { BURST_DRAIN_DURATION } else { Duration::ZERO };
     let testbed = &Testbed::start(&binary, case, FAILOVER_DURATION + case.window + GAP_DURATION + drain_duration)?;
     let client = &Client::new(|arguments| testbed.run_client(arguments));
@@ -127,22 +112,11 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
     let load_start_time = load.as_ref().map_or(start_time, Load::get_start_time);
     testbed.cores.control.pin_current_thread()?;
     let (settings, unsupported_settings) = (options.limit.clone(), Vec::new());
-    let mut run = Run {
-        case,
-        options,
-        testbed,
-        client,
-        dataset,
-        link_rate: None,
-        tcp_reference,
-        settings,
-        unsupported_settings,
-        traces,
-    };
+    let mut run =
+        Run { case, options, testbed, client, dataset, link_rate: None, settings, unsupported_settings, traces };
     run.link_rate = run.limit_links()?;
     run.apply_settings()?;
-    let incident = run.run_incident()?;
-    let is_finished = client.get_summary()?.is_healthy();
+    let (incident, fault_time, degraded_placements) = run.run_incident()?;
     let samples = load.map_or(LoadReport { duration: Duration::ZERO, volumes: Vec::new() }, Load::stop);
     if case.load.is_some() {
         samples.check_no_errors()?;
@@ -155,11 +129,35 @@ pub fn run_case(case: &Case, options: &RunOptions) -> Result<Report> {
 
     log_step("verifying");
     testbed.cores.all.pin_current_thread()?;
-    let evaluation = evaluation::Evaluation { run: &run, samples: &samples, load_start_time, is_finished };
-    let fault_time = incident.fault_time;
-    let report = evaluation.build_report(incident)?;
+    let evaluation = Evaluation { case, link_rate: run.link_rate, samples: &samples, load_start_time };
+    let traces = map_in_parallel(&Vec::from_iter(&run.traces), |&(&phase_name, trace)| {
+        let placements = if phase_name == "rebuild" { &degraded_placements } else { &incident.initial_placements };
+        Ok((phase_name, traces::summarize_trace(testbed, &evaluation, trace, placements)?))
+    })?;
+    let is_finished = incident.is_finished;
+    let mut report = Report {
+        settings: run.settings,
+        unsupported_settings: run.unsupported_settings,
+        tcp_reference,
+        has_dedicated_cores: !options.shared_machine && testbed.cores.required_count <= testbed.cores.all.0.len(),
+        traces: traces.into_iter().collect(),
+        verified_bytes: dataset.list_volumes().iter().map(|volume| volume.size_bytes).sum(),
+        ..evaluation.build_report(incident)
+    };
+    if let (Some(share), Some(tcp)) = (case.tcp_rate_share, tcp_reference) {
+        report.targets.min_mb_per_second =
+            case.targets.min_mb_per_second.map(|rate| rate.min(share * tcp.mb_per_second));
+    }
+    report.verdict = report.compute_verdict();
     let time_table = options.time_table.as_ref().map(|path| {
-        let table = TimeTable::new(case, &report, client.list_events()?, fault_time)?;
+        let setup = format!(
+            "`{}` on one machine: {} servers with {} cores, a link of {:.0} MB/s and a memory-backed disk each",
+            case.name,
+            case.server_count,
+            case.server_core_count,
+            run.link_rate.unwrap_or_default() / 1e6,
+        );
+        let table = TimeTable::new(case, setup, &report, client.list_events()?, FaultClock::new(fault_time)?)?;
         anyhow::Ok((path, table.format_markdown(&samples, load_start_time)))
     });
     let time_table = time_table.transpose()?;
@@ -224,7 +222,7 @@ impl Run<'_> {
         self.settings.iter().try_for_each(|setting| self.client.run_tervol(&["rebuild", "limits", setting]).map(drop))
     }
 
-    fn find_victim(&self, placements: &Placements) -> Result<Option<&Node>> {
+    fn find_fault_target(&self, placements: &Placements) -> Result<Option<&Node>> {
         let volume = &self.dataset.list_volumes()[0].name;
         let primary = placements.get_primary(volume)?;
         Ok(self.testbed.servers.iter().find(|server| match self.case.disturbance {
@@ -242,16 +240,19 @@ impl Run<'_> {
         Ok(phase)
     }
 
-    fn run_incident(&mut self) -> Result<Incident> {
+    /// Also returns the time of the fault, and the placements after the failover.
+    fn run_incident(&mut self) -> Result<(Incident, Instant, Placements)> {
         let Self { case, testbed, client, dataset, options, .. } = *self;
         // The trace covers the end of the warmup, so that it does not disturb the A/A ratio.
         self.trace_phase("no_fault", |run| run.record_for(WARMUP.min(case.window)))?;
         let no_fault = [self.record_for(case.window)?, self.record_for(case.window)?];
         let initial = client.list_placements()?;
-        let victim = self.find_victim(&initial)?;
+        let fault_target = self.find_fault_target(&initial)?;
         let fault_time = Instant::now();
-        victim.map(Node::kill_process).transpose()?;
-        let failed_server = victim.map(|server| server.name.clone());
+        fault_target.map(Node::kill_process).transpose()?;
+        let failed_servers = Vec::from_iter(fault_target.map(|server| server.name.clone()));
+        let survivors = testbed.servers.iter().map(|server| server.name.clone());
+        let survivors = survivors.filter(|name| !failed_servers.contains(name)).collect();
         self.record_for(FAILOVER_DURATION)?;
         let is_rebuilding = |summary: &ClusterSummary| {
             summary.iter_degraded_volumes().any(|volume| initial.iter_targets(volume).next().is_some())
@@ -279,8 +280,16 @@ impl Run<'_> {
             };
             run_concurrently(run_burst, record_rebuild)?.1
         };
-        let phases = Phases { no_fault, floor, rebuild };
-        Ok(Incident { phases, initial, degraded, failed_server, fault_time, stored_bytes })
+        let incident = Incident {
+            phases: Phases { no_fault, floor, rebuild },
+            is_finished: client.get_summary()?.is_healthy(),
+            initial_placements: initial,
+            final_placements: client.list_placements()?,
+            survivors,
+            failed_servers,
+            stored_bytes,
+        };
+        Ok((incident, fault_time, degraded))
     }
 }
 

@@ -1,7 +1,7 @@
 //! A cluster whose servers each have their own namespace, cores and disk, configured as on separate machines.
 
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -13,9 +13,11 @@ use tervol_harness::wait_until;
 use tervol_matrix::VolumeLayout;
 
 use crate::case::Case;
+use crate::config::ConfigWriter;
 use crate::cores::{CoreAssignment, Cores};
 use crate::delay::start_delay;
 use crate::disk::Disk;
+use crate::meter::{Meter, NodeSample};
 use crate::network::{BRIDGE_IP, Link, SERVER_SUBNET, create_bridge, run_script};
 
 /// Holds configurations, credentials, logs and the gateway's socket.
@@ -47,33 +49,18 @@ impl Node {
         )?)
     }
 
-    /// Returns the user and system time of all threads.
-    pub fn read_cpu_seconds(&self) -> Result<f64> {
-        let text = fs::read_to_string(format!("/proc/{}/stat", self.process.id()))?;
-        let fields = text.rsplit_once(')').context("/proc/PID/stat has no command name")?.1.split_whitespace();
-        let tick_count: f64 = fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<_, _>>()?;
-        Ok(tick_count / rustix::param::clock_ticks_per_second() as f64)
+    pub fn read_sample(&self) -> Result<NodeSample> {
+        let device = self.disk.as_ref().map(|disk| disk.device);
+        let meter = Meter { pid: self.process.id(), cores: &self.cores, packet_cores: &self.link.cores, device };
+        let sample = meter.read_sample(self.link.read_byte_counts()?)?;
+        Ok(NodeSample { throttled_seconds: self.read_throttled_seconds()?, ..sample })
     }
 
-    /// Returns the total length of the periods in which the process exhausted its CPU quota.
-    pub fn read_throttled_seconds(&self) -> Result<f64> {
+    fn read_throttled_seconds(&self) -> Result<f64> {
         let Some(group) = &self.cpu_quota else { return Ok(0.0) };
         let text = group.read_file("cpu.stat")?;
         let period_count = text.lines().find_map(|line| line.strip_prefix("nr_throttled "));
         Ok(period_count.context("cpu.stat has no nr_throttled")?.parse::<f64>()? * CPU_QUOTA_PERIOD.as_secs_f64())
-    }
-
-    /// Returns the seconds in which the first shard's thread ran, and in which it waited for a core.
-    /// Without such a thread, as after a kill, they are those of the main thread.
-    pub fn read_shard_seconds(&self) -> Result<[f64; 2]> {
-        let process_directory = PathBuf::from(format!("/proc/{}", self.process.id()));
-        let mut threads = fs::read_dir(process_directory.join("task"))?.flatten().map(|entry| entry.path());
-        let is_shard = |path: &PathBuf| fs::read(path.join("comm")).is_ok_and(|name| name == b"tervol-shard-0\n");
-        let read_statistics = |path: PathBuf| fs::read_to_string(path.join("schedstat"));
-        let text = threads.find(is_shard).and_then(|path| read_statistics(path).ok());
-        let text = text.map_or_else(|| read_statistics(process_directory), Ok)?;
-        let nanoseconds: Vec<f64> = text.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
-        Ok([nanoseconds[0] / 1e9, nanoseconds[1] / 1e9])
     }
 
     /// Limits reads, and separately writes, until the result is dropped.
@@ -103,9 +90,9 @@ impl Testbed {
         run_script(&format!("mount -t tmpfs -o size=100%,huge=always,mode=755 tmpfs /run; mkdir {DIRECTORY}"))?;
         fs::copy(binary, BINARY).with_context(|| format!("cannot copy binary={}", binary.display()))?;
         create_bridge()?;
-        run_tervol(&["credentials", "create-authority", "--output", "authority.pem"])?;
+        let writer = ConfigWriter::create_authority(Path::new(BINARY), Path::new(DIRECTORY))?;
         let start_node = |role: &str, name: &str, cores: &Cores, link: Option<&Link>, settings: String| {
-            write_config(role, name, &settings)?;
+            writer.write_config(role, name, &settings)?;
             let log = File::create(format!("{DIRECTORY}/{name}.log"))?;
             cores.run_pinned(|| {
                 link.map(Link::enter_namespace).transpose()?;
@@ -157,7 +144,7 @@ impl Testbed {
         let gateway =
             Node { name: "gateway".into(), cores: cores.gateway.clone(), link, disk: None, process, cpu_quota: None };
         let settings = format!("controllers = {api_addresses:?}\ngateways = {{ gateway = {socket_path:?} }}");
-        write_config("admin", "client", &settings)?;
+        writer.write_config("admin", "client", &settings)?;
 
         let testbed = Self { cores, servers, gateway, _controllers: controllers };
         wait_until(STEP_TIMEOUT, || {
@@ -196,16 +183,6 @@ fn limit_current_thread(disk: &Disk, core_count: f64) -> Result<ControlGroup> {
 /// Returns the nodes' last warnings and errors.
 pub fn read_log_warnings() -> Result<String> {
     run_script(&format!("grep -v ' INFO ' {DIRECTORY}/*.log | tail -n 20"))
-}
-
-fn run_tervol(arguments: &[&str]) -> Result<String> {
-    run_command(Command::new(BINARY).current_dir(DIRECTORY).args(arguments))
-}
-
-fn write_config(role: &str, name: &str, settings: &str) -> Result<()> {
-    let file = format!("{name}.pem");
-    run_tervol(&["credentials", "issue", name, "--role", role, "--authority", "authority.pem", "--output", &file])?;
-    Ok(fs::write(format!("{DIRECTORY}/{name}.toml"), format!("credentials = {file:?}\n{settings}\n"))?)
 }
 
 /// Leaves the survivors below the fill level at which replicas move away.

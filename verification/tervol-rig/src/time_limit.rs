@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use tervol_matrix::{PACKET_HEADER_BYTES, RebuiltReplica, ResourceKind, ResourceUsage, TimeLimit};
 
 use crate::case::{Case, LinkLimit};
+use crate::meter::Usage;
 use crate::network::MTU;
-use crate::phase::{Phase, Phases, Usage};
+use crate::phase::{Phase, Phases};
 
 /// Returns the CPU seconds that `node` spent during the rebuild beyond its rate in the floor phase.
 pub fn compute_rebuild_cpu_seconds(phases: &Phases<Phase>, node: &str) -> f64 {
@@ -61,6 +62,8 @@ pub fn compute_time_limits(
             / if case.has_cpu_contention { 2.0 } else { 1.0 };
         compute_rebuild_cpu_seconds(phases, server) / (core_count - phases.floor.usage[server].busy_core_count)
     });
-    limits.insert("cpu", cpu_limits.fold(0.0, f64::max));
+    if case.has_cpu_limit {
+        limits.insert("cpu", cpu_limits.fold(0.0, f64::max));
+    }
     limits
 }

@@ -10,19 +10,28 @@ use tervol_harness::report::{Latencies, Sample};
 use tervol_harness::volume::Operation;
 
 use self::statistics::{FinishTimes, Utilization, format_shares};
-use self::timeline::{FaultClock, ReplicaTimeline};
+pub use self::timeline::FaultClock;
+use self::timeline::ReplicaTimeline;
 use crate::case::{Case, LinkLimit};
+use crate::latency::LatencyGroup;
 use crate::phase::Poll;
-use crate::report::{RebuildResult, Report};
+use crate::report::{RebuildResult, Report, Verdict};
 
 mod statistics;
 mod timeline;
+
+/// Beside the last one.
+const DESCRIBED_SERVER_COUNT: usize = 4;
 
 /// A row's measure and result.
 type Row = (String, String);
 
 pub struct TimeTable<'a> {
     case: &'a Case,
+    /// Describes the machines.
+    setup: String,
+    /// Those since the fault.
+    events: Vec<Event>,
     report: &'a Report,
     rebuild: &'a RebuildResult,
     link_rate: f64,
@@ -35,13 +44,21 @@ pub struct TimeTable<'a> {
 }
 
 impl<'a> TimeTable<'a> {
-    pub fn new(case: &'a Case, report: &'a Report, mut events: Vec<Event>, fault_time: Instant) -> Result<Self> {
+    pub fn new(
+        case: &'a Case,
+        setup: String,
+        report: &'a Report,
+        mut events: Vec<Event>,
+        clock: FaultClock,
+    ) -> Result<Self> {
         let LinkLimit::PerServer(link_rate) = case.link_limit else { bail!("case={} has no link rate", case.name) };
         let rebuild = report.rebuild.as_ref().filter(|rebuild| rebuild.is_finished);
         let rebuild = rebuild.context("--time-table needs a finished rebuild: raise --rebuild-timeout")?;
-        let clock = FaultClock::new(fault_time)?;
         events.retain(|event| clock.get_event_seconds(event) >= 0.0);
-        let is_lost = |event: &&Event| event.kind == EventKind::Eviction && event.server == report.failed_server;
+        let is_lost = |event: &&Event| {
+            event.kind == EventKind::Eviction
+                && event.server.as_ref().is_some_and(|it| report.failed_servers.contains(it))
+        };
         let polls = &report.phases.rebuild.polls;
         let replicas = events.iter().filter(is_lost).map(|it| ReplicaTimeline::new(it, &events, polls, &clock));
         let mut replicas = replicas.collect::<Result<Vec<_>>>()?;
@@ -51,7 +68,7 @@ impl<'a> TimeTable<'a> {
         replicas.sort_by(|left, right| left.proof_seconds.total_cmp(&right.proof_seconds));
         let start_seconds = replicas.iter().map(|replica| replica.placement_seconds).fold(f64::INFINITY, f64::min);
         let promotions = FinishTimes::new(replicas.iter().map(|replica| replica.promotion_seconds));
-        Ok(Self { case, report, rebuild, link_rate, clock, replicas, start_seconds, promotions })
+        Ok(Self { case, setup, events, report, rebuild, link_rate, clock, replicas, start_seconds, promotions })
     }
 
     /// `load_start_time` is the origin of the times in `samples`.
@@ -61,6 +78,7 @@ impl<'a> TimeTable<'a> {
             ("Since the kill, s", self.list_failover_rows()),
             ("Since the first placement, s", self.list_rebuild_rows()),
             ("Guests' requests, ms", self.list_latency_rows(samples, load_start_time)),
+            ("Volumes' write p99", self.list_group_rows()),
             ("Until 90% were promoted", self.list_utilization_rows()),
             ("Why the last were last", self.list_tail_rows()),
         ];
@@ -77,12 +95,10 @@ impl<'a> TimeTable<'a> {
     fn list_total_rows(&self) -> Vec<Row> {
         let Self { case, report, rebuild, start_seconds, .. } = *self;
         let size = format!(
-            "`{}` on one machine: {} servers with {} cores, a link of {:.0} MB/s and a memory-backed disk each. \
-             The killed one held {} replicas of {} MiB. Guests sent {:.0} requests/s. All {:.1} GiB of the volumes were verified",
-            case.name,
-            case.server_count,
-            case.server_core_count,
-            self.link_rate / 1e6,
+            "{}. The {} killed held {} replicas of {} MiB. Guests sent {:.0} requests/s, and every read was checked. \
+             All {:.2} GiB of the volumes were read back, and their replicas compared",
+            self.setup,
+            report.failed_servers.len(),
             rebuild.replica_count,
             case.volume_bytes >> 20,
             case.load.as_ref().and_then(|load| load.requests_per_second).unwrap_or(0.0),
@@ -96,10 +112,15 @@ impl<'a> TimeTable<'a> {
         );
         let limits =
             Vec::from_iter(rebuild.limit_seconds.iter().map(|(name, seconds)| format!("{name} {seconds:.1} s")));
+        let cpu_note = if case.has_cpu_limit {
+            "CPU: a server's added CPU time over its spare cores"
+        } else {
+            "CPU time is not counted"
+        };
         let limit = format!(
             "**{limit:.1} s**, the highest of {}. Ingress: the bytes of one target over the link rate that guests leave it, \
              for the slowest target. Egress: all bytes over the rate that guests leave all survivors. \
-             CPU: a server's added CPU time over its spare cores",
+             {cpu_note}",
             limits.join(", "),
         );
         let validity = match &report.verdict.validity_errors[..] {
@@ -107,7 +128,11 @@ impl<'a> TimeTable<'a> {
             errors => format!("**Invalid for p99 ratios:** {}", errors.join(", ")),
         };
         let validity = format!("{validity}. CPU steal {:.1}%", 100.0 * report.verdict.steal_fraction);
-        let rows = [("Size", size), ("Time", total), ("Limit", limit), ("Noise", validity)];
+        let mut event_counts = BTreeMap::new();
+        self.events.iter().for_each(|event| *event_counts.entry(event.kind).or_insert(0) += 1);
+        let events = Vec::from_iter(event_counts.iter().map(|(kind, count)| format!("{count} `{kind}`"))).join(", ");
+        let rows =
+            [("Size", size), ("Time", total), ("Limit", limit), ("Noise", validity), ("Events since the kill", events)];
         rows.map(|(measure, result)| (measure.to_owned(), result)).into()
     }
 
@@ -160,16 +185,44 @@ impl<'a> TimeTable<'a> {
         rows.into()
     }
 
+    fn list_group_rows(&self) -> Vec<Row> {
+        let mut groups = Vec::from_iter(&self.report.groups);
+        groups.sort_by(|left, right| left.p99_ratio.total_cmp(&right.p99_ratio));
+        let describe_group = |group: &LatencyGroup| {
+            let LatencyGroup { volumes, reference_p99_ms, p99_ms, p99_ratio, floor_ratio, .. } = group;
+            format!(
+                "**{p99_ratio:.2} times**: {:.2} ms during the rebuild, {reference_p99_ms:.2} ms before the fault, and {:.2} ms \
+                 ({floor_ratio:.2} times) while degraded. {}{}, {}",
+                p99_ms.rebuild,
+                p99_ms.floor,
+                volumes[0],
+                if volumes.len() > 1 { format!(" pooled with {} more", volumes.len() - 1) } else { String::new() },
+                if group.is_affected { "affected" } else { "unaffected" },
+            )
+        };
+        let Verdict { floor_ratio, aa_ratio, .. } = self.report.verdict;
+        let context = format!(
+            "Up to {floor_ratio:.2} times while degraded, and up to {aa_ratio:.2} between two phases before the fault. \
+             The longest stall after the failover was {:.0} ms",
+            self.report.longest_stall_ms,
+        );
+        vec![
+            (format!("The worst of {} groups", groups.len()), describe_group(groups[groups.len() - 1])),
+            ("The median group".into(), describe_group(groups[groups.len() / 2])),
+            ("Any group".into(), context),
+        ]
+    }
+
     /// Returns the polls of the rebuild up to the one at `end_seconds`.
     fn select_polls(&self, end_seconds: f64) -> &[Poll] {
         let polls = &self.report.phases.rebuild.polls;
-        &polls[..polls.partition_point(|poll| self.clock.get_poll_seconds(poll) <= end_seconds)]
+        &polls[..polls.partition_point(|poll| self.clock.get_poll_seconds(poll) <= end_seconds).max(1)]
     }
 
     fn compute_utilization(&self, server: &str, polls: &[Poll]) -> Utilization {
         let seconds = (polls[polls.len() - 1].time - polls[0].time).as_secs_f64();
         let samples = Vec::from_iter(polls.iter().map(|poll| poll.servers[server]));
-        Utilization::new(&samples, seconds, self.case.server_core_count, self.link_rate)
+        Utilization::new(&samples, seconds, self.link_rate)
     }
 
     /// Returns the new replicas of each survivor, in the order of their promotions.
@@ -184,8 +237,8 @@ impl<'a> TimeTable<'a> {
         let create_row = |measure: &str, get_fraction: fn(&Utilization) -> f64| {
             let percents = Vec::from_iter(utilizations.iter().map(|it| 100.0 * get_fraction(it)));
             let mean = percents.iter().sum::<f64>() / percents.len() as f64;
-            let percents = Vec::from_iter(percents.iter().map(|percent| format!("{percent:.0}")));
-            (measure.to_owned(), format!("**{mean:.0}%** of the time; by server {}", percents.join(", ")))
+            let [min, max] = [f64::min, f64::max].map(|select| percents.iter().copied().fold(f64::NAN, select));
+            (measure.to_owned(), format!("**{mean:.0}%** of the time; by server from {min:.0} to {max:.0}%"))
         };
         let server_waits =
             servers.values().flat_map(|replicas| polls.iter().flat_map(|poll| weigh_waits(replicas, poll)));
@@ -197,6 +250,8 @@ impl<'a> TimeTable<'a> {
             create_row("Computing: all cores, with polling", |it| it.cores),
             create_row("Computing: the shard's thread, with polling", |it| it.shard_running),
             create_row("That thread waiting for a core", |it| it.shard_runnable),
+            create_row("The cores that process its packets, with all their work", |it| it.packet_cores),
+            create_row("Its cores withheld by a hypervisor", |it| it.steal),
             create_row("Sending", |it| it.sending),
             create_row("Receiving", |it| it.receiving),
             create_row("On disk: a request is in flight", |it| it.disk),
@@ -209,12 +264,16 @@ impl<'a> TimeTable<'a> {
         let Some(last) = replicas.last() else { return format!("{server}: no new replica") };
         let polls = self.select_polls(last.promotion_seconds);
         let unfinished_polls = &polls[..polls.len() - 1];
+        let utilization = self.compute_utilization(server, polls);
         format!(
-            "{server}: done at {:.1} s with {} replicas. Guests used {:.0}% of its ingress, and all traffic {:.0}% until then. Waits: {}",
+            "{server}: done at {:.1} s with {} replicas. Guests used {:.0}% of its ingress, and all traffic {:.0}% until then. \
+             Its shard ran {:.0}% of that time, with {:.0}% steal. Waits: {}",
             last.promotion_seconds - self.start_seconds,
             replicas.len(),
             100.0 * self.report.phases.floor.usage[server].received_rate / self.link_rate,
-            100.0 * self.compute_utilization(server, polls).receiving,
+            100.0 * utilization.receiving,
+            100.0 * utilization.shard_running,
+            100.0 * utilization.steal,
             format_shares(unfinished_polls.iter().flat_map(|poll| weigh_waits(replicas, poll))),
         )
     }
@@ -222,8 +281,13 @@ impl<'a> TimeTable<'a> {
     fn list_tail_rows(&self) -> Vec<Row> {
         let last_server = self.replicas[self.replicas.len() - 1].target.as_str();
         let servers = self.group_replicas();
-        let others = servers.iter().filter(|(server, _)| **server != last_server);
-        let others = Vec::from_iter(others.map(|(server, replicas)| self.describe_server(server, replicas)));
+        let mut others = Vec::new();
+        for server in self.replicas.iter().rev().map(|replica| replica.target.as_str()) {
+            if server != last_server && !others.contains(&server) && others.len() < DESCRIBED_SERVER_COUNT {
+                others.push(server);
+            }
+        }
+        let others = Vec::from_iter(others.iter().map(|server| self.describe_server(server, &servers[server])));
         let split_seconds =
             |it: &ReplicaTimeline| [it.session_seconds - self.start_seconds, it.proof_seconds - it.session_seconds];
         let [median_wait, median_duration] =
@@ -235,8 +299,8 @@ impl<'a> TimeTable<'a> {
                 1 => "a slower session".into(),
                 session_count => format!("{session_count} sessions"),
             };
-            let ReplicaTimeline { volume, target, .. } = replica;
-            format!("{volume} on {target}: {cause}. It waited {wait:.1} s for a session and then took {duration:.1} s")
+            let ReplicaTimeline { volume, source, target, .. } = replica;
+            format!("{volume} from {source} to {target}: {cause}. It waited {wait:.1} s for a session and then took {duration:.1} s")
         });
         vec![
             ("The last tenth of the replicas".into(), Vec::from_iter(tail).join("<br>")),
@@ -245,7 +309,7 @@ impl<'a> TimeTable<'a> {
                 format!("Waited {median_wait:.1} s, and then took {median_duration:.1} s"),
             ),
             ("The last server".into(), self.describe_server(last_server, &servers[last_server])),
-            ("The other servers".into(), others.join("<br>")),
+            ("The servers before it".into(), others.join("<br>")),
         ]
     }
 }

@@ -1,4 +1,4 @@
-//! Benchmarks of failures, overload and the data path. `tervol-rig` measures rebuilds on one machine.
+//! Benchmarks of failures, overload and the data path. `tervol-rig` measures rebuilds.
 
 mod analysis;
 pub mod backup;

@@ -66,7 +66,7 @@ impl WorkloadArguments {
 }
 
 /// Writes every request's times as CSV.
-pub fn write_samples(path: &Path, report: &LoadReport) -> Result<()> {
+fn write_samples(path: &Path, report: &LoadReport) -> Result<()> {
     let mut file = BufWriter::new(File::create(path).with_context(|| format!("cannot create {}", path.display()))?);
     writeln!(file, "volume,operation,offset,length,intended_us,latency_us,outcome")?;
     for volume in &report.volumes {

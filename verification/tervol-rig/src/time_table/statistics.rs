@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::phase::ServerSample;
+use crate::meter::{NodeSample, Usage};
 
 /// The nearest-rank times at which half, 90% and all of a population had finished.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,6 +43,8 @@ pub struct Utilization {
     pub cores: f64,
     pub shard_running: f64,
     pub shard_runnable: f64,
+    pub packet_cores: f64,
+    pub steal: f64,
     pub sending: f64,
     pub receiving: f64,
     pub disk: f64,
@@ -50,14 +52,17 @@ pub struct Utilization {
 
 impl Utilization {
     /// `samples` is not empty and spans `seconds`. `link_rate` is in bytes per second and direction.
-    pub fn new(samples: &[ServerSample], seconds: f64, core_count: usize, link_rate: f64) -> Self {
+    pub fn new(samples: &[NodeSample], seconds: f64, link_rate: f64) -> Self {
         let (first, last) = (samples[0], samples[samples.len() - 1]);
+        let usage = Usage::from_samples(&first, &last, seconds);
         Self {
-            cores: (last.cpu_seconds - first.cpu_seconds) / seconds / core_count as f64,
+            cores: usage.busy_core_count / last.core_count as f64,
             shard_running: (last.shard_running_seconds - first.shard_running_seconds) / seconds,
             shard_runnable: (last.shard_runnable_seconds - first.shard_runnable_seconds) / seconds,
-            sending: (last.sent_bytes - first.sent_bytes) / seconds / link_rate,
-            receiving: (last.received_bytes - first.received_bytes) / seconds / link_rate,
+            packet_cores: usage.packet_core_load,
+            steal: usage.steal_fraction,
+            sending: usage.sent_rate / link_rate,
+            receiving: usage.received_rate / link_rate,
             disk: samples.iter().filter(|sample| sample.is_disk_busy).count() as f64 / samples.len() as f64,
         }
     }
@@ -96,24 +101,30 @@ mod tests {
 
     #[test]
     fn divide_counter_differences_by_capacity() {
-        let create_sample = |factor: f64, is_disk_busy| ServerSample {
+        let create_sample = |factor: f64, is_disk_busy| NodeSample {
             sent_bytes: 150.0 * factor,
             received_bytes: 200.0 * factor,
             cpu_seconds: 3.0 * factor,
             shard_running_seconds: factor,
             shard_runnable_seconds: 0.25 * factor,
+            packet_idle_seconds: 0.5 * factor,
+            steal_seconds: 0.125 * factor,
+            core_count: 4,
             is_disk_busy,
+            ..NodeSample::default()
         };
         let samples = [(5.0, false), (5.0, true), (5.5, false), (6.0, false)].map(|it| create_sample(it.0, it.1));
         let expected = Utilization {
             cores: 0.375,
             shard_running: 0.5,
             shard_runnable: 0.125,
+            packet_cores: 0.75,
+            steal: 0.0625,
             sending: 0.75,
             receiving: 1.0,
             disk: 0.25,
         };
-        assert_eq!(Utilization::new(&samples, 2.0, 4, 100.0), expected);
+        assert_eq!(Utilization::new(&samples, 2.0, 100.0), expected);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use crate::phase::Poll;
 /// Converts times to seconds since the fault.
 pub struct FaultClock {
     pub fault_time: Instant,
-    fault_unix_seconds: f64,
+    pub fault_unix_seconds: f64,
 }
 
 impl FaultClock {
@@ -33,6 +33,8 @@ impl FaultClock {
 #[derive(Debug)]
 pub struct ReplicaTimeline {
     pub volume: String,
+    /// The server that sent the copy at the last poll with a session.
+    pub source: String,
     /// The server of the new replica.
     pub target: String,
     /// The server and the time of the election, if one preceded the eviction.
@@ -77,8 +79,10 @@ impl ReplicaTimeline {
             rebuild.is_some_and(|it| it.as_ref().is_none_or(|it| matches!(&*it.phase, "starting" | "copying")))
         };
         let sessions = filter_learner_events(EventKind::SessionStarted);
+        let last_session = polls.iter().rev().find_map(|poll| poll.rebuilds.get(volume)?.as_ref());
         Ok(Self {
             volume: volume.to_owned(),
+            source: last_session.map_or("an unobserved source".into(), |rebuild| rebuild.source.clone()),
             target: promotion.server.clone().unwrap_or_default(),
             election: election.map(|event| (event.server.clone().unwrap_or_default(), clock.get_event_seconds(event))),
             eviction_seconds: clock.get_event_seconds(eviction),

@@ -1,7 +1,7 @@
 //! The `tervol` command line. Only the fields that every release prints are parsed, so that releases can be compared.
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tervol_api::Event;
 
 use crate::cluster::STEP_TIMEOUT;
@@ -9,7 +9,7 @@ use crate::{CheckedVolume, wait_until};
 
 #[derive(Debug, Deserialize)]
 pub struct ClusterSummary {
-    pub repair: RepairSummary,
+    pub online_server_count: usize,
     pub offline_servers: Vec<OfflineServer>,
     /// Also has healthy volumes that are being moved.
     degraded_volumes: Vec<Placement>,
@@ -21,12 +21,7 @@ pub struct OfflineServer {
     pub offline_seconds: u64,
 }
 
-#[derive(Debug, Deserialize)]
-pub struct RepairSummary {
-    pub remaining_seconds: Option<u64>,
-}
-
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Placement {
     pub name: String,
     pub primary: Option<String>,
@@ -35,15 +30,16 @@ pub struct Placement {
     pub rebuilds: Vec<RebuildSummary>,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct RebuildSummary {
+    pub source: String,
     pub phase: String,
     pub peak_retained_log_bytes: u64,
     pub bottleneck: String,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct ReplicaPlacement {
     server: String,
 }
@@ -65,6 +61,7 @@ impl Placement {
 }
 
 /// The placement of every volume at one time.
+#[derive(Serialize, Deserialize)]
 pub struct Placements(Vec<Placement>);
 
 impl Placements {
@@ -118,11 +115,6 @@ impl<'a> Client<'a> {
     pub fn list_placements(&self) -> Result<Placements> {
         let text = self.run_tervol(&["volume", "list", "--json"])?;
         serde_json::from_str(&text).map(Placements).context("cannot parse the output of volume list")
-    }
-
-    pub fn list_evictions_and_elections(&self) -> Result<Vec<Event>> {
-        let text = self.run_tervol(&["events", "--json", "--kind=eviction,election_started"])?;
-        serde_json::from_str(&text).context("cannot parse the output of events")
     }
 
     /// Returns all events that the controllers have kept, the oldest first.

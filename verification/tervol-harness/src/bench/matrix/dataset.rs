@@ -101,13 +101,4 @@ impl Dataset {
         };
         map_in_parallel(&groups, overwrite_group).map(drop)
     }
-
-    /// Reads every block back, and has the cluster compare the replicas.
-    pub fn verify_volumes(&self, client: &Client<'_>) -> Result<()> {
-        let verify_volume = |entry: &DatasetVolume| {
-            entry.volume.read_back()?;
-            client.compare_replicas(&entry.volume.name)
-        };
-        self.volumes.chunks(2 * BULK_VOLUME_COUNT).try_for_each(|group| map_in_parallel(group, verify_volume).map(drop))
-    }
 }
