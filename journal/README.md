@@ -28,6 +28,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [When to poll](polling.md)
 - [The cost of a small request](small-requests.md)
 - [Erasing the WAL after a purge](wal-erasure.md)
+- [Which servers share a host](hosts.md)
 - [Dead space](dead-space.md)
 - [Following the deployment guide](deployment.md)
 - [Design review: defaults, structure and documentation](design-review.md)

@@ -31,7 +31,7 @@ use tokio::task::{JoinError, JoinSet};
 
 use self::backend::VolumeBackend;
 use self::controller_link::{CONTROL_QUEUE_CAPACITY, relay_messages};
-pub use self::processes::get_kernel_boot_id;
+pub use self::processes::{find_verified_boot_id, get_kernel_boot_id};
 use self::reader_file::ReaderFile;
 pub use self::restart::{RestartError, Restarter, tolerate_error};
 use self::servers::Servers;

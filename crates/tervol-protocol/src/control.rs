@@ -463,6 +463,10 @@ pub struct Registration {
     pub free_bytes: u64,
     #[n(12)]
     pub shards: crate::ShardRegistration,
+    /// A hash of the kernel's boot ID, unless the operator has set `host`. Servers with equal values share a host, whatever
+    /// their host names. The leader removes it below cluster version 8.
+    #[cbor(n(13), skip_if = "crate::encoding::is_default")]
+    pub kernel_boot_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -14,6 +14,8 @@ pub struct ServerOptions {
     /// `host:port` at which other nodes reach this server.
     pub address: String,
     pub host: String,
+    /// See [`tervol_protocol::Registration::kernel_boot_id`].
+    pub kernel_boot_id: Option<u64>,
     pub rack: String,
     /// Random, and different at every start.
     pub boot_id: BootId,

@@ -24,6 +24,7 @@ pub(crate) fn send_registration(set: &mut ReplicaSet, options: &ServerOptions, h
         name: options.name.clone(),
         address: options.address.clone(),
         host: options.host.clone(),
+        kernel_boot_id: options.kernel_boot_id,
         rack: options.rack.clone(),
         disk_id: history.disk_id,
         boot_generation: history.boot_generation,

@@ -97,6 +97,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     }
     config.metrics_address.as_deref().map(resolve_address).transpose()?;
     let controller_addresses = validate_controllers(config.controllers)?;
+    let kernel_boot_id = tervol_gateway::runtime::find_verified_boot_id().filter(|_| config.host.is_none());
     let host = config.host.unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into());
 
     let options = ServerOptions {
@@ -104,6 +105,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         address: validate_address(config.advertised_address.unwrap_or(config.listen_address))?,
         rack: config.rack.unwrap_or_else(|| host.clone()),
         host,
+        kernel_boot_id,
         boot_id: BootId(rand::random()),
         new_disk_id: DiskId(rand::random()),
         failure_timeout,

@@ -81,6 +81,7 @@ impl SimulatedServer {
             address: format!("{name}.invalid:7100"),
             name,
             host: format!("host-{}", index / SERVERS_PER_HOST),
+            kernel_boot_id: None,
             rack: format!("rack-{}", index / rack_size),
             disk_id: DiskId(1),
             boot_generation: 1,

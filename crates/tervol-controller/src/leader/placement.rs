@@ -210,7 +210,7 @@ pub(super) fn check_server(
     let pending_count = server.get_reserved_count(Resource::Replica);
     let added_bytes = (1 + pending_count) * request.size_bytes;
     let is_overcommitted = is_overcommitted(state, servers, server_id, added_bytes);
-    let is_same_host = |peer_id: &ServerId| hosts::is_same_host(state, *peer_id, server_id);
+    let is_same_host = |peer_id: &ServerId| hosts::is_same_host(state, servers, *peer_id, server_id);
     let rules = [
         (request.occupied_servers.contains(&server_id), Rejection::Occupied),
         (record.mode != ServerMode::Active, Rejection::Inactive),

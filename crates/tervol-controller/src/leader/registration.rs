@@ -1,6 +1,6 @@
 //! Admits a new boot of a server.
 
-use tervol_protocol::{BootId, ControlCommand, NodeId, Registration, ServerId, Timestamp};
+use tervol_protocol::{BootId, ClusterVersion, ControlCommand, NodeId, Registration, ServerId, Timestamp};
 
 use super::Leader;
 use super::view::ClusterView;
@@ -25,7 +25,7 @@ impl Leader {
         now: Timestamp,
         state: &ClusterState,
         server_id: ServerId,
-        registration: Registration,
+        mut registration: Registration,
     ) {
         if ServerId::from_name(&registration.name) != server_id {
             return;
@@ -53,6 +53,7 @@ impl Leader {
             }
             let previous_wal_positions =
                 self.servers.find_observation(server_id).map(|server| server.wal_positions.clone()).unwrap_or_default();
+            registration.kernel_boot_id.take_if(|_| state.get_cluster_version() < ClusterVersion::V8);
             self.outbox.propose(Command::Register {
                 registration: Box::new(registration),
                 previous_boot_id,

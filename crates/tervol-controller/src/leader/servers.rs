@@ -69,6 +69,8 @@ pub(super) struct ServerObservation {
     sent_settings: Option<((RebuildSettings, ClusterVersion), Timestamp)>,
     /// The online servers on its host at the last sweep.
     pub host_server_count: u32,
+    /// The first host name of the servers on this server's kernel, unless that is its own.
+    pub host_alias: Option<String>,
     /// The reported and the committed fingerprint at the last heartbeat, and since when they have differed.
     mismatch: Option<((u64, u64), Timestamp)>,
     /// The server has reported configs that include every change from before this time.
@@ -428,7 +430,7 @@ impl ServerTable {
         self.next_sweep_at = now + self.timeouts.sweep_interval;
         self.free_bytes_per_replica = self.compute_free_bytes_per_replica();
         self.performance.expire_reports(now, self.observations.len());
-        super::hosts::update_host_server_counts(state, self.observations.values_mut());
+        super::hosts::update_hosts(state, self.observations.values_mut());
         if now < self.grace_deadline {
             // An outage also overloads the leader, and must not seem to end because of that.
             if self.is_mass_outage(None, state) {

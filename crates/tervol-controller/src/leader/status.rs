@@ -218,7 +218,7 @@ impl<'a> StatusReader<'a> {
             name: record.registration.name.clone(),
             mode: record.mode,
             address: record.registration.address.clone(),
-            host: record.registration.host.clone(),
+            host: super::hosts::get_host_name(record, server).to_owned(),
             rack: record.registration.rack.clone(),
             is_online: server.is_online(),
             boot_generation: record.registration.boot_generation,

@@ -99,7 +99,10 @@ fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> B
             lost_ids.push(*server_id);
             continue;
         }
-        let host_index = *host_counts.entry(&record.registration.host).and_modify(|count| *count += 1).or_insert(0);
+        let host_index = *host_counts
+            .entry(super::hosts::get_host_name(record, server))
+            .and_modify(|count| *count += 1)
+            .or_insert(0);
         let rack_index =
             *rack_counts.entry((&record.registration.rack, host_index)).and_modify(|count| *count += 1).or_insert(0);
         candidates.push((host_index, rack_index, *server_id));

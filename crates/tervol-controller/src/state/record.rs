@@ -49,6 +49,9 @@ pub struct ServerRecord {
     /// Later than `wal_revision`. Needs cluster version 7.
     #[n(40)]
     pub(crate) partial_wal_revision: Option<PartialWalRevision>,
+    /// The last `Registration::kernel_boot_id` that differs from the current one. Needs cluster version 8.
+    #[cbor(n(41), skip_if = "tervol_protocol::encoding::is_default")]
+    pub(crate) previous_kernel_boot_id: Option<u64>,
 }
 
 /// Like [`ServerRecord::wal_revision`], for all volumes whose members on that server were confirmed.
@@ -71,6 +74,7 @@ impl ServerRecord {
             was_boot_removed: false,
             absent_disks: Vec::new(),
             previous_boot_id: None,
+            previous_kernel_boot_id: None,
             is_name_contested: false,
             logged_space_level: Default::default(),
             slow_flag: None,

@@ -109,6 +109,9 @@ impl Transaction<'_> {
         server.is_name_contested = server.previous_boot_id == Some(registration.boot_id);
         server.previous_boot_id = previous_boot_id;
         server.was_boot_removed = false;
+        if previous.kernel_boot_id != registration.kernel_boot_id {
+            server.previous_kernel_boot_id = registration.kernel_boot_id.and(previous.kernel_boot_id);
+        }
         // A disk gets one comparison. Once an older copy of it has run, its WAL position proves nothing.
         for absent in server.absent_disks.extract_if(.., |absent| absent.disk_id == registration.disk_id) {
             if classify_disk(&absent, &WalPositions::default(), registration) == DiskState::Current {

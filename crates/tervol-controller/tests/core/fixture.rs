@@ -47,6 +47,7 @@ pub fn build_registration(index: usize, host: String, rack: String) -> Registrat
         address: format!("{name}:7000"),
         name,
         host,
+        kernel_boot_id: None,
         rack,
         disk_id: DiskId(1),
         boot_generation: 1,

@@ -1,7 +1,8 @@
 //! Two replicas of a volume on one host are avoided, reported and separated.
 
 use tervol_api::Health;
-use tervol_protocol::ServerId;
+use tervol_controller::Command;
+use tervol_protocol::{ClusterVersion, ServerId};
 
 use crate::fixture::*;
 use crate::operations::{complete_work, get_details};
@@ -47,6 +48,50 @@ fn prefer_another_host_to_a_returning_member() {
     fixture.propose_members(&[primary, backup]);
     move_to_host_of(&mut fixture, evicted, backup);
     assert_ne!(fixture.find_session().unwrap().0, evicted);
+}
+
+/// Restarts a server with its own host name, as in a container.
+fn restart_on_kernel(fixture: &mut Fixture, server_id: ServerId, kernel_boot_id: u64) {
+    fixture.restart_server(server_id, |registration| registration.kernel_boot_id = Some(kernel_boot_id));
+    fixture.run_for(TIMEOUT);
+}
+
+#[test]
+fn count_servers_on_one_kernel_as_one_host_after_finalization() {
+    let (mut fixture, [_, backup, other]) = Fixture::with_volume(3);
+    let state = fixture.core.get_state();
+    assert!(state.get_cluster_version() < ClusterVersion::V8);
+    [backup, other].into_iter().for_each(|server_id| restart_on_kernel(&mut fixture, server_id, 7));
+    assert_eq!(fixture.core.get_state().get_servers()[&backup].registration.kernel_boot_id, None);
+
+    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::V8 });
+    [backup, other].into_iter().for_each(|server_id| restart_on_kernel(&mut fixture, server_id, 7));
+    let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
+    assert_eq!(status.describe_safety(), "AT RISK: 1 volume has two replicas on one host");
+    assert_eq!(get_details(&fixture, backup).status.host, get_details(&fixture, other).status.host);
+    let error = fixture.create_volume("later").unwrap_err();
+    assert!(error.to_string().contains("1 share a host"), "error={error}");
+
+    // One of them moves to another machine.
+    restart_on_kernel(&mut fixture, other, 8);
+    assert_eq!(fixture.get_status().health, Health::Healthy);
+    fixture.create_volume("later").unwrap();
+}
+
+#[test]
+fn place_no_replica_beside_member_that_has_not_returned_from_reboot() {
+    let (mut fixture, members @ [primary, backup, lost]) = Fixture::with_volume(4);
+    let spare = *fixture.servers.keys().find(|server_id| !members.contains(server_id)).unwrap();
+    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::V8 });
+    [backup, spare].into_iter().for_each(|server_id| restart_on_kernel(&mut fixture, server_id, 7));
+    fixture.kill_server(lost);
+    fixture.propose_members(&[primary, backup]);
+    fixture.kill_server(backup);
+    restart_on_kernel(&mut fixture, spare, 8);
+    fixture.run_for(TIMEOUT * 2);
+    fixture.replace_leader();
+    fixture.run_for(REPLACEMENT_DELAY * 3);
+    assert!(fixture.get_config().iter_locations().all(|location| location.server_id != spare));
 }
 
 #[test]

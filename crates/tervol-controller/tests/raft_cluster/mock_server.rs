@@ -34,6 +34,7 @@ pub async fn run_mock_server(name: &'static str, mut network: Network) {
                         name: name.into(),
                         address: format!("{name}:1"),
                         host: name.into(),
+                        kernel_boot_id: None,
                         rack: name.into(),
                         disk_id: DiskId(1),
                         boot_generation: 1,

@@ -30,7 +30,7 @@ pub fn get_kernel_boot_id() -> u64 {
 
 /// Returns `None` if the ID is hidden, or if a container runtime has mounted its own ID over the kernel's, because that one
 /// changes without a reboot.
-pub(super) fn find_verified_boot_id() -> Option<u64> {
+pub fn find_verified_boot_id() -> Option<u64> {
     static BOOT_ID: LazyLock<Option<u64>> = LazyLock::new(|| {
         let is_from_kernel = statfs("/proc/sys/kernel/random/boot_id").ok()?.f_type == PROC_SUPER_MAGIC;
         Some(get_kernel_boot_id()).filter(|boot_id| is_from_kernel && *boot_id != GatewayId::from_name("").0)

@@ -20,6 +20,7 @@ fn start_server(disk: &mut MemoryDisk, now: Timestamp) -> (ShardCore, DiskQueue)
         name: SERVER_NAMES[0].into(),
         address: String::new(),
         host: String::new(),
+        kernel_boot_id: None,
         rack: String::new(),
         boot_id: BOOT_ID,
         new_disk_id: DiskId(1),

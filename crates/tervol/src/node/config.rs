@@ -43,7 +43,8 @@ pub struct ServerConfig {
     pub metrics_address: Option<String>,
     /// The `listen_address` of every controller.
     pub controllers: Vec<String>,
-    /// Failure domains. `host` defaults to the machine's host name, and `rack` to `host`.
+    /// Failure domains. `host` defaults to the machine's host name, and `rack` to `host`. Servers without `host` also
+    /// share one if they run on one kernel.
     pub host: Option<String>,
     pub rack: Option<String>,
     #[serde(default, with = "crate::duration")]

@@ -116,6 +116,7 @@ impl Simulation {
             disk_quotas: Vec::new(),
             address: format!("{name}:7000"),
             host: name.clone(),
+            kernel_boot_id: None,
             rack: name.clone(),
             name,
             boot_id: BootId(self.random.random()),

@@ -89,7 +89,8 @@ impl Repair {
 
     fn can_replace_member(&self, view: &VolumeView, learner: &Learner, member: &ReplicaLocation) -> bool {
         let location = &learner.location;
-        let shares_host = |voter: &ReplicaLocation| is_same_host(view.state, voter.server_id, location.server_id);
+        let shares_host =
+            |voter: &ReplicaLocation| is_same_host(view.state, view.servers, voter.server_id, location.server_id);
         view.get_mode(location).allows_replicas()
             && !is_flagged(view, location)
             && !is_kept_for_operator(view, learner)

@@ -41,7 +41,7 @@ convert_structs! {
     Registration {
         nonce, boot_id, name, address, host, rack, disk_id, boot_generation, recent_boot_ids, wal_positions,
         capacity_bytes, free_bytes, shards,
-    };
+    } added { kernel_boot_id: None };
 
     ReplicaLocation { replica_id, server_id, address };
 

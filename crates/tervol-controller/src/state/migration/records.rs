@@ -69,7 +69,7 @@ convert_structs! {
         logged_space_level, slow_flag,
     } removed {
         last_replica_id, removed_replicas,
-    } added { wal_revision: None, partial_wal_revision: None, was_boot_removed: false };
+    } added { wal_revision: None, partial_wal_revision: None, was_boot_removed: false, previous_kernel_boot_id: None };
 
     SlowDelay { cause, delay, peer_delay };
 
