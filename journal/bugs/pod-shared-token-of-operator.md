@@ -22,10 +22,11 @@ its event is not, and that event has the token's revision. The leader now reads 
 A second model tester found that a controller recovery dropped that copy. It now keeps it if the directory has the restored token (`keep_origin_of_token_from_before_finalization_only_if_the_directory_has_that_token`).
 If a pod of 0.3.0 shares an operator's token, its unpublish now leaves that token, and the volume moves only after a `volume detach`.
 
-**Still open.** The origin is unknown if over 10,000 administrative events separate the token from the finalization, or after a controller recovery without a directory of the finalized cluster. An unpublish then ends the token. Leaving every such token would
-keep the volumes of all long-running pods of 0.3.0 on their nodes.
+**Fifth fix.** The origin stayed unknown if over 10,000 administrative events separated the token from the finalization, or after a controller recovery without a directory, and an unpublish then ended the token.
+It now leaves such a token, so the volume of a long-running pod of 0.3.0 moves only after one `volume detach`. From cluster version 8, `IssuedToken::issuer` replaces the tag and the event, and the finalization
+sets it for the pods of 0.3.0 whose events remain.
 Taking a refused publish for the proof that no pod has the token was considered. But the token may be the driver's own, from a publish whose response was lost, and it would then reserve the volume for good.
 
 **Tests.** `neither_share_nor_end_token_of_operator`, `publish_no_token_of_operator_from_before_finalization_or_recovery`, `keep_origin_of_restored_token_and_replace_only_a_substitute`, `skip_device_of_fenced_pod_in_volume_map`.
 `end_no_token_of_operator_from_before_finalization` first inspected only the driver's predicate, and now issues both kinds of token.
-`end_no_token_of_operator_whose_event_has_expired_before_finalization` is an expected failure.
+For the fifth fix: `end_no_token_of_operator_whose_event_has_expired_before_finalization`, `end_no_token_of_operator_or_of_unknown_issuer`, `record_issuer_without_tag_or_event`.

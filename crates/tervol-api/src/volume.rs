@@ -164,6 +164,9 @@ pub struct TokenStatus {
     /// `None` if the leader has release 0.3.0.
     #[serde(default)]
     pub origin: Option<TokenOrigin>,
+    /// Whether no record tells which kind of request has issued it. That is possible only for a token of release 0.3.0 or earlier.
+    #[serde(default)]
+    pub is_issuer_unknown: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

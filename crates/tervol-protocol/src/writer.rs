@@ -55,6 +55,24 @@ pub struct IssuedToken {
     /// A request without `keeps_token` has issued `token`, so it belongs to one particular client. Unset before cluster version 7.
     #[cbor(n(6), skip_if = "crate::encoding::is_default")]
     pub is_exclusive: bool,
+    /// `None` if `token` precedes cluster version 8.
+    #[cbor(n(7), skip_if = "crate::encoding::is_default")]
+    pub issuer: Option<TokenIssuer>,
+}
+
+/// The kind of request that has issued a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
+pub enum TokenIssuer {
+    /// An attach request with `keeps_token`, as the CSI driver sends.
+    #[n(0)]
+    Orchestrator,
+    /// Any other attach request, or a handoff.
+    #[n(1)]
+    Operator,
+    /// A controller recovery has substituted the token for a lost one. No client has it.
+    #[n(2)]
+    Recovery,
 }
 
 /// A process on the gateway's machine.

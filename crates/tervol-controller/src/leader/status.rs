@@ -275,6 +275,7 @@ impl<'a> StatusReader<'a> {
             is_required: issued.is_required,
             is_exclusive: self.state.is_token_exclusive(record, issued),
             origin: Some(crate::state::get_token_origin(issued)),
+            is_issuer_unknown: self.state.is_issuer_unknown(record, issued),
         })
     }
 

@@ -1,27 +1,20 @@
-//! Issues attachment tokens.
+//! Issues attachment tokens. Each records its issuer; `earlier_releases` infers that of a token from before cluster version 8.
 
-use tervol_api::{EventKind, TokenOrigin};
-use tervol_protocol::{AttachmentToken, GatewayId, IssuedToken, Revision};
+mod earlier_releases;
 
-use super::{ClusterState, Transaction, VolumeRecord};
+use tervol_api::TokenOrigin;
+use tervol_protocol::{AttachmentToken, ClusterVersion, GatewayId, IssuedToken, Revision, TokenIssuer};
 
-/// The high bits of the update token of a `VolumeUpdate::EnsureToken`. `IssuedToken::update_token` is the only field that can
-/// record a token's origin at every cluster version and across a controller recovery.
-const KEPT_TAG: u64 = 0x6b_6570;
-const TAG_SHIFT: u32 = 40;
-/// The update token of a token that a controller recovery has substituted for a lost one.
-pub(super) const RECOVERY_UPDATE_TOKEN: u64 = u64::MAX;
-
-/// Returns the update token with which `VolumeUpdate::EnsureToken` issues a token of `TokenOrigin::Kept`.
-pub(crate) fn tag_update_token(update_token: u64) -> u64 {
-    KEPT_TAG << TAG_SHIFT | update_token >> (u64::BITS - TAG_SHIFT)
-}
+pub(super) use self::earlier_releases::RECOVERY_UPDATE_TOKEN;
+use self::earlier_releases::decode_issuer;
+pub(crate) use self::earlier_releases::tag_update_token;
+use super::{Transaction, VolumeRecord};
 
 pub(crate) fn get_token_origin(issued: IssuedToken) -> TokenOrigin {
-    match issued.update_token {
-        RECOVERY_UPDATE_TOKEN => TokenOrigin::Recovery,
-        update_token if update_token >> TAG_SHIFT == KEPT_TAG => TokenOrigin::Kept,
-        _ => TokenOrigin::Other,
+    match issued.issuer.or_else(|| decode_issuer(issued.update_token)) {
+        Some(TokenIssuer::Orchestrator) => TokenOrigin::Kept,
+        Some(TokenIssuer::Recovery) => TokenOrigin::Recovery,
+        Some(TokenIssuer::Operator) | None => TokenOrigin::Other,
     }
 }
 
@@ -33,43 +26,25 @@ impl VolumeRecord {
     }
 }
 
-impl ClusterState {
-    /// Whether a request without `keeps_token` is known to have issued a token of `record`, so that it belongs to one particular
-    /// client.
-    pub(crate) fn is_token_exclusive(&self, record: &VolumeRecord, issued: IssuedToken) -> bool {
-        issued.is_exclusive
-            || record.first_exclusive_token.is_some_and(|revision| revision <= issued.token.revision)
-            || self.has_exclusive_token_event(issued)
-    }
-
-    /// Before cluster version 7, only the event at a token's revision records which request has issued it. The texts are those of
-    /// release 0.3.0 for `VolumeUpdate::Attach` and `VolumeUpdate::SetHandoff`.
-    fn has_exclusive_token_event(&self, issued: IssuedToken) -> bool {
-        self.event_log.iter_events_at(issued.token.revision).any(|event| match event.kind {
-            EventKind::Attached => event.detail.contains(" is_token_only="),
-            EventKind::Handoff => event.detail.ends_with(" may take over"),
-            _ => false,
-        })
-    }
-}
-
 impl Transaction<'_> {
-    /// Keeps the origin of each holder's token beyond the expiry of its event. It changes no config and no revision.
-    pub(super) fn record_exclusive_tokens(&mut self) {
-        let find_first_revision = |record: &VolumeRecord| {
-            let issued = record.config.writer.token.filter(|issued| self.state.has_exclusive_token_event(*issued))?;
-            Some((record.config.volume_id, issued.token.revision))
-        };
-        for (volume_id, revision) in Vec::from_iter(self.state.volumes.values().filter_map(find_first_revision)) {
-            self.state.volumes.entry(volume_id).and_modify(|record| record.first_exclusive_token = Some(revision));
-        }
+    /// Returns the value of `IssuedToken::issuer` that the cluster version permits.
+    pub(super) fn filter_issuer(&self, issuer: TokenIssuer) -> Option<TokenIssuer> {
+        (self.state.cluster_version >= ClusterVersion::V8).then_some(issuer)
     }
 
-    fn issue_token(&mut self, record: &mut VolumeRecord, gateway_id: GatewayId, is_required: bool) -> IssuedToken {
+    fn issue_token(
+        &mut self,
+        record: &mut VolumeRecord,
+        gateway_id: GatewayId,
+        issuer: TokenIssuer,
+        is_required: bool,
+    ) -> IssuedToken {
         let (cluster_id, volume_id) = (record.config.cluster_id, record.config.volume_id);
         let token = AttachmentToken { cluster_id, volume_id, revision: Revision(self.allocate_global_id()) };
         let update_token = record.update_token;
-        let is_exclusive = self.state.has_corrected_transitions() && update_token >> TAG_SHIFT != KEPT_TAG;
+        let issuer = self.filter_issuer(issuer);
+        let is_exclusive = self.state.has_corrected_transitions()
+            && issuer.or_else(|| decode_issuer(update_token)) != Some(TokenIssuer::Orchestrator);
         let is_plain_name_fenced = is_required
             && record.fences.may_have_lost_fence(gateway_id)
             && !self.state.is_gateway_admitted(gateway_id, record);
@@ -81,6 +56,7 @@ impl Transaction<'_> {
             is_plain_name_fenced,
             is_unconfirmed: false,
             is_exclusive,
+            issuer,
         }
     }
 
@@ -89,6 +65,7 @@ impl Transaction<'_> {
         &mut self,
         record: &mut VolumeRecord,
         gateway: &str,
+        issuer: TokenIssuer,
         is_forced: bool,
         is_token_only: bool,
     ) {
@@ -106,7 +83,7 @@ impl Transaction<'_> {
             record.fences.has_replaced_writer |= record.config.attachment.take().is_some();
             writer.processes.clear();
         }
-        record.config.writer.token = Some(self.issue_token(record, gateway_id, is_token_only));
+        record.config.writer.token = Some(self.issue_token(record, gateway_id, issuer, is_token_only));
         if !is_token_only {
             record.fences.lift_fence(gateway_id);
         }
@@ -118,7 +95,9 @@ impl Transaction<'_> {
     pub(super) fn issue_handoff_token(&mut self, record: &mut VolumeRecord, gateway_id: GatewayId) {
         let issued = match record.config.standby_writer.token {
             Some(issued) => IssuedToken { update_token: record.update_token, ..issued },
-            None => self.issue_token(record, gateway_id, record.config.writer.is_token_required()),
+            None => {
+                self.issue_token(record, gateway_id, TokenIssuer::Operator, record.config.writer.is_token_required())
+            }
         };
         record.config.standby_writer.token = Some(issued);
     }

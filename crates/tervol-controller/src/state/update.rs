@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{GatewayId, IoLimits, VolumeConfig, VolumeId};
+use tervol_protocol::{GatewayId, IoLimits, TokenIssuer, VolumeConfig, VolumeId};
 
 use super::recovery::RecoveryOrder;
 use super::{ClusterState, TokenScope, Transaction, VolumeRecord, validate_name, validate_volume};
@@ -310,7 +310,7 @@ impl Transaction<'_> {
                 )
             }
             VolumeUpdate::Attach { gateway, is_forced, is_token_only } => {
-                self.reserve_volume(&mut record, gateway, *is_forced, *is_token_only);
+                self.reserve_volume(&mut record, gateway, TokenIssuer::Operator, *is_forced, *is_token_only);
                 (
                     EventKind::Attached,
                     format!("reserved for gateway={gateway} is_forced={is_forced} is_token_only={is_token_only}"),
@@ -324,7 +324,7 @@ impl Transaction<'_> {
                 if record.has_token_to_keep() {
                     return self.publish_volume(record);
                 }
-                self.reserve_volume(&mut record, gateway, false, true);
+                self.reserve_volume(&mut record, gateway, TokenIssuer::Orchestrator, false, true);
                 record.first_exclusive_token = None;
                 (EventKind::Attached, format!("reserved for gateway={gateway} keeps_token=true"))
             }

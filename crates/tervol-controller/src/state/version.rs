@@ -33,6 +33,9 @@ impl Transaction<'_> {
             self.remove_revoked_readers();
             self.record_exclusive_tokens();
         }
+        if previous_version < ClusterVersion::V8 && version >= ClusterVersion::V8 {
+            self.record_orchestrator_tokens();
+        }
         self.state.cluster_id?;
         let detail = format!("cluster_version={version} previous_version={previous_version}");
         self.log_event(EventKind::UpgradeFinalized, None, None, detail);

@@ -43,9 +43,10 @@ fn expire_events(fixture: &mut Fixture) {
     }
 }
 
-/// A CSI unpublish leaves exactly these tokens.
-fn is_token_exclusive(fixture: &Fixture) -> bool {
-    fixture.get_status().token.unwrap().is_exclusive
+/// The condition of a CSI unpublish.
+fn is_token_left_by_unpublish(fixture: &Fixture) -> bool {
+    let token = fixture.get_status().token.unwrap();
+    token.is_exclusive || token.is_issuer_unknown
 }
 
 fn is_change_acknowledged(fixture: &Fixture) -> bool {
@@ -65,21 +66,36 @@ fn end_no_token_of_operator_from_before_finalization() {
         let fixture = &mut start_with_token(update);
         // The publish of release 0.3.0 returns an existing token.
         update_volume(fixture, "db", build_publication());
-        assert_eq!(is_token_exclusive(fixture), expected, "before the finalization");
+        assert_eq!(is_token_left_by_unpublish(fixture), expected, "before the finalization");
         fixture.commit(FINALIZATION);
+        fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::V8 });
         expire_events(fixture);
-        assert_eq!(is_token_exclusive(fixture), expected, "after the expiry of its event");
+        assert_eq!(is_token_left_by_unpublish(fixture), expected, "after the expiry of its event");
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "an unpublish ends the token")]
+fn record_issuer_without_tag_or_event() {
+    for (update, expected) in
+        [(build_attach(), TokenIssuer::Operator), (build_publication(), TokenIssuer::Orchestrator)]
+    {
+        let fixture = &mut start_with_token(build_attach());
+        assert_eq!(fixture.get_config().writer.token.unwrap().issuer, None);
+        fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::V8 });
+        update_volume(fixture, "db", VolumeUpdate::Detach { is_forced: false });
+        update_volume(fixture, "db", update);
+        expire_events(fixture);
+        assert_eq!(fixture.get_config().writer.token.unwrap().issuer, Some(expected));
+        assert_eq!(is_token_left_by_unpublish(fixture), expected == TokenIssuer::Operator);
+    }
+}
+
+#[test]
 fn end_no_token_of_operator_whose_event_has_expired_before_finalization() {
     let fixture = &mut start_with_token(build_attach());
     expire_events(fixture);
     fixture.commit(FINALIZATION);
-    assert!(is_token_exclusive(fixture), "an unpublish ends the token");
+    assert!(is_token_left_by_unpublish(fixture), "an unpublish ends the token");
 }
 
 #[test]

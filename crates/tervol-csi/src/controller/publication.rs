@@ -24,9 +24,14 @@ fn may_publish_token(token: &TokenStatus) -> bool {
     token.is_required && token.origin != Some(TokenOrigin::Other)
 }
 
-/// Whether a pod may have `token`. The origin of one that release 0.3.0 has issued is unknown once its event has expired.
+/// Whether a pod may have `token`.
 fn may_be_published(token: &TokenStatus) -> bool {
     token.is_required && !token.is_exclusive
+}
+
+/// An unpublish ends no token that an operator may have issued.
+fn is_own_token(token: &TokenStatus) -> bool {
+    may_be_published(token) && !token.is_issuer_unknown
 }
 
 /// Returns `None` once the token has ended, so that the orchestrator publishes the volume again.
@@ -69,7 +74,11 @@ pub async fn publish_volume(
                 "volume_id={volume_id:?} has just been unpublished from node_id={holder:?}"
             )));
         }
-        return Err(Status::failed_precondition(format!("volume_id={volume_id:?} is published to node_id={holder:?}")));
+        let mut message = format!("volume_id={volume_id:?} is published to node_id={holder:?}");
+        if volume.token.as_ref().is_some_and(|token| token.is_issuer_unknown) {
+            message += ", by a token of unknown issuer: run `tervol volume detach` once its client has stopped";
+        }
+        return Err(Status::failed_precondition(message));
     }
     let check_token = |token: &TokenStatus| {
         let message = format!("another client of node_id={node_id:?} has the token of volume_id={volume_id:?}");
@@ -97,7 +106,7 @@ pub async fn unpublish_volume(
     node_id: String,
 ) -> Result<ControllerUnpublishVolumeResponse> {
     let response = ControllerUnpublishVolumeResponse {};
-    let Some(volume) = volume.filter(|volume| volume.token.as_ref().is_none_or(may_be_published)) else {
+    let Some(volume) = volume.filter(|volume| volume.token.as_ref().is_none_or(is_own_token)) else {
         return Ok(response);
     };
     let gateway = if node_id.is_empty() { find_holder(&volume) } else { Some(&*node_id) };
@@ -128,10 +137,28 @@ pub async fn unpublish_volume(
 mod tests {
     use super::*;
 
+    fn build_token() -> TokenStatus {
+        let (export_name, gateway) = (String::new(), None);
+        TokenStatus {
+            export_name,
+            gateway,
+            is_required: true,
+            is_exclusive: false,
+            origin: None,
+            is_issuer_unknown: false,
+        }
+    }
+
+    #[test]
+    fn end_no_token_of_operator_or_of_unknown_issuer() {
+        assert!(is_own_token(&build_token()));
+        assert!(!is_own_token(&TokenStatus { is_exclusive: true, ..build_token() }));
+        assert!(!is_own_token(&TokenStatus { is_issuer_unknown: true, ..build_token() }));
+    }
+
     #[test]
     fn publish_no_token_of_operator_from_before_finalization_or_recovery() {
-        let (export_name, gateway) = (String::new(), None);
-        let token = TokenStatus { export_name, gateway, is_required: true, is_exclusive: false, origin: None };
+        let token = build_token();
         for (origin, expected) in [(Some(TokenOrigin::Other), false), (Some(TokenOrigin::Kept), true), (None, true)] {
             assert_eq!(may_publish_token(&TokenStatus { origin, ..token.clone() }), expected, "origin={origin:?}");
         }

@@ -48,6 +48,7 @@ fn issue_token(scenario: &mut Scenario) -> String {
         gateway_id,
         is_required: false,
         update_token: 0,
+        issuer: None,
         is_plain_name_fenced: false,
         is_unconfirmed: false,
         is_exclusive: true,

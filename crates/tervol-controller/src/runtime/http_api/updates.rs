@@ -81,7 +81,8 @@ async fn update_volume_after(
     let kept_gateway = if let VolumeUpdate::EnsureToken { gateway } = &update { Some(gateway.clone()) } else { None };
     let issues_token = is_attach || kept_gateway.is_some() || matches!(update, VolumeUpdate::SetHandoff { .. });
     let token = bind_token(query.idempotency_token, &update).or(issues_token.then(rand::random));
-    let token = if kept_gateway.is_some() { token.map(tag_update_token) } else { token };
+    let lacks_issuers = context.shared.lock().0.core.get_state().get_cluster_version() < ClusterVersion::V8;
+    let token = if kept_gateway.is_some() && lacks_issuers { token.map(tag_update_token) } else { token };
     let enforced_change = match update {
         VolumeUpdate::Attach { .. }
         | VolumeUpdate::EnsureToken { .. }

@@ -1,7 +1,7 @@
 //! Which attachment and which token outlast a controller recovery. Neither may return once it has ended.
 
 use tervol_api::EventKind;
-use tervol_protocol::{AttachmentToken, GatewayId, IssuedToken, ReplicaId, Revision, VolumeConfig};
+use tervol_protocol::{AttachmentToken, GatewayId, IssuedToken, ReplicaId, Revision, TokenIssuer, VolumeConfig};
 
 use super::ReportedReplica;
 use super::resolution::Evidence;
@@ -95,8 +95,9 @@ impl Transaction<'_> {
     /// `issued` may have ended. A token that no client has keeps plain names read-only until the next attach or detach.
     pub(super) fn replace_lost_token(&mut self, record: &mut VolumeRecord, issued: IssuedToken) {
         let token = AttachmentToken { revision: Revision(self.allocate_id()), ..issued.token };
+        let issuer = self.filter_issuer(TokenIssuer::Recovery);
         record.config.writer.token =
-            Some(IssuedToken { token, update_token: RECOVERY_UPDATE_TOKEN, is_unconfirmed: false, ..issued });
+            Some(IssuedToken { token, update_token: RECOVERY_UPDATE_TOKEN, is_unconfirmed: false, issuer, ..issued });
     }
 
     /// The gateway no longer has the attachment that a recovery has restored. Returns `None` unless that ends a token.
