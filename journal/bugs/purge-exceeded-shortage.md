@@ -30,14 +30,22 @@ The suspicion that a deleted source of live clones is not reported during a slow
 | Nothing was purged for a blocked catch-up | The learner's server counted as occupied | A learner without a reservation is a candidate, with its remaining demand |
 
 In one of two runs, the tester's script for the sparse volume still lost the later items, but 20 s later and for a real shortage: the merges had given each of its 40,000 sparse regions a table page, which took 157 MiB.
-A further tester showed that several live clones need more than three rounds to sample and drop their images. The purger now waits until none is left, or their number has been constant for 30 rounds
-(`wait_for_the_clones_of_a_purged_source_to_sample_their_images`). A full server's guests can get ENOSPC meanwhile, and a single sample that takes longer, or a new leader, still ends the wait early.
-Both are expected failures: `keep_later_item_during_sample_of_over_30_seconds` and `keep_later_item_if_leader_changes_during_samples`.
+A further tester showed that several live clones need more than three rounds to sample and drop their images.
+The purger then waited until their number had been constant for 30 rounds. A single sample that took longer, or a new leader, still ended the wait early.
+
+**No round counts.** A replica now reports how many snapshots it has, and a clone's primary whether its sample has kept the image. A server gets no purge while one of its in-sync replicas has more snapshots than the state,
+a pending deletion, or an unsampled orphaned image. Recording each purge in Raft was the proposal. But the end of the wait needs these reports anyway, and with them the start follows from the state: the record would add nothing, miss an operator's
+deletions, and need a finalization. A full server still gets a purge after a minute without progress. A server of 0.3.1 reports neither value, so during an upgrade its snapshot deletions are not awaited, and its orphaned images are awaited until it is full or upgraded.
+Tests: `keep_later_item_during_sample_of_over_30_seconds`, `keep_later_item_if_leader_changes_during_samples`, `purge_for_a_full_server_whose_samples_never_end`.
+
+**No purge at 85%.** That level ended the undo of a 10 TB server while 1.5 TB was free. Purging only on a full server was rejected, because that server's replicas are evicted at once, and a purge can take longer than the 10 s that writes wait.
+So the purge starts at `critical`, but no earlier than 32 GiB before the reserve. A creation had relied on the earlier purge, and now requests its own if that gives it three hosts.
+
 A blocked rebuild still purges no source of a live clone for the blocks that the clone may have overwritten: their number is unknown, and the purge might be in vain.
 
 **Rejected, without being built.** Remembering the purges in the leader: a new leader would forget them, and a snapshot that the operator deletes has the same effect.
 
-**Cost.** If the bound is too high, the next purge waits for the merge. A guest of a full server gets ENOSPC if that takes over 10 s. Each source of clones, and each empty rollback of a volume that has changed since its census, delays the next purge by 3 s.
+**Cost.** If the bound is too high, the next purge waits for the merge. A guest of a full server gets ENOSPC if that takes over 10 s.
 A server of 0.3.0 reports no bound.
 
 **Tests.** `measure_the_purge_of_a_rollback_of_unknown_size_before_the_next`, `measure_the_purge_of_a_rollback_that_blocks_a_rebuild_before_the_next`, `purge_nothing_for_space_that_a_deleted_snapshot_is_about_to_free`, `purge_for_a_full_server_only_once_its_reclamation_stalls`, `report_the_space_of_a_deleted_snapshot_until_it_is_free`.

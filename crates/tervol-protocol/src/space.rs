@@ -107,6 +107,12 @@ pub struct ReplicaSpace {
     /// The replica is unchanged since `snapshot_bytes` was measured, so an unlisted snapshot holds no data.
     #[cbor(n(6), skip_if = "crate::encoding::is_default")]
     pub has_current_census: bool,
+    /// The snapshots and the clone image that the replica has. It counts one until `SpaceReport::garbage_bytes` covers its deletion.
+    #[cbor(n(7), default, skip_if = "crate::encoding::is_default")]
+    pub snapshot_count: usize,
+    /// Set by the primary of a clone with `Sharing::OrphanedImage` whose last sample has found no reason to drop the image.
+    #[cbor(n(8), default, skip_if = "crate::encoding::is_default")]
+    pub is_image_kept: bool,
 }
 
 impl ReplicaSpace {

@@ -1,6 +1,6 @@
 //! The server's work for clones: starting members from a local snapshot, flattening, and measuring orphaned images.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
     CloneReport, ControlRequest, Coverage, ReplicaHeader, ReplicaId, Sharing, SnapshotRef, StoredReplica, Timestamp,
@@ -50,6 +50,8 @@ pub(crate) struct CloneTasks {
     next_poll_time: Timestamp,
     /// When the last task of each replica started, by the config's `sharing` at that time.
     start_times: BTreeMap<(ReplicaId, Sharing), Timestamp>,
+    /// The primaries whose last sample has not requested the removal of their orphaned image.
+    kept_images: BTreeSet<ReplicaId>,
 }
 
 impl CloneTasks {
@@ -59,7 +61,12 @@ impl CloneTasks {
             is_running: false,
             next_poll_time: Timestamp::default(),
             start_times: BTreeMap::new(),
+            kept_images: BTreeSet::new(),
         }
+    }
+
+    pub fn is_image_kept(&self, replica_id: ReplicaId) -> bool {
+        self.kept_images.contains(&replica_id)
     }
 
     /// Returns whether it must be called again at once.
@@ -74,6 +81,11 @@ impl CloneTasks {
         if let Some((key, result)) = self.task.poll_output() {
             self.is_running = false;
             self.next_poll_time = set.server.now;
+            if matches!(result, Ok(Some(CloneReport::ImageOverwritten))) {
+                self.kept_images.remove(&key.replica_id);
+            } else if self.start_times.contains_key(&(key.replica_id, Sharing::OrphanedImage)) {
+                self.kept_images.insert(key.replica_id);
+            }
             match result {
                 Ok(Some(report)) => {
                     set.effects.send_to_controller(ControlRequest::CloneReport { volume_id: key.volume_id, report })
@@ -101,6 +113,7 @@ impl CloneTasks {
             .map(|replica| ((replica.get_id(), replica.get_config().sharing), replica.get_config().volume_id))
             .collect();
         self.start_times.retain(|task_id, _| volume_ids.contains_key(task_id));
+        self.kept_images.retain(|replica_id| volume_ids.contains_key(&(*replica_id, Sharing::OrphanedImage)));
         let Some((&task_id, &volume_id)) = volume_ids.iter().min_by_key(|(task_id, _)| self.start_times.get(task_id))
         else {
             return;

@@ -318,7 +318,13 @@ impl RunningServer {
             self.is_stall_reported = is_disk_stalled;
             self.is_heartbeat_due = false;
             let performance = self.performance.take_report(&self.set);
-            registration::send_heartbeat(&mut self.set, &self.assignments, is_disk_stalled, performance);
+            registration::send_heartbeat(
+                &mut self.set,
+                &self.assignments,
+                &self.clone_tasks,
+                is_disk_stalled,
+                performance,
+            );
         }
         self.set.deliver_completions();
         self.assignments.acknowledge_durable_position(&mut self.set);

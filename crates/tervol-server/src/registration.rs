@@ -6,6 +6,7 @@ use tervol_protocol::{
 
 use crate::ServerOptions;
 use crate::assignments::Assignments;
+use crate::clones::CloneTasks;
 use crate::replicas::ReplicaSet;
 
 /// The identity and age of the disk as recovery found it. The controller compares them with its record.
@@ -39,6 +40,7 @@ pub(crate) fn send_registration(set: &mut ReplicaSet, options: &ServerOptions, h
 pub(crate) fn send_heartbeat(
     set: &mut ReplicaSet,
     assignments: &Assignments,
+    clone_tasks: &CloneTasks,
     is_disk_stalled: bool,
     performance: Option<PerformanceReport>,
 ) {
@@ -59,7 +61,7 @@ pub(crate) fn send_heartbeat(
         config_fingerprint: assignments.compute_fingerprint(set),
         holdings: assignments.describe_holdings(set),
         wal_positions: status.wal_position.into(),
-        space: build_space_report(set),
+        space: build_space_report(set, clone_tasks),
         is_disk_stalled,
         telemetry: set.telemetry.take_telemetry(&set.server, performance, set.effects.replica_delays.drain().collect()),
         volumes: reports.filter(is_abnormal).collect(),
@@ -68,7 +70,7 @@ pub(crate) fn send_heartbeat(
     set.effects.send_to_controller(ControlRequest::Heartbeat(heartbeat));
 }
 
-fn build_space_report(set: &ReplicaSet) -> SpaceReport {
+fn build_space_report(set: &ReplicaSet, clone_tasks: &CloneTasks) -> SpaceReport {
     let store = &set.effects.store;
     let mut replicas: Vec<_> = (set.replicas.iter())
         .map(|(&volume_id, replica)| {
@@ -85,6 +87,8 @@ fn build_space_report(set: &ReplicaSet) -> SpaceReport {
                 snapshot_bytes,
                 is_blocked_by_damage: store.is_blocked_by_damage(replica_id),
                 has_current_census: store.has_current_census(replica_id),
+                snapshot_count: store.count_snapshots(replica_id),
+                is_image_kept: clone_tasks.is_image_kept(replica_id),
             }
         })
         .collect();

@@ -31,6 +31,8 @@ struct Operation {
     deadline: Timestamp,
     next_attempt_at: Timestamp,
     pending: Option<PendingCommand>,
+    /// Whether the last step was `Step::WaitForPurge`.
+    is_waiting_for_purge: bool,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a step is never stored")]
@@ -40,6 +42,8 @@ pub(super) enum Step {
     Propose(Command, Vec<Reservation>),
     Send(ServerId, ControlCommand),
     Wait,
+    /// A creation needs the space of retained items.
+    WaitForPurge,
 }
 
 pub(super) enum Outcome {
@@ -57,6 +61,10 @@ pub(super) struct OperationTable {
 impl OperationTable {
     pub fn count_operations(&self) -> usize {
         self.operations.len()
+    }
+
+    pub fn is_any_waiting_for_purge(&self) -> bool {
+        self.operations.values().any(|operation| operation.is_waiting_for_purge)
     }
 
     fn insert_operation(&mut self, request_id: u64, operation: Operation) {
@@ -155,7 +163,9 @@ impl Operation {
                 _ => false,
             });
         }
-        match self.goal.choose_step_once(context.observe_cluster(), &self.name, self.token)? {
+        let step = self.goal.choose_step_once(context.observe_cluster(), &self.name, self.token)?;
+        self.is_waiting_for_purge = matches!(step, Step::WaitForPurge);
+        match step {
             Step::Finish(reply) => return Ok(Some(Outcome::Reply(reply))),
             Step::FinishWithVolume(volume_id) => return Ok(Some(Outcome::Volume(volume_id))),
             _ if context.now >= self.deadline => {
@@ -181,7 +191,7 @@ impl Operation {
                 self.next_attempt_at = context.now + context.timeouts.admin_retry_interval;
                 context.outbox.send(NodeId::Server(server_id), command);
             }
-            Step::Send(..) | Step::Wait => {}
+            Step::Send(..) | Step::Wait | Step::WaitForPurge => {}
         }
         Ok(None)
     }

@@ -14,6 +14,8 @@ use tervol_api::SpaceLevel;
 const LEVEL_STEP_DIVISOR: u64 = 20;
 /// On a small disk they start at `min_free_bytes`, and are this fraction of it apart.
 const MIN_LEVEL_STEP_DIVISOR: u64 = 16;
+/// Guests that write 1 GB/s need over 30 s to use this, which suffices for a purge.
+const PURGE_MARGIN_BYTES: u64 = 32 << 30;
 /// A removed replica leaves the report at once, but its space shows only after the server and its file system have measured it.
 const SETTLING_REPORT_COUNT: u32 = 15;
 
@@ -25,7 +27,7 @@ pub(super) struct Demand {
     pub is_urgent: bool,
     /// For the catch-up of a volume whose writes fail for lack of space. It may take half of a full server's reserve.
     pub can_use_reserve: bool,
-    /// For a deleted volume, which the server would purge if the replica made it `Filling`.
+    /// For a deleted volume, whose replica must not make the server `Filling`.
     pub is_purgeable: bool,
 }
 
@@ -132,6 +134,13 @@ impl SpaceAccount {
     pub fn project_level(&self, added_bytes: u64, removed_bytes: u64) -> SpaceLevel {
         let available_bytes = self.get_available_bytes() + removed_bytes;
         self.classify_space(available_bytes.saturating_sub(self.reserved_bytes + added_bytes))
+    }
+
+    /// Returns whether writes are about to fail for lack of space, even after a deletion of `removed_bytes`.
+    pub fn is_nearly_full(&self, removed_bytes: u64) -> bool {
+        let available_bytes = self.get_available_bytes() + removed_bytes;
+        self.classify_space(available_bytes) == SpaceLevel::Critical
+            && available_bytes < self.report.min_free_bytes + PURGE_MARGIN_BYTES
     }
 
     /// Returns whether a new replica fits. Its copy stops only one level later, so a small error does not undo it.

@@ -319,7 +319,9 @@ impl Leader {
         };
         let blocked_volumes =
             state.get_unsettled_volumes().iter().filter(is_blocked).map(|id| &state.get_volumes()[id]);
-        for command in self.purger.plan_due_round(now, self.timeouts, state, &self.servers, blocked_volumes) {
+        let cluster = view::ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
+        for command in self.purger.plan_due_round(cluster, blocked_volumes, self.operations.is_any_waiting_for_purge())
+        {
             self.outbox.propose(command);
         }
     }

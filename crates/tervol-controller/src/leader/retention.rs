@@ -1,20 +1,24 @@
 //! Decides when retained items are purged, and describes them for the API.
+//!
+//! An item ends early only if a write, a rebuild or a creation would otherwise fail. No further item of a server is purged until
+//! its report shows what the previous purge frees.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tervol_protocol::{ReplicaSpace, ServerId, Sharing, Timestamp};
+use tervol_protocol::{REPLICA_COUNT, ReplicaSpace, ServerId, Sharing, SnapshotAction, Timestamp};
 
 use super::StatusReader;
 use super::admin::Step;
 use super::claims::compute_demand;
+use super::hosts::get_host_name;
 use super::ledger::{Demand, SpaceAccount};
 use super::placement::{PlacementRequest, check_server};
 use super::servers::ServerTable;
-use super::view::VolumeView;
+use super::view::{ClusterView, VolumeView};
 use crate::state::RetainedItem;
-use crate::{ClusterState, Command, PurgeCause, Timeouts, VolumeRecord};
-use tervol_api::{MAX_RETAINED_PAGE_SIZE, RetainedQuery, RetainedStatus, SpaceLevel};
+use crate::{ClusterState, Command, PurgeCause, VolumeRecord};
+use tervol_api::{MAX_RETAINED_PAGE_SIZE, RetainedQuery, RetainedStatus, ServerMode, SpaceLevel};
 
 /// Each tick of the retention clock is a log entry, and an item outlives its period by up to two ticks.
 const TICKS_PER_PERIOD: u64 = 100;
@@ -23,22 +27,24 @@ const MAX_TICK_SECONDS: u64 = 60;
 const MAX_BLOCKED_VOLUME_COUNT: usize = 8;
 /// An exhausted server whose backlog is unchanged for this many rounds may need a purge to reclaim anything.
 const MAX_STALLED_ROUND_COUNT: u32 = 60;
-/// The rounds in which a server can delete a snapshot and report what that frees.
-const MEASUREMENT_ROUND_COUNT: u32 = 3;
-/// The rounds in which the next clone of a purged snapshot can find that it has overwritten its image. It reports nothing otherwise.
-const IMAGE_ROUND_COUNT: u32 = 30;
 
 /// The space that an exhausted server is about to free.
 #[derive(Clone, Copy)]
 struct Backlog {
     /// Before and after the table merges.
     sizes_bytes: [u64; 2],
+    /// See [`count_unreported_deletions`].
+    unreported_count: usize,
     stalled_round_count: u32,
 }
 
 impl Backlog {
     fn requires_purge(&self) -> bool {
-        self.sizes_bytes == [0; 2] || self.stalled_round_count == MAX_STALLED_ROUND_COUNT
+        self.sizes_bytes == [0; 2] && self.unreported_count == 0 || self.is_stalled()
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.stalled_round_count == MAX_STALLED_ROUND_COUNT
     }
 }
 
@@ -48,27 +54,22 @@ pub(super) struct Purger {
     /// The servers that had an expiring item in the last round.
     pub retaining_servers: BTreeSet<ServerId>,
     backlogs: BTreeMap<ServerId, Backlog>,
-    /// Until when each server's report may lack the effect of a purged snapshot of unknown size.
-    measurement_deadlines: BTreeMap<ServerId, Timestamp>,
-    /// For those of them on which a source of clones was purged, the orphaned images in the last round.
-    image_counts: BTreeMap<ServerId, usize>,
 }
 
 impl Purger {
     pub fn new(now: Timestamp) -> Self {
-        let (retaining_servers, backlogs, measurement_deadlines, image_counts) = Default::default();
-        Self { next_round_at: now, last_tick_at: now, retaining_servers, backlogs, measurement_deadlines, image_counts }
+        Self { next_round_at: now, last_tick_at: now, retaining_servers: BTreeSet::new(), backlogs: BTreeMap::new() }
     }
 
-    /// Returns the commands of a round, if one is due. No server can take a replica of `blocked_volumes`.
+    /// Returns the commands of a round, if one is due. No server can take a replica of `blocked_volumes`, or with
+    /// `has_blocked_creation` of a new volume.
     pub fn plan_due_round<'a>(
         &mut self,
-        now: Timestamp,
-        timeouts: Timeouts,
-        state: &'a ClusterState,
-        servers: &ServerTable,
+        cluster: ClusterView<'a>,
         blocked_volumes: impl Iterator<Item = &'a VolumeRecord>,
+        has_blocked_creation: bool,
     ) -> Vec<Command> {
+        let ClusterView { now, timeouts, state, servers } = cluster;
         if now < self.next_round_at {
             return Vec::new();
         }
@@ -83,26 +84,18 @@ impl Purger {
         }
 
         let server_ids = state.get_servers().keys().copied();
-        self.backlogs =
-            server_ids.clone().filter_map(|id| Some((id, self.measure_backlog(state, servers, id)?))).collect();
-        for (&server_id, previous_count) in &mut self.image_counts {
-            let image_count = count_orphaned_images(state, &servers.get_observation(server_id).space);
-            if std::mem::replace(previous_count, image_count) != image_count {
-                let round_count = if image_count > 0 { IMAGE_ROUND_COUNT } else { MEASUREMENT_ROUND_COUNT };
-                self.measurement_deadlines.insert(server_id, now + timeouts.purge_interval * round_count);
-            }
-        }
-        self.measurement_deadlines.retain(|_, deadline| now < *deadline);
-        self.image_counts.retain(|server_id, _| self.measurement_deadlines.contains_key(server_id));
+        self.backlogs = server_ids.clone().filter_map(|id| Some((id, self.measure_backlog(cluster, id)?))).collect();
         let filling_items = server_ids
             .map(|server_id| (server_id, list_filling_items(state, servers, server_id, self.backlogs.get(&server_id))));
         let blocking_items = blocked_volumes
             .filter(|record| !record.is_deleted())
             .take(MAX_BLOCKED_VOLUME_COUNT)
-            .find_map(|record| find_blocking_items(&VolumeView::new(now, timeouts, state, record, servers)));
+            .find_map(|record| find_blocking_items(&cluster.build_view(record)));
+        let creation_items = has_blocked_creation.then(|| find_creation_items(state, servers)).flatten();
         let mut causes = BTreeMap::new();
-        for (server_id, mut items) in filling_items.chain(blocking_items) {
-            if self.measurement_deadlines.contains_key(&server_id) {
+        for (server_id, mut items) in filling_items.chain(blocking_items).chain(creation_items) {
+            let is_stalled = self.backlogs.get(&server_id).is_some_and(Backlog::is_stalled);
+            if items.is_empty() || count_unreported_deletions(cluster, server_id) > 0 && !is_stalled {
                 continue;
             }
             let space = &servers.get_observation(server_id).space;
@@ -111,14 +104,6 @@ impl Purger {
                 may_free_shared_blocks(state, item, space) || is_unmeasured_snapshot(state, item, space)
             };
             items.truncate(items.iter().position(has_unknown_size).map_or(items.len(), |index| index + 1));
-            // The clones of a purged snapshot drop their images through their logs, and only then can it be pruned.
-            let is_report_delayed =
-                |item: &RetainedItem| is_unmeasured_snapshot(state, item, space) || has_clones(state, item, space);
-            if items.last().is_some_and(|item| is_purgeable(state, item) && is_report_delayed(item)) {
-                self.measurement_deadlines.insert(server_id, now + timeouts.purge_interval * MEASUREMENT_ROUND_COUNT);
-                self.image_counts
-                    .extend(items.iter().any(|item| has_clones(state, item, space)).then_some((server_id, 0)));
-            }
             let items = items.iter().filter(|item| is_purgeable(state, item));
             causes.extend(items.map(|item| (item.retention.id, PurgeCause::LowSpace)));
         }
@@ -145,7 +130,8 @@ impl Purger {
     }
 
     /// Returns `None` unless the server is exhausted.
-    fn measure_backlog(&self, state: &ClusterState, servers: &ServerTable, server_id: ServerId) -> Option<Backlog> {
+    fn measure_backlog(&self, cluster: ClusterView, server_id: ServerId) -> Option<Backlog> {
+        let ClusterView { state, servers, .. } = cluster;
         let space = &servers.get_observation(server_id).space;
         let report = space.get_report();
         let sizes_bytes = if report.has_shortage() && report.free_bytes < report.min_free_bytes {
@@ -156,10 +142,12 @@ impl Purger {
         } else {
             return None;
         };
-        let previous = self.backlogs.get(&server_id).filter(|previous| previous.sizes_bytes == sizes_bytes);
+        let unreported_count = count_unreported_deletions(cluster, server_id);
+        let previous = (self.backlogs.get(&server_id))
+            .filter(|previous| (previous.sizes_bytes, previous.unreported_count) == (sizes_bytes, unreported_count));
         let stalled_round_count =
             previous.map_or(0, |previous| previous.stalled_round_count % MAX_STALLED_ROUND_COUNT + 1);
-        Some(Backlog { sizes_bytes, stalled_round_count })
+        Some(Backlog { sizes_bytes, unreported_count, stalled_round_count })
     }
 }
 
@@ -182,16 +170,39 @@ pub(super) fn choose_purge_step(state: &ClusterState, item: &RetainedItem, cause
     Step::Propose(Command::Purge { retention_id: item.retention.id, cause }, Vec::new())
 }
 
-/// Returns whether a server refuses new replicas for lack of space that a purge is about to free.
+/// Returns whether a server refuses new replicas for lack of space that a purge frees, or would free for a creation.
 pub(super) fn is_purge_pending(state: &ClusterState, servers: &ServerTable) -> bool {
-    state.get_servers().keys().any(|&server_id| {
+    let is_freeing = |&server_id: &ServerId| {
         let server = servers.get_observation(server_id);
         let space = &server.space;
         let is_refusing = !space.has_free_space(Demand::default()) || space.get_report().is_out_of_resources;
-        let is_freeing =
-            || iter_purged_replicas(state, space).next().is_some() || !list_server_items(state, server_id).is_empty();
-        server.is_online() && is_refusing && is_freeing()
-    })
+        let is_purge_due = space.is_nearly_full(0) || space.is_full() || space.get_report().is_out_of_resources;
+        server.is_online()
+            && is_refusing
+            && (iter_purged_replicas(state, space).next().is_some()
+                || is_purge_due && !list_server_items(state, server_id).is_empty())
+    };
+    state.get_servers().keys().any(is_freeing) || find_creation_items(state, servers).is_some()
+}
+
+/// Counts the server's replicas that are about to drop a snapshot or an image, whose space its report does not show yet. This
+/// follows from the state and the reports, so a new leader finds the same.
+fn count_unreported_deletions(cluster: ClusterView, server_id: ServerId) -> usize {
+    let is_unreported = |replica: &&ReplicaSpace| {
+        let Some(record) = cluster.state.get_volumes().get(&replica.volume_id) else { return false };
+        let (view, config) = (cluster.build_view(record), &record.config);
+        let is_deleting =
+            config.snapshot_operation.is_some_and(|next| matches!(next.action, SnapshotAction::Delete(_)));
+        let expected_count = record.registry.snapshots.len() + usize::from(record.find_image_origin().is_some());
+        let is_sampling =
+            config.sharing == Sharing::OrphanedImage && !view.find_space().is_some_and(|space| space.is_image_kept);
+        // Any other replica would delay the purges until its repair, which may need them.
+        let is_following_log = view.is_primary_online()
+            && view.find_report().is_none_or(|report| report.is_serving)
+            && config.members.iter().any(|member| member.location.server_id == server_id && view.is_in_sync(member));
+        (is_deleting || replica.snapshot_count > expected_count || is_sampling) && is_following_log
+    };
+    cluster.servers.get_observation(server_id).space.get_report().replicas.iter().filter(is_unreported).count()
 }
 
 /// Iterates over the replicas of purged volumes that the server still reports.
@@ -231,12 +242,6 @@ fn has_clones(state: &ClusterState, item: &RetainedItem, space: &SpaceAccount) -
         item.snapshot.is_none_or(|snapshot| Some(snapshot.id) == origin_id)
             && space.find_replica(clone.config.volume_id).is_some()
     })
-}
-
-/// Counts the live clones on the server that keep the image of a deleted snapshot.
-fn count_orphaned_images(state: &ClusterState, space: &SpaceAccount) -> usize {
-    let records = space.get_report().replicas.iter().filter_map(|replica| state.get_volumes().get(&replica.volume_id));
-    records.filter(|record| !record.is_deleted() && record.config.sharing == Sharing::OrphanedImage).count()
 }
 
 /// Returns what the deleted clone `item` reads from other files, unless a replica on the server still has its origin.
@@ -315,7 +320,7 @@ fn count_required_items(
     is_sufficient(freed_bytes).then_some(items.len())
 }
 
-/// Returns the oldest items whose purge returns the server to the normal level, or all if that is not enough.
+/// Returns the oldest items whose purge keeps the server's writes from failing, or all if that is not enough.
 fn list_filling_items<'a>(
     state: &'a ClusterState,
     servers: &ServerTable,
@@ -324,7 +329,7 @@ fn list_filling_items<'a>(
 ) -> Vec<RetainedItem<'a>> {
     let server = servers.get_observation(server_id);
     let space = &server.space;
-    let is_sufficient = |freed_bytes| space.project_level(0, freed_bytes) == SpaceLevel::Normal;
+    let is_sufficient = |freed_bytes| !space.is_nearly_full(freed_bytes);
     let is_stuck = backlog.is_some_and(Backlog::requires_purge);
     if !server.is_online() || !space.is_measured() || is_sufficient(0) && !is_stuck {
         return Vec::new();
@@ -360,6 +365,35 @@ fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<(ServerId, Vec<Retai
         Some((server_id, items))
     };
     let candidates = view.state.get_servers().keys().filter_map(list_items);
+    candidates.min_by_key(|(_, items)| items.last().map(|item| item.retention.id))
+}
+
+/// Returns one server, and the oldest items whose purge lets it take a new volume, if purges can give that volume its hosts.
+fn find_creation_items<'a>(
+    state: &'a ClusterState,
+    servers: &ServerTable,
+) -> Option<(ServerId, Vec<RetainedItem<'a>>)> {
+    let mut available_hosts = BTreeSet::new();
+    let mut candidates = Vec::new();
+    for (&server_id, record) in state.get_servers().iter().filter(|(_, record)| record.mode == ServerMode::Active) {
+        let server = servers.get_observation(server_id);
+        let (space, host) = (&server.space, get_host_name(record, server));
+        if space.has_free_space(Demand::default()) {
+            available_hosts.extend(server.is_online().then_some(host));
+        } else if server.is_online() && space.is_measured() {
+            let mut items = list_server_items(state, server_id);
+            let is_sufficient = |freed_bytes| space.project_level(0, freed_bytes) < SpaceLevel::Low;
+            if let Some(item_count) = count_required_items(state, space, &items, is_sufficient) {
+                items.truncate(item_count);
+                candidates.push((host, server_id, items));
+            }
+        }
+    }
+    candidates.retain(|(host, ..)| !available_hosts.contains(host));
+    let candidate_host_count = BTreeSet::from_iter(candidates.iter().map(|(host, ..)| *host)).len();
+    (available_hosts.len() < REPLICA_COUNT && available_hosts.len() + candidate_host_count >= REPLICA_COUNT)
+        .then_some(())?;
+    let candidates = candidates.into_iter().map(|(_, server_id, items)| (server_id, items));
     candidates.min_by_key(|(_, items)| items.last().map(|item| item.retention.id))
 }
 

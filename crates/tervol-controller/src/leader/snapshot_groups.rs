@@ -236,6 +236,7 @@ fn choose_snapshot_step(cluster: ClusterView, goals: &[(String, SnapshotGoal)]) 
 
 fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token: u64) -> Result<Step, ApiError> {
     let (mut commands, mut reservations, mut is_waiting) = (Vec::new(), Vec::new(), false);
+    let mut wait_step = Step::Wait;
     for (name, goal) in goals {
         match super::admin::choose_creation_step(cluster, name, token, || place_clone(cluster, goal, name, token))? {
             Step::Propose(Command::CloneVolume(command), member_reservations) => {
@@ -243,6 +244,7 @@ fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token:
                 reservations.extend(member_reservations);
             }
             Step::FinishWithVolume(_) => {}
+            Step::WaitForPurge => (is_waiting, wait_step) = (true, Step::WaitForPurge),
             _ if let Some(command) = abandon_stalled_clone(cluster, goal, name, token) => {
                 return Ok(Step::Propose(command, Vec::new()));
             }
@@ -252,7 +254,7 @@ fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token:
     // An abandoned clone must not wait for the primaries of its siblings, because the request may end meanwhile.
     let has_started = goals.iter().any(|(name, _)| cluster.state.find_volume(name).is_some());
     Ok(if is_waiting && (commands.is_empty() || !has_started) {
-        Step::Wait
+        wait_step
     } else if commands.is_empty() {
         Step::Finish(AdminReply::Done)
     } else {

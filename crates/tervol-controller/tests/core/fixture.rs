@@ -31,6 +31,9 @@ pub struct Fixture {
     /// What each member of a volume in `data_bytes` keeps for clones, and what it reads from its source.
     pub shared_bytes: BTreeMap<VolumeId, u64>,
     pub inherited_bytes: BTreeMap<VolumeId, u64>,
+    /// What the members of a volume in `data_bytes` report as `snapshot_count`, and which report `is_image_kept`.
+    pub snapshot_counts: BTreeMap<VolumeId, usize>,
+    pub kept_images: Vec<VolumeId>,
     /// Every applied command.
     pub log: Vec<Command>,
     /// Every sent message except heartbeat replies.
@@ -89,6 +92,8 @@ impl Fixture {
             data_bytes: BTreeMap::new(),
             shared_bytes: BTreeMap::new(),
             inherited_bytes: BTreeMap::new(),
+            snapshot_counts: BTreeMap::new(),
+            kept_images: Vec::new(),
             log: Vec::new(),
             sent: Vec::new(),
             term: 0,
@@ -242,7 +247,14 @@ impl Fixture {
                     .map(|sizes| sizes.get(&volume_id).copied().unwrap_or(0));
                 let usage = SpaceUsage { live_bytes, shared_bytes, ..SpaceUsage::default() };
                 report.usage += usage;
-                report.replicas.push(ReplicaSpace { volume_id, usage, inherited_bytes, ..ReplicaSpace::default() });
+                report.replicas.push(ReplicaSpace {
+                    volume_id,
+                    usage,
+                    inherited_bytes,
+                    snapshot_count: self.snapshot_counts.get(&volume_id).copied().unwrap_or(0),
+                    is_image_kept: self.kept_images.contains(&volume_id),
+                    ..ReplicaSpace::default()
+                });
             }
         }
         report.free_bytes =

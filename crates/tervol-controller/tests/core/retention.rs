@@ -101,9 +101,46 @@ fn purge_only_the_oldest_items_of_a_filling_server() {
     let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
     assert_eq!((status.volume_count, status.space.retained_item_count, status.space.retained_bytes), (1, 3, 90 << 30));
 
+    // 94% is used, and no write fails.
+    set_usable_percent(&mut fixture, filling, 85);
+    fixture.run_for(TIMEOUT * 10);
+    assert_eq!(list_items(&fixture).len(), 3);
     set_usable_percent(&mut fixture, filling, 81);
     fixture.run_for(TIMEOUT * 10);
-    assert_eq!(list_retained_names(&fixture), ["volume-1"]);
+    assert_eq!(list_retained_names(&fixture), ["volume-0", "volume-1"]);
+}
+
+#[test]
+fn keep_items_of_large_critical_server_until_its_writes_are_about_to_fail() {
+    let (mut fixture, [critical, ..]) = fill_three_servers(&[10, 1]);
+    delete_volume(&mut fixture, "volume-0");
+    let mut count_items = |free_bytes: u64| {
+        count_items_after_reports(&mut fixture, critical, |_, report| {
+            (report.free_bytes, report.usage.live_bytes) = (free_bytes, 10 << 40);
+        })
+    };
+    assert_eq!([count_items(33 << 30), count_items(31 << 30)], [1, 0]);
+}
+
+#[test]
+fn purge_for_a_creation_only_what_lets_it_succeed() {
+    for (usable_percent, expected_names) in [(65, &["volume-1"][..]), (68, &["volume-0", "volume-1"])] {
+        let (mut fixture, server_ids) = fill_three_servers(&[5, 5, 50]);
+        ["volume-0", "volume-1"].into_iter().for_each(|name| delete_volume(&mut fixture, name));
+        server_ids[..3].iter().for_each(|server_id| set_usable_percent(&mut fixture, *server_id, usable_percent));
+        assert_eq!(list_items(&fixture).len(), 2);
+        fixture.submit(build_creation("db", VOLUME_BYTES)).unwrap();
+        fixture.run_for(TIMEOUT * 5);
+        fixture.core.poll_admin_reply().unwrap().1.unwrap();
+        assert_eq!(list_retained_names(&fixture), expected_names, "usable_percent={usable_percent}");
+    }
+
+    let (mut fixture, server_ids) = fill_three_servers(&[1, 59]);
+    delete_volume(&mut fixture, "volume-0");
+    server_ids[..3].iter().for_each(|server_id| set_usable_percent(&mut fixture, *server_id, 64));
+    assert!(matches!(fixture.create_volume("db"), Err(ApiError::PlacementImpossible { .. })));
+    fixture.run_for(TIMEOUT * 5);
+    assert_eq!(list_retained_names(&fixture), ["volume-0"]);
 }
 
 /// Sends 10 heartbeats, which `edit_report` changes, and returns the number of retained items.
@@ -243,14 +280,16 @@ fn measure_the_purge_of_a_rollback_that_blocks_a_rebuild_before_the_next() {
     delete_volume(&mut fixture, "later");
     evict_dead_server(&mut fixture, dead);
 
+    fixture.snapshot_counts.insert(config.volume_id, 2);
     let deadline = fixture.now + REPLACEMENT_DELAY + TIMEOUT * 5;
     while finish_operation(&mut fixture).is_none() {
         assert!(fixture.now < deadline, "the rollback is not purged");
         fixture.run_for(TIMEOUT / 2);
     }
-    fixture.run_for(TIMEOUT * 2);
+    fixture.run_for(TIMEOUT * 40);
     assert_eq!(list_retained_names(&fixture), ["later"]);
     // The rollback has freed nothing.
+    fixture.snapshot_counts.insert(config.volume_id, 1);
     fixture.run_for(TIMEOUT * 5);
     assert!(list_items(&fixture).is_empty());
     assert_eq!(fixture.core.get_state().get_servers()[&spare].load.target_count, 1);
@@ -324,7 +363,8 @@ fn wait_for_the_clones_of_a_purged_source_to_sample_their_images() {
     fixture.run_for(TIMEOUT * 20);
     assert_eq!(list_retained_names(&fixture), ["volume-0"]);
     // Neither clone has overwritten its image.
-    fixture.run_for(TIMEOUT * 15);
+    fixture.kept_images = fixture.data_bytes.keys().copied().collect();
+    fixture.run_for(TIMEOUT * 2);
     assert!(list_items(&fixture).is_empty());
 }
 
@@ -344,9 +384,7 @@ fn keep_later_item_if_samples_end_the_shortage() {
     verify_retention_during_samples(|fixture| fixture.run_for(TIMEOUT * 15));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the later item is purged")]
 fn keep_later_item_if_leader_changes_during_samples() {
     verify_retention_during_samples(|fixture| {
         fixture.replace_leader();
@@ -354,11 +392,17 @@ fn keep_later_item_if_leader_changes_during_samples() {
     });
 }
 
-/// A known issue. No report distinguishes a running sample from one that has kept its image.
 #[test]
-#[should_panic(expected = "the later item is purged")]
 fn keep_later_item_during_sample_of_over_30_seconds() {
     verify_retention_during_samples(|fixture| fixture.run_for(TIMEOUT * 35));
+}
+
+#[test]
+fn purge_for_a_full_server_whose_samples_never_end() {
+    let (mut fixture, full) = create_shortage_with_deleted_source();
+    let item_counts =
+        [(); 14].map(|()| count_items_after_reports(&mut fixture, full, |_, report| report.is_full = true));
+    assert_eq!((item_counts[9], item_counts[13]), (1, 0));
 }
 
 #[test]

@@ -70,6 +70,12 @@ impl Store {
         self.find_replica(id).is_some_and(|replica| self.engine.space_meter.has_current_census(&replica))
     }
 
+    /// Counts the applied snapshots of a replica, including its clone image.
+    pub fn count_snapshots(&self, id: ReplicaId) -> usize {
+        let count_snapshots = |state: &ReplicaState| state.metadata.volume_state.catalog.iter_snapshots().count();
+        self.find_replica(id).map_or(0, |replica| replica.read_state(count_snapshots))
+    }
+
     /// Describes all files of the store.
     pub fn get_space_usage(&self) -> SpaceUsage {
         self.engine.space_meter.get_space_usage()

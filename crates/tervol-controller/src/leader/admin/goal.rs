@@ -274,7 +274,7 @@ pub(in crate::leader) fn choose_creation_step(
         None if cluster.state.is_creation_deleted(name, token) => Err(ApiError::ResultDeleted { name: name.into() }),
         None => match cluster.state.validate_new_name(name).and_then(|()| place_replicas()) {
             Err(ApiError::PlacementImpossible { .. }) if is_purge_pending(cluster.state, cluster.servers) => {
-                Ok(Step::Wait)
+                Ok(Step::WaitForPurge)
             }
             result => result,
         },

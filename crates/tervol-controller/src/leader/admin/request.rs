@@ -295,7 +295,17 @@ impl Leader {
         let deadline = now + self.timeouts.admin_operation;
         self.operations.insert_operation(
             request_id,
-            Operation { goal, name, actor, token: None, token_age, deadline, next_attempt_at: now, pending: None },
+            Operation {
+                goal,
+                name,
+                actor,
+                token: None,
+                token_age,
+                deadline,
+                next_attempt_at: now,
+                pending: None,
+                is_waiting_for_purge: false,
+            },
         );
         Ok(request_id)
     }
