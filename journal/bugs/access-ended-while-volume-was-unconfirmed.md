@@ -26,8 +26,11 @@ A confirmation by the gateway was not built, because the gateway may be the reas
 **Regression of the second fix.** Its error advised a repetition after `recovery finish`. A third model tester followed that after issuing new credentials, which the repetition revoked too.
 The advice is gone, and a revocation that times out says that a repetition needs `--older-than`.
 
-**Still open.** After `recovery finish`, the commands succeed although a running server that has never reported still serves the gateway. The controllers' state and all their messages then equal those of a cluster without
-that server, so the only alternative is to confirm no removal ever again. Requiring an admission of the gateway would not help after a leak. The procedure now stops such servers first.
-`wait_for_unreported_volume_after_recovery_has_finished` is an expected failure.
+**Third fix.** After `recovery finish`, the commands succeeded although a running server that had never reported still served the gateway. The controllers' state and all their messages equalled those of a cluster without
+that server. Now the leader sends the number of servers with its cluster information, each server stores it, and its inventory returns it. The commands wait until that many servers have reported a count, or the operator runs
+`recovery finish --omit-unreported`. A new server or an empty disk has no count, and gets none while one is missing. A list of IDs would name the absent ones, but each added server would send 8 bytes per server to every node.
+
+**Limits.** The highest count wins, so a server that has missed a removal can cause a needless wait. A removed server that still runs is counted in place of an absent one. If no reporting server has a count, nothing waits after `recovery finish`.
+`wait_for_unreported_volume_after_recovery_has_finished` and `confirm_removal_after_operator_has_omitted_unreported_servers` test it.
 
 **Tests.** `restore_no_holder_that_has_lost_its_access_while_the_volume_was_unconfirmed`, and `wait_for_unreported_volume_before_acknowledging_grant_removal` on real processes.

@@ -19,6 +19,14 @@ pub struct AcceptVolumeQuery {
     pub replica_id: Option<u64>,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct FinishRecoveryQuery {
+    /// States that every server which has not reported is stopped, so that revocations no longer wait for those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub omits_unreported_servers: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ControllerRecoveryStatus {
     /// Set while the controllers lack the proof that their state is current.
@@ -39,6 +47,10 @@ pub struct ControllerRecoveryStatus {
     pub required_server_count: Option<usize>,
     /// The servers that the surviving controller knew, and that have not reported.
     pub missing_servers: Vec<String>,
+    /// Without a current directory, how many servers of the lost controllers have not reported with their disks. Until they do or
+    /// are omitted, no revocation and no removal of a grant is confirmed.
+    #[serde(default)]
+    pub unreported_server_count: usize,
     pub unclaimed_volumes: Vec<UnclaimedVolume>,
 }
 

@@ -268,10 +268,52 @@ pub struct DeleteVolumeQuery {
     /// Whether to discard the data at once, so that the deletion cannot be undone.
     #[serde(default)]
     pub is_purged: bool,
-    /// Treats a volume with another ID as unknown, so that a retry cannot delete a later volume of the same name.
+    /// Treats a volume with another ID as unknown, so that a retry cannot delete a later volume of the same name. With 0, the
+    /// request deletes nothing, and only waits for the last deletion of that name.
     pub volume_id: Option<u64>,
     /// A request that repeats the token of one that succeeded has no effect, even if the volume was restored since.
     pub idempotency_token: Option<u64>,
+}
+
+/// Which volume of its name a deletion means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeletionTarget {
+    Current,
+    Id(VolumeId),
+    /// The request deletes nothing, and only waits until the replicas enforce the last deletion.
+    LastDeleted,
+}
+
+impl DeletionTarget {
+    pub fn may_delete_volume(self, volume_id: VolumeId) -> bool {
+        self == Self::Current || self == Self::Id(volume_id)
+    }
+
+    pub fn find_volume_id(self) -> Option<VolumeId> {
+        if let Self::Id(volume_id) = self { Some(volume_id) } else { None }
+    }
+}
+
+impl DeleteVolumeQuery {
+    /// The `volume_id` that encodes `DeletionTarget::LastDeleted`, also for earlier releases. No volume has it.
+    const LAST_DELETED_ID: u64 = 0;
+
+    pub fn get_target(&self) -> DeletionTarget {
+        match self.volume_id {
+            None => DeletionTarget::Current,
+            Some(Self::LAST_DELETED_ID) => DeletionTarget::LastDeleted,
+            Some(volume_id) => DeletionTarget::Id(VolumeId(volume_id)),
+        }
+    }
+
+    pub fn with_target(self, target: DeletionTarget) -> Self {
+        let volume_id = match target {
+            DeletionTarget::Current => None,
+            DeletionTarget::Id(volume_id) => Some(volume_id.0),
+            DeletionTarget::LastDeleted => Some(Self::LAST_DELETED_ID),
+        };
+        Self { volume_id, ..self }
+    }
 }
 
 /// Selects the first `limit` volumes, by name, that meet all given conditions.

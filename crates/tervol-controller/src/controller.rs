@@ -128,6 +128,10 @@ impl ControllerCore {
         self.leader = None;
     }
 
+    pub fn has_authority(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::has_authority)
+    }
+
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
     }

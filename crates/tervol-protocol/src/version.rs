@@ -118,6 +118,10 @@ pub struct ClusterInfo {
     /// Set in an update that omits controllers which were added before a controller recovery, and have founded it.
     #[cbor(n(2), default, skip_if = "crate::encoding::is_default")]
     pub is_partial: bool,
+    /// The servers that are not removed. A server reports it to a controller recovery, which otherwise could not tell whether
+    /// one is absent. Controllers that may not know all servers send `None`.
+    #[cbor(n(3), skip_if = "crate::encoding::is_default")]
+    pub server_count: Option<usize>,
 }
 
 impl ClusterInfo {
@@ -129,6 +133,7 @@ impl ClusterInfo {
     pub fn merge_update(&mut self, update: Self) -> bool {
         let previous = self.clone();
         self.version = update.version.or(self.version);
+        self.server_count = update.server_count.or(self.server_count);
         if update.is_partial {
             let addresses = &mut self.controller_addresses;
             addresses.extend(
@@ -149,6 +154,7 @@ mod tests {
     #[test]
     fn keep_addresses_that_partial_update_omits() {
         let build_info = |addresses: &[&str], is_partial| ClusterInfo {
+            server_count: None,
             version: None,
             controller_addresses: addresses.iter().map(ToString::to_string).collect(),
             is_partial,

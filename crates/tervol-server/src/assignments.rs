@@ -220,7 +220,13 @@ impl Assignments {
         if let Some(mut replicas) = seal_replicas(set, self.recovered.values_mut(), generation - 1) {
             replicas.extend(self.displaced.values().cloned());
             replicas.retain(|entry| entry.replica_id.0 < Revision::from_generation(generation).0);
-            let inventory = Inventory { boot_id: set.server.boot_id, generation, replicas, revocations: Vec::new() };
+            let inventory = Inventory {
+                boot_id: set.server.boot_id,
+                generation,
+                replicas,
+                revocations: Vec::new(),
+                server_count: None,
+            };
             set.effects.send_to_controller(ControlRequest::Inventory(inventory));
         }
     }

@@ -38,8 +38,9 @@ impl ApiClient {
         }
     }
 
-    pub async fn finish_controller_recovery(&self) -> Result<(), ClientError> {
-        self.send_request(Method::POST, "controller-recovery/completion", |request| request).await
+    pub async fn finish_controller_recovery(&self, omits_unreported_servers: bool) -> Result<(), ClientError> {
+        let query = crate::FinishRecoveryQuery { omits_unreported_servers };
+        self.send_request(Method::POST, "controller-recovery/completion", |request| request.query(&query)).await
     }
 
     pub async fn get_resumption_plan(&self) -> Result<crate::ResumptionPlan, ClientError> {

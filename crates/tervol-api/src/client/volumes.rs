@@ -78,9 +78,8 @@ impl ApiClient {
             }
             result => Ok(result?.volume_id),
         };
-        // With the ID 0, the request deletes nothing, and only waits for the enforcement.
-        let volume_id = Some(lookup.as_ref().map_or(0, |volume_id| volume_id.0));
-        let query = DeleteVolumeQuery { with_snapshots, is_purged, volume_id, ..DeleteVolumeQuery::default() };
+        let target = lookup.as_ref().map_or(crate::DeletionTarget::LastDeleted, |id| crate::DeletionTarget::Id(*id));
+        let query = DeleteVolumeQuery { with_snapshots, is_purged, ..DeleteVolumeQuery::default() }.with_target(target);
         match self
             .send_with_token(Method::DELETE, &format_volume_path(name, "")?, |request| request.query(&query))
             .await

@@ -180,6 +180,9 @@ impl ServerGate {
                     for entry in inventory.replicas.iter_mut().filter(|_| !state.has_corrected_transitions()) {
                         entry.uncommitted_snapshot_ids.clear();
                     }
+                    inventory
+                        .server_count
+                        .take_if(|_| state.get_cluster_version() < tervol_protocol::ClusterVersion::V8);
                     outbox.propose(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
                 }
                 None
@@ -373,6 +376,7 @@ impl ServerGate {
             refused_server_count: self.refused_servers.len(),
             reported_server_count: state.count_reported_servers(),
             required_server_count: state.find_required_server_count(),
+            unreported_server_count: state.count_unreported_servers(),
             missing_servers: state.iter_missing_servers().cloned().collect(),
             unclaimed_volumes: state.list_unclaimed_volumes(),
         }

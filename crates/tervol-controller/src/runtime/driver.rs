@@ -18,6 +18,7 @@ use super::leadership::{Preparation, PreparationStep};
 use super::monitoring::answer_scrape;
 use super::node_network::{EVENT_BATCH_CAPACITY, NodeNetwork, OutputBatch};
 use super::query_gate::QueryGate;
+use super::server_counter::ServerCounter;
 use super::shared_core::LockedCore;
 use crate::{Command, ControllerCore};
 use tervol_api::Event;
@@ -48,6 +49,7 @@ pub(super) async fn drive_core(
     let mut waiting_hashes = Vec::new();
     let mut completed_write = None;
     let mut published_term = None;
+    let mut server_counter = ServerCounter::default();
     let mut published_info = ClusterInfo::default();
     let mut event_batches = Vec::<Vec<NetworkEvent>>::new();
     let mut query_gate = QueryGate::new(raft, context.timeouts.failure);
@@ -72,7 +74,7 @@ pub(super) async fn drive_core(
             let recovery = context.recovery.lock();
             (recovery.list_authority_reports(context.timeouts.retry_interval), recovery.list_answer_times())
         };
-        let (deadline, is_leading, version, is_recovered) = {
+        let (deadline, is_leading, version, is_recovered, server_count) = {
             let (mut locked, now) = shared.lock();
             let LockedCore { core, admin_waiters } = &mut *locked;
             core.set_peer_reports(peer_reports);
@@ -129,6 +131,7 @@ pub(super) async fn drive_core(
                 core.is_leading(),
                 is_initialized.then(|| core.get_state().get_cluster_version()),
                 core.get_state().get_revision().get_generation() > 0,
+                server_counter.count_servers(core),
             )
         };
 
@@ -150,8 +153,8 @@ pub(super) async fn drive_core(
         let is_new_term = std::mem::replace(&mut published_term, leader_term) != leader_term;
         let controller_addresses = context.members.list_node_addresses();
         let is_partial = is_recovered && controller_addresses.len() < context.members.get_membership().nodes().count();
-        let cluster_info =
-            Some(ClusterInfo { version, controller_addresses, is_partial }).filter(|info| *info != published_info);
+        let cluster_info = Some(ClusterInfo { version, controller_addresses, is_partial, server_count })
+            .filter(|info| *info != published_info);
         published_info = cluster_info.clone().unwrap_or(published_info);
         if is_new_term || cluster_info.is_some() || !outputs.is_empty() {
             network

@@ -96,6 +96,9 @@ pub enum RecoveryCommand {
         #[n(1)]
         words: Vec<u64>,
     },
+    /// The operator has stopped every server that has not reported. It follows `Finish`, and needs cluster version 8.
+    #[n(12)]
+    OmitUnreportedServers,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -149,6 +152,9 @@ pub(super) struct Reconstruction {
     /// The gateways whose credentials were revoked since the start, without a replacement. They keep no later reconstructed volume.
     #[cbor(n(16), default, skip_if = "tervol_protocol::encoding::is_default")]
     revoked_gateways: BTreeSet<GatewayId>,
+    /// Needs cluster version 8.
+    #[cbor(n(17), default, skip_if = "tervol_protocol::encoding::is_default")]
+    former_servers: access::FormerServers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -351,6 +357,7 @@ impl Transaction<'_> {
                 self.discard_replicas(*volume_id, replica_ids)
             }
             RecoveryCommand::Finish => self.finish_recovery(),
+            RecoveryCommand::OmitUnreportedServers => self.omit_unreported_servers(),
             RecoveryCommand::AdmitGateway { gateway } => {
                 self.state.reconstruction.admitted_gateways.insert(GatewayId::from_name(gateway));
                 self.log_event(EventKind::ControllerRecovery, None, None, format!("gateway={gateway} is admitted"));
@@ -412,9 +419,14 @@ impl Transaction<'_> {
         if !state.is_inventory_required(server_id) || inventory.generation != state.revision.get_generation() {
             return None;
         }
+        let may_lack_volumes = state.may_lack_volumes();
         let server =
             state.servers.get_mut(&server_id).filter(|server| server.registration.boot_id == inventory.boot_id)?;
         let reconstruction = &mut state.reconstruction;
+        // Otherwise these controllers may have sent the count themselves.
+        if let Some(server_count) = inventory.server_count.filter(|_| may_lack_volumes) {
+            reconstruction.former_servers.record_report(server_id, server_count);
+        }
         server.mode = reconstruction.surviving_modes.remove(&server.registration.name).unwrap_or(server.mode);
         let is_unclaimed = |entry: &&InventoryEntry| {
             // A returning disk reports again the replicas that were claimed, and may have been replaced since.

@@ -73,7 +73,8 @@ fn recover_fixture(mut fixture: Fixture, entries: &[InventoryEntry], imports: Ve
             previous_wal_positions: Default::default(),
         });
         let replicas = vec![InventoryEntry { replica_id: ReplicaId(id), ..entry.clone() }];
-        let inventory = Inventory { boot_id, generation: GENERATION, replicas, revocations: Vec::new() };
+        let inventory =
+            Inventory { boot_id, generation: GENERATION, replicas, revocations: Vec::new(), server_count: None };
         commands.push(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
     commands.iter().for_each(|command| fixture.core.apply(fixture.now, command));
@@ -266,7 +267,13 @@ fn measure_reconstruction_at_fleet_size() {
             ..add_default_members(&build_entry(1, 5), id / 3 * 3..id / 3 * 3 + 3)
         };
         let replicas = (index as u64..3 * volume_count).step_by(server_count).map(build_replica).collect();
-        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas, revocations: Vec::new() };
+        let inventory = Inventory {
+            boot_id: BootId(1),
+            generation: GENERATION,
+            replicas,
+            revocations: Vec::new(),
+            server_count: None,
+        };
         let start_time = std::time::Instant::now();
         fixture.core.apply(fixture.now, &Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
         longest_duration = longest_duration.max(start_time.elapsed());

@@ -49,8 +49,9 @@ impl Network {
         }
     }
 
-    pub(super) fn send_added_controllers(&mut self, index: usize) {
-        if !self.connector.cluster_info.borrow().controller_addresses.is_empty() {
+    pub(super) fn send_initial_info(&mut self, index: usize) {
+        let exceeds_hello = |info: &ClusterInfo| !info.controller_addresses.is_empty() || info.server_count.is_some();
+        if exceeds_hello(&self.connector.cluster_info.borrow()) {
             self.send_cluster_info(index);
         }
     }

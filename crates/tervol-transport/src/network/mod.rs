@@ -533,7 +533,7 @@ impl Network {
         self.links[index].add_connection(established, &self.connector);
         events.extend(self.links[index].take_disconnect().then_some(NetworkEvent::Disconnect { peer }));
         self.access.send_all_revocations(&mut self.links[index]);
-        self.send_added_controllers(index);
+        self.send_initial_info(index);
     }
 
     /// Bounds the age of the messages that wait for a leader. Their senders repeat them.

@@ -46,7 +46,11 @@ pub enum ControllerRecoveryCommand {
         from: Option<u64>,
     },
     /// Allow new volumes again. A volume that an absent server reports later may then find its name taken
-    Finish,
+    Finish {
+        /// State that every server which has not reported is stopped, so that revocations no longer wait for those
+        #[arg(long)]
+        omit_unreported: bool,
+    },
     /// Delete unclaimed replicas for good
     Discard {
         /// From `tervol recovery status`
@@ -73,9 +77,12 @@ impl ControllerRecoveryCommand {
                     print_line(format_args!("Admitted {gateway}"))?;
                 }
             }
-            Self::Finish => {
-                api.finish_controller_recovery().await?;
+            Self::Finish { omit_unreported } => {
+                api.finish_controller_recovery(omit_unreported).await?;
                 print_line(format_args!("The recovery is finished"))?;
+                if let Some(text) = describe_unreported_servers(&api.get_controller_recovery().await?) {
+                    print_note(format_args!("{text}"));
+                }
             }
             Self::Accept { volume_ids, from } => {
                 for volume in select_volumes(client, &volume_ids, false).await? {
@@ -161,6 +168,16 @@ async fn select_volumes(client: &Client, volume_ids: &[u64], with_obsolete: bool
     Ok(volumes)
 }
 
+fn describe_unreported_servers(status: &ControllerRecoveryStatus) -> Option<String> {
+    (status.unreported_server_count > 0).then(|| {
+        format!(
+            "server_count={} have not reported with their disks, so revocations and removals of grants time out. Start them, or \
+             stop them and run `tervol recovery finish --omit-unreported`",
+            status.unreported_server_count
+        )
+    })
+}
+
 fn format_recovery(status: &ControllerRecoveryStatus) -> String {
     let phase = match status.required_server_count {
         Some(required_count) => format!("waiting for {required_count} servers; guest I/O waits too"),
@@ -175,6 +192,7 @@ fn format_recovery(status: &ControllerRecoveryStatus) -> String {
             status.connected_server_count, status.refused_server_count, status.reported_server_count
         ),
     ];
+    lines.extend(describe_unreported_servers(status).map(|text| format!("Unreported:\t{text}")));
     lines.extend(status.lock.iter().map(|lock| format!("Lock:\t{lock}")));
     if !status.missing_servers.is_empty() {
         lines.push(format!("Not reported:\t{}", status.missing_servers.join(", ")));

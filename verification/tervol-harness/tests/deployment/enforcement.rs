@@ -411,13 +411,28 @@ fn start_recovery_without_volume() -> Result<(LocalCluster, NbdClient)> {
 fn wait_for_unreported_volume_after_recovery_has_finished() -> Result<()> {
     let (cluster, mut guest) = start_recovery_without_volume()?;
     run_line(&cluster, "recovery finish")?;
-    let is_revoked = run_line(&cluster, "credentials revoke gateway-1 --role gateway --force").is_ok();
-    let has_written = guest.write_at(0, &[2; 4096]).is_ok();
-    cluster.close();
-    tervol_harness::known_issue::expect_known_failure("the revoked gateway has written", || {
-        ensure!(!(is_revoked && has_written), "the revoked gateway has written");
+    assert!(run_line(&cluster, "recovery status")?.contains("server_count=3 have not reported"));
+    let revocation = "credentials revoke gateway-1 --role gateway --force";
+    map_in_parallel(&["grant remove gateway-1 * --force", revocation], |line| {
+        assert_error(run_line(&cluster, line), "that the controller recovery has left out");
         Ok(())
-    })
+    })?;
+
+    cluster.heal_partitions()?;
+    wait_until(TIMEOUT, || run_line(&cluster, revocation))?;
+    ensure!(guest.write_at(0, &[2; 4096]).is_err(), "the revoked gateway has written");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn confirm_removal_after_operator_has_omitted_unreported_servers() -> Result<()> {
+    let (cluster, _guest) = start_recovery_without_volume()?;
+    for line in ["recovery finish", "recovery finish --omit-unreported", "grant add h1 *", "grant remove h1 *"] {
+        run_line(&cluster, line)?;
+    }
+    cluster.close();
+    Ok(())
 }
 
 #[test]

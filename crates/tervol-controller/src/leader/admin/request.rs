@@ -216,11 +216,11 @@ impl Leader {
             }
             AdminRequest::DeleteVolume { name, query } => {
                 // A client takes `UnknownVolume` for success, so a purge must find a volume that is only retained.
-                let record = query.volume_id.and_then(|id| state.get_volumes().get(&tervol_protocol::VolumeId(id)));
+                let record = query.get_target().find_volume_id().and_then(|id| state.get_volumes().get(&id));
                 let retained =
                     record.filter(|record| query.is_purged && record.config.name.find_former_name() == Some(&name));
                 let volume_id = retained.map_or_else(|| find_volume(&name), Ok)?.config.volume_id;
-                if query.volume_id.is_some_and(|expected| expected != volume_id.0) {
+                if !query.get_target().may_delete_volume(volume_id) {
                     return Err(ApiError::UnknownVolume { name });
                 }
                 (Goal::Delete { volume_id, with_snapshots: query.with_snapshots, is_purged: query.is_purged }, name)

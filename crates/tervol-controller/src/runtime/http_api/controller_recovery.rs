@@ -14,8 +14,8 @@ use crate::runtime::raft_rpc::MAX_BODY_BYTES;
 use crate::state::validate_grant;
 use crate::{Command, RecoveryCommand};
 use tervol_api::{
-    AcceptVolumeQuery, ApiError, ControllerRecoveryStatus, DiscardRequest, ResumeRequest, ResumptionPlan,
-    StartRecoveryQuery, UnclaimedState,
+    AcceptVolumeQuery, ApiError, ControllerRecoveryStatus, DiscardRequest, FinishRecoveryQuery, ResumeRequest,
+    ResumptionPlan, StartRecoveryQuery, UnclaimedState,
 };
 
 pub(super) fn build_routes() -> Routes {
@@ -103,10 +103,18 @@ async fn resume_volumes(State(context): SharedContext, Json(request): Json<Resum
 }
 
 /// Ends a controller recovery, so that volumes can be created again. Every gateway with a grant must be admitted.
-#[utoipa::path(post, path = "/v1/controller-recovery/completion", responses((status = OK, body = ())))]
-async fn finish_controller_recovery(State(context): SharedContext) -> ApiResult {
+#[utoipa::path(post, path = "/v1/controller-recovery/completion", params(FinishRecoveryQuery), responses((status = OK, body = ())))]
+async fn finish_controller_recovery(
+    State(context): SharedContext,
+    Query(query): Query<FinishRecoveryQuery>,
+) -> ApiResult {
     read_state(&context, crate::ClusterState::validate_recovery_finish).await??;
     let response = commit_in_order(&context, [RecoveryCommand::Finish]).await?;
+    // The count is nonzero only from cluster version 8 on.
+    if query.omits_unreported_servers && read_state(&context, crate::ClusterState::count_unreported_servers).await? > 0
+    {
+        commit_in_order(&context, [RecoveryCommand::OmitUnreportedServers]).await?;
+    }
     // A grant may have preceded the command.
     read_state(&context, crate::ClusterState::validate_recovery_finish).await?.map(|()| response)
 }

@@ -8,10 +8,9 @@ use tervol_protocol::{GatewayId, NodeId, ServerId, VolumeId, matches_volume_patt
 use super::Context;
 use crate::leader::{AccessKind, EndedAccess};
 use crate::{ClusterState, VolumeRecord};
-use tervol_api::ApiError;
+use tervol_api::{ApiError, DeletionTarget};
 
-const UNREPORTED_SERVERS: &str =
-    "any server that the controller recovery has left out (stop those before `tervol recovery finish`)";
+const UNREPORTED_SERVERS: &str = "any server that the controller recovery has left out (stop those, and run `tervol recovery finish --omit-unreported`)";
 
 /// The access that a request removes. It waits for every end of such access, whichever command has caused that.
 pub(super) enum AccessScope {
@@ -79,10 +78,9 @@ pub(super) struct DeletedVolume {
 
 impl DeletedVolume {
     /// `state` precedes this attempt of the deletion. Returns `None` if the volume has no snapshot.
-    pub fn describe_volume(state: &ClusterState, name: &str, volume_id: Option<VolumeId>) -> Option<Self> {
-        let record = state.find_volume(name).filter(|record| volume_id.is_none_or(|id| id == record.config.volume_id));
-        // No volume has the ID 0, which stands for the last deleted one of this name.
-        let is_requested = |id: VolumeId| volume_id.is_none_or(|requested| requested == id || requested.0 == 0);
+    pub fn describe_volume(state: &ClusterState, name: &str, target: DeletionTarget) -> Option<Self> {
+        let record = state.find_volume(name).filter(|record| target.may_delete_volume(record.config.volume_id));
+        let is_requested = |id: VolumeId| target == DeletionTarget::LastDeleted || target.may_delete_volume(id);
         let purged = state
             .iter_purged_volumes()
             .find(|purged| !purged.lacks_snapshots && purged.name == name && is_requested(purged.volume_id));
@@ -100,7 +98,7 @@ impl DeletedVolume {
             // An earlier attempt has purged the volume. Without a record of that, its servers are unknown.
             return Some(Self {
                 name: name.into(),
-                volume_id: purged.map(|purged| purged.volume_id).or(volume_id),
+                volume_id: purged.map(|purged| purged.volume_id).or(target.find_volume_id()),
                 server_ids: purged
                     .map_or_else(|| state.get_servers().keys().copied().collect(), |purged| purged.server_ids.clone()),
                 has_record: purged.is_some(),

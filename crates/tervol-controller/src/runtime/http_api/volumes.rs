@@ -53,12 +53,13 @@ async fn delete_volume(
     let token = bind_token(query.idempotency_token, ("delete", &name, query));
     let request = AdminRequest::DeleteVolume { name: name.clone(), query }.with_token(token);
     let mut volumes = AffectedVolumes::default();
-    let volume_id = query.volume_id.map(tervol_protocol::VolumeId);
+    let target = query.get_target();
     let mut has_record = false;
     let describe_volume = |state: &crate::ClusterState| {
         if query.with_snapshots {
-            volumes.deleted = DeletedVolume::describe_volume(state, &name, volume_id);
-            has_record = volume_id.is_some() && volumes.deleted.as_ref().is_some_and(|volume| volume.has_record);
+            volumes.deleted = DeletedVolume::describe_volume(state, &name, target);
+            has_record = target != tervol_api::DeletionTarget::Current
+                && volumes.deleted.as_ref().is_some_and(|volume| volume.has_record);
         }
         Ok(())
     };

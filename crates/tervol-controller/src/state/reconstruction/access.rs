@@ -1,13 +1,42 @@
 //! A volume that is not reconstructed yet may still have a guest. A gateway that loses its access meanwhile must not keep it.
 
-use tervol_protocol::{GatewayId, VolumeId, WriterRecord};
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use tervol_api::EventKind;
+use tervol_protocol::{GatewayId, ServerId, VolumeId, WriterRecord};
 
 use crate::state::{ClusterState, Transaction, VolumeRecord};
 
+/// What the inventories show about the servers of the lost controllers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub(super) struct FormerServers {
+    /// The highest `Inventory::server_count`.
+    #[n(0)]
+    server_count: usize,
+    /// The servers that have reported a count. A new server or an empty disk has none.
+    #[n(1)]
+    reported_ids: BTreeSet<ServerId>,
+}
+
+impl FormerServers {
+    pub(super) fn record_report(&mut self, server_id: ServerId, server_count: usize) {
+        self.server_count = self.server_count.max(server_count);
+        self.reported_ids.insert(server_id);
+    }
+}
+
 impl ClusterState {
+    /// Counts the former servers that have not reported, unless a current directory has listed their volumes.
+    pub(crate) fn count_unreported_servers(&self) -> usize {
+        let FormerServers { server_count, reported_ids } = &self.reconstruction.former_servers;
+        server_count.saturating_sub(reported_ids.len())
+    }
+
     /// Returns whether servers that have not reported may serve volumes of which this state has no record.
     pub(crate) fn may_lack_volumes(&self) -> bool {
-        self.is_recovery_open() && self.reconstruction.proved_revision.is_none()
+        self.is_recovery_open() && self.reconstruction.proved_revision.is_none() || self.count_unreported_servers() > 0
     }
 
     /// Returns each name that an unresolved volume may have, unless the surviving controller has purged it.
@@ -37,6 +66,19 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    pub(super) fn omit_unreported_servers(&mut self) -> Option<()> {
+        let server_count = self.state.count_unreported_servers();
+        (server_count > 0 && !self.state.is_recovery_open()).then_some(())?;
+        self.state.reconstruction.former_servers = FormerServers::default();
+        self.log_event(
+            EventKind::ControllerRecovery,
+            None,
+            None,
+            format!("omitted unreported server_count={server_count}"),
+        );
+        Some(())
+    }
+
     /// `is_revoked` says that the gateway has lost its credentials, and not only a grant.
     pub(in crate::state) fn record_lost_access(&mut self, gateway_id: GatewayId, is_revoked: bool) {
         if self.state.revision.get_generation() > 0 && self.state.has_corrected_transitions() {

@@ -126,7 +126,13 @@ fn keep_holder_of_accepted_volume_without_lost_write() {
             ..build_entry(1, 5)
         };
         let replicas = Vec::from_iter((config.primary.unwrap().replica_id != replica_id).then_some(entry));
-        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas, revocations: Vec::new() };
+        let inventory = Inventory {
+            boot_id: BootId(1),
+            generation: GENERATION,
+            replicas,
+            revocations: Vec::new(),
+            server_count: None,
+        };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
     assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Unconfirmed]);
@@ -154,7 +160,13 @@ fn wait_beside_server_without_replicas_only_for_absent_primary() {
             Vec::from_iter(fixture.servers.keys().copied()).into_iter().zip(entries).zip(10..)
         {
             let replicas = Vec::from_iter(entry.map(|entry| InventoryEntry { replica_id: ReplicaId(id), ..entry }));
-            let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas, revocations: Vec::new() };
+            let inventory = Inventory {
+                boot_id: BootId(1),
+                generation: GENERATION,
+                replicas,
+                revocations: Vec::new(),
+                server_count: None,
+            };
             fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
         }
         let has_volume = fixture.core.get_state().find_volume("db").is_some();

@@ -63,8 +63,13 @@ fn send_inventory(
     (server_id, entry): &(ServerId, InventoryEntry),
     revocations: Vec<(String, u64)>,
 ) {
-    let inventory =
-        Inventory { boot_id: BootId(1), generation: GENERATION, replicas: vec![entry.clone()], revocations };
+    let inventory = Inventory {
+        boot_id: BootId(1),
+        generation: GENERATION,
+        replicas: vec![entry.clone()],
+        revocations,
+        server_count: None,
+    };
     fixture.send(*server_id, ControlRequest::Inventory(inventory));
 }
 
@@ -695,7 +700,13 @@ fn restore_no_token_from_record_that_an_earlier_recovery_has_left_unresolved() {
     let mut second = start_recovery(&first, Some(first.core.get_state()), &entries);
     let generation = second.core.get_state().get_revision().get_generation();
     for (server_id, entry) in entries {
-        let inventory = Inventory { boot_id: BootId(1), generation, replicas: vec![entry], revocations: Vec::new() };
+        let inventory = Inventory {
+            boot_id: BootId(1),
+            generation,
+            replicas: vec![entry],
+            revocations: Vec::new(),
+            server_count: None,
+        };
         second.send(server_id, ControlRequest::Inventory(inventory));
     }
     assert!(!second.get_config().writer.has_token(ended.token), "the ended token has returned");

@@ -23,7 +23,13 @@ fn recover_with_unconfirmed_volume() -> Fixture {
     });
     for server_id in Vec::from_iter(fixture.servers.keys().copied()) {
         let replicas = Vec::from_iter(entries.next());
-        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas, revocations: Vec::new() };
+        let inventory = Inventory {
+            boot_id: BootId(1),
+            generation: GENERATION,
+            replicas,
+            revocations: Vec::new(),
+            server_count: None,
+        };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
     fixture.run_for(TIMEOUT);
