@@ -123,7 +123,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | L11 | *New.* A client that stalls 4 to 8 s within a write is closed if it blocks others | guests |
 | L12 | *New.* The socket and the TLS port take 1,024 connections each | guarantees |
 | L13 | *New.* The five parts of the space report sum to `du` | space |
-| L14 | *New.* A server purges and sheds above 85%, gets no replica above 90% and no rebuild data above 95%; a rebuild without room shows as blocked | space |
+| L14 | *New.* A server sheds above 85%, purges only when writes are about to fail, gets no replica above 90% and no rebuild data above 95%; a rebuild without room shows as blocked | space |
 | L15 | *New.* Creations, clones and resizes respect `--max-provisioned-percent` | space |
 | L16 | *New.* While a volume's writes fail with ENOSPC, its catch-up may use a little over half of a full server's reserve | space |
 | L17 | *New.* A creation or clone waits for the space of retained data that is being purged | volumes |
