@@ -56,6 +56,10 @@ pub(crate) fn split_request(
                 block_start + BLOCK_BYTES
             }
             IoRequest::Trim { .. } => align_down(range.end).min(start + MAX_RANGE_BYTES),
+            // Only a query to the end of a snapshot is that long. Its client repeats it in pieces after a refusal.
+            IoRequest::GetAllocation { .. } | IoRequest::GetChanges { .. } if range.end - start > u32::MAX.into() => {
+                range.end
+            }
             IoRequest::GetAllocation { .. } | IoRequest::GetChanges { .. } => block_start + MAX_RANGE_BYTES,
             // One part is one log record, so such a write is atomic at any alignment.
             IoRequest::Write { data, .. } if data.len() as u64 <= MAX_TRANSFER_BYTES => range.end,

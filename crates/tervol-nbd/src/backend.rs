@@ -121,12 +121,12 @@ pub enum Command {
     },
     GetAllocation {
         offset: u64,
-        length: u32,
+        length: u64,
     },
     /// Answered with `CommandOutput::Allocation`, in which a dirty extent has data.
     GetChanges {
         offset: u64,
-        length: u32,
+        length: u64,
         bitmap_id: u64,
     },
     Flush,
@@ -146,7 +146,7 @@ pub enum CommandOutput {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
-    pub length: u32,
+    pub length: u64,
     /// False for a hole, which reads as zeros.
     pub has_data: bool,
 }

@@ -95,15 +95,14 @@ impl RequestSender {
         let reply_length = if matches!(command, Command::Read { .. }) { length } else { 0 };
         let previous = self.reply_lengths.lock().unwrap().insert(cookie, reply_length);
         assert!(previous.is_none(), "cookie={cookie} is already in flight");
-        self.write_header(command_type, cookie, offset, length)?;
+        self.write_header(command_type, 0, cookie, offset, length)?;
         Ok(self.writer.write_all(payload)?)
     }
 
-    fn write_header(&mut self, command_type: u16, cookie: u64, offset: u64, length: u32) -> io::Result<()> {
-        let command_flags = [0; 2];
+    fn write_header(&mut self, command_type: u16, flags: u16, cookie: u64, offset: u64, length: u32) -> io::Result<()> {
         let fields: [&[u8]; 6] = [
             &REQUEST_MAGIC.to_be_bytes(),
-            &command_flags,
+            &flags.to_be_bytes(),
             &command_type.to_be_bytes(),
             &cookie.to_be_bytes(),
             &offset.to_be_bytes(),

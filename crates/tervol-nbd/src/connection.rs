@@ -287,12 +287,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         }
         let StartedRequest { header, context_index, reservation } = self.in_flight.remove(tag);
         if let Ok(CommandOutput::Allocation(extents)) = &result {
-            let contexts = &self.parser.get_negotiated().contexts;
+            let negotiated = self.parser.get_negotiated();
+            let contexts = &negotiated.contexts;
             self.replies.push_status_chunk(header, contexts, context_index, extents);
-            if let Some(next_context) = contexts.get(context_index + 1) {
+            if context_index + 1 < contexts.len() {
                 let tag =
                     self.in_flight.insert(StartedRequest { header, context_index: context_index + 1, reservation });
-                return self.export.submit_command(tag, next_context.build_command(header.offset, header.length));
+                return self.export.submit_command(tag, header.build_status_command(negotiated, context_index + 1));
             }
         }
         self.replies.push_reply(header, result, header.get_memory_bytes(), reservation);

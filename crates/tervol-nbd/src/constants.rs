@@ -61,6 +61,10 @@ pub const FLAG_NO_HOLE: u16 = 1 << 1;
 pub const FLAG_DF: u16 = 1 << 2;
 pub const FLAG_REQ_ONE: u16 = 1 << 3;
 pub const FLAG_FAST_ZERO: u16 = 1 << 4;
+/// Tervol's own flag of BLOCK_STATUS on a snapshot: the query reaches to the export's end, whatever its length. Each extent's
+/// state then has the upper 32 bits of its length, from bit `LENGTH_SHIFT`.
+pub const FLAG_TO_END: u16 = 1 << 15;
+pub const LENGTH_SHIFT: u32 = 8;
 
 pub const FLAG_DONE: u16 = 1 << 0;
 

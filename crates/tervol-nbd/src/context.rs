@@ -25,7 +25,7 @@ pub(crate) enum MetaContext {
 }
 
 impl MetaContext {
-    pub fn build_command(self, offset: u64, length: u32) -> Command {
+    pub fn build_command(self, offset: u64, length: u64) -> Command {
         match self {
             Self::Allocation => Command::GetAllocation { offset, length },
             Self::DirtyBitmap { bitmap_id } => Command::GetChanges { offset, length, bitmap_id },

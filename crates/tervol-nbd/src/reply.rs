@@ -287,8 +287,8 @@ impl ReplyQueue {
         self.put_chunk_header(header, flags, TYPE_BLOCK_STATUS, 4 + 8 * extents.len());
         self.tail.put_u32(index as u32 + 1);
         for extent in extents {
-            self.tail.put_u32(extent.length);
-            self.tail.put_u32(contexts[index].encode_state(extent));
+            self.tail.put_u32(extent.length as u32);
+            self.tail.put_u32(contexts[index].encode_state(extent) | ((extent.length >> 32) as u32) << LENGTH_SHIFT);
         }
     }
 

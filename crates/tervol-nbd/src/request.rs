@@ -44,9 +44,16 @@ impl Header {
     pub fn build_repeated_command(&self, negotiated: &Negotiated, context_index: usize) -> Option<Command> {
         match self.command_type {
             CMD_READ | CMD_FLUSH => Some(build_command(*self, negotiated)),
-            CMD_BLOCK_STATUS => Some(negotiated.contexts[context_index].build_command(self.offset, self.length)),
+            CMD_BLOCK_STATUS => Some(self.build_status_command(negotiated, context_index)),
             _ => None,
         }
+    }
+
+    /// For a valid BLOCK_STATUS.
+    pub fn build_status_command(&self, negotiated: &Negotiated, context_index: usize) -> Command {
+        let length =
+            if self.flags & FLAG_TO_END == 0 { self.length.into() } else { negotiated.size_bytes - self.offset };
+        negotiated.contexts[context_index].build_command(self.offset, length)
     }
 
     /// Returns an upper estimate of the memory that a valid request holds until its reply is sent.
@@ -56,6 +63,7 @@ impl Header {
             CMD_WRITE_ZEROES if self.flags & FLAG_NO_HOLE != 0 => self.length.min(MAX_PAYLOAD_BYTES),
             // Up to six queued parts, without data.
             CMD_TRIM | CMD_WRITE_ZEROES => 2 << 10,
+            CMD_BLOCK_STATUS if self.flags & FLAG_TO_END != 0 => MAX_PAYLOAD_BYTES,
             // At worst, every 4 KiB is an extent of 8 bytes in each context.
             CMD_BLOCK_STATUS => (self.length / 512 * MAX_SELECTED_CONTEXT_COUNT as u32).min(MAX_PAYLOAD_BYTES),
             _ => 0,
@@ -241,6 +249,7 @@ impl RequestParser {
                 CMD_READ if has_structured_replies => FLAG_DF,
                 CMD_READ | CMD_WRITE | CMD_FLUSH | CMD_TRIM | CMD_DISC => 0,
                 CMD_WRITE_ZEROES => FLAG_NO_HOLE | FLAG_FAST_ZERO,
+                CMD_BLOCK_STATUS if !contexts.is_empty() && is_read_only => FLAG_REQ_ONE | FLAG_TO_END,
                 CMD_BLOCK_STATUS if !contexts.is_empty() => FLAG_REQ_ONE,
                 _ => return refuse(ErrorCode::Invalid, format!("command={command_type} is unknown or not negotiated")),
             };
@@ -283,7 +292,7 @@ fn build_command(header: Header, negotiated: &Negotiated) -> Command {
         CMD_FLUSH => Command::Flush,
         CMD_WRITE_ZEROES if header.flags & FLAG_NO_HOLE != 0 => Command::WriteZeros { offset, length },
         CMD_TRIM | CMD_WRITE_ZEROES => Command::Trim { offset, length },
-        CMD_BLOCK_STATUS => negotiated.contexts[0].build_command(offset, length),
+        CMD_BLOCK_STATUS => header.build_status_command(negotiated, 0),
         command_type => unreachable!("command={command_type} passed validation"),
     }
 }

@@ -66,10 +66,14 @@ impl SnapshotReads {
             return send_reply(context, gateway, volume_id, tag, None);
         };
         let (offset, length) = operation.get_range();
-        let (query, byte_count) = match (validate_operation(&operation, snapshot.size_bytes), operation) {
-            (Ok(()), Operation::Read { .. }) => (SnapshotQuery::Blocks, length),
-            (Ok(()), Operation::GetAllocation { .. }) => (SnapshotQuery::Allocation, 0),
-            (Ok(()), Operation::GetChanges { base_id, .. }) => (SnapshotQuery::Changes { base_id }, 0),
+        // The store answers a query with a prefix of bounded cost, so its length needs no limit.
+        let is_in_range = length > 0 && offset.checked_add(length).is_some_and(|end| end <= snapshot.size_bytes);
+        let (query, byte_count) = match operation {
+            Operation::Read { .. } if validate_operation(&operation, snapshot.size_bytes).is_ok() => {
+                (SnapshotQuery::Blocks, length)
+            }
+            Operation::GetAllocation { .. } if is_in_range => (SnapshotQuery::Allocation, 0),
+            Operation::GetChanges { base_id, .. } if is_in_range => (SnapshotQuery::Changes { base_id }, 0),
             _ => {
                 return send_reply(
                     context,

@@ -498,9 +498,9 @@ impl Export for VolumeExport {
             Command::Write { offset, data } => IoRequest::Write { offset, data },
             Command::Trim { offset, length } => IoRequest::Trim { offset, length: length.into() },
             Command::WriteZeros { offset, length } => IoRequest::WriteZeros { offset, length: length.into() },
-            Command::GetAllocation { offset, length } => IoRequest::GetAllocation { offset, length: length.into() },
+            Command::GetAllocation { offset, length } => IoRequest::GetAllocation { offset, length },
             Command::GetChanges { offset, length, bitmap_id } => {
-                IoRequest::GetChanges { offset, length: length.into(), base_id: SnapshotId(bitmap_id) }
+                IoRequest::GetChanges { offset, length, base_id: SnapshotId(bitmap_id) }
             }
             Command::Flush => IoRequest::Flush,
         };
@@ -554,10 +554,8 @@ fn convert_output(output: IoOutput) -> CommandOutput {
         IoOutput::Done => CommandOutput::Done,
         IoOutput::Data(segments) => CommandOutput::Data(segments),
         IoOutput::Allocation(extents) => {
-            // An extent lies within the command's range, whose length is a `u32`.
-            let extents = extents
-                .iter()
-                .map(|extent| tervol_nbd::Extent { length: extent.length as u32, has_data: extent.has_data });
+            let extents =
+                extents.iter().map(|extent| tervol_nbd::Extent { length: extent.length, has_data: extent.has_data });
             CommandOutput::Allocation(extents.collect())
         }
     }

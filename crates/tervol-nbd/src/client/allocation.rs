@@ -1,6 +1,5 @@
 //! NBD_CMD_BLOCK_STATUS, which needs a connection with structured replies.
 
-use std::collections::BTreeMap;
 use std::io::Read;
 use std::ops::Range;
 
@@ -10,29 +9,48 @@ use crate::constants::*;
 use crate::context::{STATE_DIRTY, STATE_ZERO, format_bitmap_context};
 
 const MAX_QUERY_BYTES: u64 = 1 << 30;
-/// Their requests fit into a socket's buffer, so sending them never waits for the replies to be read.
-const MAX_READ_AHEAD_COUNT: u64 = 128;
 const MAX_CHUNK_LENGTH: u32 = 32 << 20;
-
-/// The payload of a reply's block status chunk, or the reply's error code.
-type StatusReply = Result<Vec<u8>, u32>;
 
 /// A connection that only queries one metadata context.
 pub struct AllocationClient {
     client: NbdClient,
     has_data: fn(u32) -> bool,
-    read_ahead: Option<ReadAhead>,
+    /// Whether queries have `FLAG_TO_END`.
+    reads_ahead: bool,
+    /// The last reply, while `reads_ahead`.
+    status: Status,
 }
 
-/// The replies for the windows of `MAX_QUERY_BYTES` that follow the last one that was asked for.
-#[derive(Default)]
-struct ReadAhead {
-    /// By offset.
-    replies: BTreeMap<u64, StatusReply>,
-    /// The end of the last batch of queries.
-    end_offset: u64,
-    /// The windows of the next batch, if that starts at `end_offset`.
-    next_count: u64,
+/// What one reply says.
+#[derive(Debug, Default, PartialEq)]
+struct Status {
+    range: Range<u64>,
+    /// Ascending, and within `range`.
+    data_ranges: Vec<Range<u64>>,
+}
+
+/// Describes a non-empty prefix of `range`. `is_to_end` says that the query had `FLAG_TO_END`.
+fn parse_status(
+    payload: &[u8],
+    range: Range<u64>,
+    is_to_end: bool,
+    has_data: fn(u32) -> bool,
+) -> Result<Status, ClientError> {
+    let (mut offset, mut data_ranges) = (range.start, Vec::new());
+    // The first four bytes are the context ID.
+    for mut descriptor in payload.get(4..).unwrap_or_default().chunks_exact(8) {
+        let (length, state) = (read_u32(&mut descriptor)?, read_u32(&mut descriptor)?);
+        let upper_length = if is_to_end { u64::from(state >> LENGTH_SHIFT) << 32 } else { 0 };
+        let end = range.end.min(offset.saturating_add(upper_length | u64::from(length)));
+        if has_data(state) && offset < end {
+            data_ranges.push(offset..end);
+        }
+        offset = end;
+    }
+    if offset == range.start {
+        return Err(ClientError::InvalidField { field: "extent_length", value: 0 });
+    }
+    Ok(Status { range: range.start..offset, data_ranges })
 }
 
 impl AllocationClient {
@@ -50,12 +68,13 @@ impl AllocationClient {
             let selection = [encode_string(export), 1u32.to_be_bytes().into(), encode_string(context)];
             vec![(OPT_STRUCTURED_REPLY, Vec::new()), (OPT_SET_META_CONTEXT, selection.concat())]
         };
-        Ok(Self { client: NbdClient::connect_with_options(uri, build_options)?, has_data, read_ahead: None })
+        let client = NbdClient::connect_with_options(uri, build_options)?;
+        Ok(Self { client, has_data, reads_ahead: false, status: Status::default() })
     }
 
-    /// Only for an export that never changes: queries many windows at once while they are asked for in ascending order.
+    /// Only for a snapshot on a Tervol gateway: one query covers any distance without data, and its reply serves later calls.
     pub fn enable_read_ahead(self) -> Self {
-        Self { read_ahead: Some(ReadAhead::default()), ..self }
+        Self { reads_ahead: true, ..self }
     }
 
     pub fn get_size_bytes(&self) -> u64 {
@@ -67,82 +86,82 @@ impl AllocationClient {
         let mut ranges = Vec::new();
         let mut offset = range.start;
         while offset < range.end {
-            let payload = self.query_block_status(offset..range.end.min(offset + MAX_QUERY_BYTES))?;
-            let payload = payload.map_err(|error_code| ClientError::RequestFailed { error_code })?;
-            let query_offset = offset;
-            // The first four bytes are the context ID.
-            for mut descriptor in payload.get(4..).unwrap_or_default().chunks_exact(8) {
-                let end = range.end.min(offset + u64::from(read_u32(&mut descriptor)?));
-                if (self.has_data)(read_u32(&mut descriptor)?) && offset < end {
-                    ranges.push(offset..end);
-                }
-                offset = end;
+            if !self.reads_ahead || !self.status.range.contains(&offset) {
+                self.status = self.query_status(offset..range.end)?;
             }
-            if offset == query_offset {
-                return Err(ClientError::InvalidField { field: "extent_length", value: 0 });
-            }
+            let (end, data_ranges) = (range.end.min(self.status.range.end), &self.status.data_ranges);
+            let later_ranges = &data_ranges[data_ranges.partition_point(|data| data.end <= offset)..];
+            let overlapping_ranges = later_ranges.iter().take_while(|data| data.start < end);
+            ranges.extend(overlapping_ranges.map(|data| data.start.max(offset)..data.end.min(end)));
+            offset = end;
         }
         Ok(ranges)
     }
 
-    /// The reply describes a prefix of `range`.
-    fn query_block_status(&mut self, range: Range<u64>) -> Result<StatusReply, ClientError> {
-        let size_bytes = self.client.size_bytes;
-        let locate_window = |offset: u64| offset..size_bytes.min(offset + MAX_QUERY_BYTES);
-        let is_window = range.start.is_multiple_of(MAX_QUERY_BYTES) && range == locate_window(range.start);
-        let Some(read_ahead) = self.read_ahead.as_mut().filter(|_| is_window) else {
-            let replies = execute_queries(&mut self.client, [range])?;
-            return Ok(replies.into_values().next().expect("each query has a reply"));
-        };
-        if !read_ahead.replies.contains_key(&range.start) {
-            let count = if range.start == read_ahead.end_offset { read_ahead.next_count.max(1) } else { 1 };
-            read_ahead.end_offset = size_bytes.min(range.start + count * MAX_QUERY_BYTES);
-            let offsets = (range.start..read_ahead.end_offset).step_by(MAX_QUERY_BYTES as usize);
-            read_ahead.replies = execute_queries(&mut self.client, offsets.map(locate_window))?;
-            // A window with data costs the server reads, so the number of those in flight stays small.
-            let is_empty = |reply: &&StatusReply| {
-                let descriptors = reply.as_deref().unwrap_or_default().get(4..).unwrap_or_default().as_chunks::<8>().0;
-                matches!(descriptors, [[.., a, b, c, d]] if !(self.has_data)(u32::from_be_bytes([*a, *b, *c, *d])))
-            };
-            let empty_count = read_ahead.replies.values().filter(is_empty).count() as u64;
-            read_ahead.next_count = (4 * empty_count).min(MAX_READ_AHEAD_COUNT);
+    /// The result starts with `range`, and can be shorter or longer.
+    fn query_status(&mut self, range: Range<u64>) -> Result<Status, ClientError> {
+        let length = (range.end - range.start).min(MAX_QUERY_BYTES) as u32;
+        if self.reads_ahead {
+            match self.query_block_status(FLAG_TO_END, range.start, length) {
+                // A gateway or server before 0.4.0 refuses it, and each replica may lack another part of so long a range.
+                Err(ClientError::RequestFailed { .. }) => self.reads_ahead = false,
+                result => return parse_status(&result?, range.start..self.client.size_bytes, true, self.has_data),
+            }
         }
-        Ok(read_ahead.replies.remove(&range.start).expect("the batch starts at this window"))
+        parse_status(&self.query_block_status(0, range.start, length)?, range, false, self.has_data)
+    }
+
+    /// Returns the payload of the reply's block status chunk.
+    fn query_block_status(&mut self, flags: u16, offset: u64, length: u32) -> Result<Vec<u8>, ClientError> {
+        let sender = &mut self.client.sender;
+        let reader = &mut self.client.receiver.reader;
+        let cookie = offset;
+        sender.write_header(CMD_BLOCK_STATUS, flags, cookie, offset, length)?;
+        sender.flush_requests()?;
+        let mut status = Ok(Vec::new());
+        loop {
+            check_field("structured_reply_magic", read_u32(reader)?.into(), STRUCTURED_REPLY_MAGIC.into())?;
+            let flags = u16::from_be_bytes(read_array(reader)?);
+            let chunk_type = u16::from_be_bytes(read_array(reader)?);
+            check_field("cookie", read_u64(reader)?, cookie)?;
+            let chunk_length = read_u32(reader)?;
+            if chunk_length > MAX_CHUNK_LENGTH {
+                return Err(ClientError::InvalidField { field: "chunk_length", value: chunk_length.into() });
+            }
+            let mut payload = vec![0; chunk_length as usize];
+            reader.read_exact(&mut payload)?;
+            if chunk_type & TYPE_FLAG_ERROR != 0 {
+                status = Err(ClientError::RequestFailed { error_code: read_u32(&mut &payload[..])? });
+            } else if chunk_type == TYPE_BLOCK_STATUS {
+                status = status.and(Ok(payload));
+            }
+            if flags & FLAG_DONE != 0 {
+                return status;
+            }
+        }
     }
 }
 
-/// Sends all queries, and returns their replies by offset, which is also the cookie.
-fn execute_queries(
-    client: &mut NbdClient,
-    ranges: impl IntoIterator<Item = Range<u64>>,
-) -> Result<BTreeMap<u64, StatusReply>, ClientError> {
-    let (mut pending_replies, mut replies) = (BTreeMap::new(), BTreeMap::new());
-    for Range { start, end } in ranges {
-        client.sender.write_header(CMD_BLOCK_STATUS, start, start, (end - start) as u32)?;
-        pending_replies.insert(start, Ok(Vec::new()));
-    }
-    client.sender.flush_requests()?;
-    let reader = &mut client.receiver.reader;
-    while !pending_replies.is_empty() {
-        check_field("structured_reply_magic", read_u32(reader)?.into(), STRUCTURED_REPLY_MAGIC.into())?;
-        let flags = u16::from_be_bytes(read_array(reader)?);
-        let chunk_type = u16::from_be_bytes(read_array(reader)?);
-        let cookie = read_u64(reader)?;
-        let mut reply =
-            pending_replies.remove(&cookie).ok_or(ClientError::InvalidField { field: "cookie", value: cookie })?;
-        let chunk_length = read_u32(reader)?;
-        if chunk_length > MAX_CHUNK_LENGTH {
-            return Err(ClientError::InvalidField { field: "chunk_length", value: chunk_length.into() });
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn parse_random_replies_to_ascending_ranges_within_the_query() {
+        let mut random = SmallRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let generate_byte = |random: &mut SmallRng| if random.random() { 0 } else { random.random::<u8>() };
+            let payload = Vec::from_iter((0..random.random_range(0..60)).map(|_| generate_byte(&mut random)));
+            let start = random.random::<u64>() >> random.random_range(1..64);
+            let range = start..start + 1 + (random.random::<u64>() >> random.random_range(1..64));
+            let Ok(status) = parse_status(&payload, range.clone(), random.random(), |state| state & 1 != 0) else {
+                continue;
+            };
+            let bounds = status.data_ranges.iter().flat_map(|data| [data.start, data.end]);
+            assert!([start].into_iter().chain(bounds).chain([status.range.end, range.end]).is_sorted());
+            assert!(status.range.start == start && !status.range.is_empty());
         }
-        let mut payload = vec![0; chunk_length as usize];
-        reader.read_exact(&mut payload)?;
-        if chunk_type & TYPE_FLAG_ERROR != 0 {
-            reply = Err(read_u32(&mut &payload[..])?);
-        } else if chunk_type == TYPE_BLOCK_STATUS {
-            reply = reply.and(Ok(payload));
-        }
-        let destination = if flags & FLAG_DONE != 0 { &mut replies } else { &mut pending_replies };
-        destination.insert(cookie, reply);
     }
-    Ok(replies)
 }

@@ -65,7 +65,7 @@ impl Disk {
                 return CommandOutput::Data(data.chunks(1 << 20).map(|segment| data.slice_ref(segment)).collect());
             }
             Command::GetAllocation { offset, length } => {
-                return CommandOutput::Allocation(self.list_extents(offset, offset + u64::from(length)));
+                return CommandOutput::Allocation(self.list_extents(offset, offset + length));
             }
             Command::Write { offset, data } => self.write_bytes(offset, &data),
             Command::WriteZeros { offset, length } => self.write_bytes(offset, &vec![0; length as usize]),
@@ -83,7 +83,7 @@ impl Disk {
     fn list_extents(&self, start: u64, end: u64) -> Vec<Extent> {
         let mut extents: Vec<Extent> = Vec::new();
         for index in start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) {
-            let length = (end.min((index + 1) * BLOCK_BYTES) - start.max(index * BLOCK_BYTES)) as u32;
+            let length = end.min((index + 1) * BLOCK_BYTES) - start.max(index * BLOCK_BYTES);
             let has_data = self.blocks.contains_key(&index);
             match extents.last_mut() {
                 Some(extent) if extent.has_data == has_data => extent.length += length,

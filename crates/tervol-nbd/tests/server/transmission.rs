@@ -133,3 +133,19 @@ fn unread_requests_of_a_dead_client_never_overwrite_later_writes() {
     let disk = server.lock_disk();
     assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![2], 1025));
 }
+
+/// A writable export refuses `FLAG_TO_END`, as every export of an earlier release does.
+#[test]
+fn list_the_same_ranges_with_one_query_to_the_end_or_after_its_refusal() {
+    let offsets = [0, (1 << 30) - 4096, 1 << 30, (5 << 30) + 4096, SIZE_BYTES - 4096];
+    for (is_read_only, expected_count) in [(true, 1), (false, 16)] {
+        let server = TestServer::start(SIZE_BYTES);
+        offsets.iter().for_each(|offset| server.lock_disk().write_bytes(*offset, &[1]));
+        server.lock_disk().is_read_only = is_read_only;
+        let mut client =
+            tervol_nbd::client::AllocationClient::connect(&server.get_uri("db")).unwrap().enable_read_ahead();
+        let list_ranges = |index: u64| client.list_data_ranges(index << 30..(index + 1) << 30).unwrap();
+        assert_eq!(Vec::from_iter((0..16).flat_map(list_ranges)), offsets.map(|offset| offset..offset + 4096));
+        assert_eq!(server.lock_disk().command_count, expected_count);
+    }
+}

@@ -106,7 +106,7 @@ fn restore_backups_across_trims_rollbacks_resizes_and_reused_names() -> Result<(
     Ok(())
 }
 
-/// The changes lie at the borders of windows, and of the batches in which the client queries those.
+/// The changes lie at the borders of windows. One query per window would be 601 for each command.
 #[test]
 fn transfer_scattered_changes_of_a_large_volume() -> Result<()> {
     let repository = TestRepository::new(false)?;
@@ -123,6 +123,8 @@ fn transfer_scattered_changes_of_a_large_volume() -> Result<()> {
         run(&format!("snapshot export db s{round} {stream_path}{round}{base_option}"))?;
         run(&format!("snapshot import streamed {stream_path}{round}"))?;
     }
+    let read_count = cluster.sum_counter("snapshot_reads")?;
+    ensure!(read_count < 200, "read_count={read_count}");
     run("backup restore b1 restored")?;
     let read_changes = |name| {
         let mut client = cluster.connect_export(name)?;
