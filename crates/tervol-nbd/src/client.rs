@@ -3,6 +3,7 @@
 mod allocation;
 mod handshake;
 mod socket;
+mod structured;
 
 use std::collections::HashMap;
 use std::io::{self, BufReader, BufWriter, Read, Write};

@@ -70,6 +70,7 @@ pub const FLAG_DONE: u16 = 1 << 0;
 
 pub const TYPE_NONE: u16 = 0;
 pub const TYPE_OFFSET_DATA: u16 = 1;
+pub const TYPE_OFFSET_HOLE: u16 = 2;
 pub const TYPE_BLOCK_STATUS: u16 = 5;
 pub const TYPE_FLAG_ERROR: u16 = 1 << 15;
 pub const TYPE_ERROR: u16 = TYPE_FLAG_ERROR + 1;

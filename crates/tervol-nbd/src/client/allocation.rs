@@ -1,17 +1,16 @@
 //! NBD_CMD_BLOCK_STATUS, which needs a connection with structured replies.
 
-use std::io::Read;
 use std::ops::Range;
 
 use super::handshake::encode_string;
-use super::{ClientError, NbdClient, check_field, read_array, read_u32, read_u64};
+use super::structured::{read_data_reply, read_reply};
+use super::{ClientError, NbdClient, read_u32};
 use crate::constants::*;
 use crate::context::{STATE_DIRTY, STATE_ZERO, format_bitmap_context};
 
 const MAX_QUERY_BYTES: u64 = 1 << 30;
-const MAX_CHUNK_LENGTH: u32 = 32 << 20;
 
-/// A connection that only queries one metadata context.
+/// A connection that queries one metadata context, and never writes.
 pub struct AllocationClient {
     client: NbdClient,
     has_data: fn(u32) -> bool,
@@ -113,32 +112,22 @@ impl AllocationClient {
 
     /// Returns the payload of the reply's block status chunk.
     fn query_block_status(&mut self, flags: u16, offset: u64, length: u32) -> Result<Vec<u8>, ClientError> {
-        let sender = &mut self.client.sender;
-        let reader = &mut self.client.receiver.reader;
-        let cookie = offset;
-        sender.write_header(CMD_BLOCK_STATUS, flags, cookie, offset, length)?;
-        sender.flush_requests()?;
-        let mut status = Ok(Vec::new());
-        loop {
-            check_field("structured_reply_magic", read_u32(reader)?.into(), STRUCTURED_REPLY_MAGIC.into())?;
-            let flags = u16::from_be_bytes(read_array(reader)?);
-            let chunk_type = u16::from_be_bytes(read_array(reader)?);
-            check_field("cookie", read_u64(reader)?, cookie)?;
-            let chunk_length = read_u32(reader)?;
-            if chunk_length > MAX_CHUNK_LENGTH {
-                return Err(ClientError::InvalidField { field: "chunk_length", value: chunk_length.into() });
+        self.client.sender.write_header(CMD_BLOCK_STATUS, flags, offset, offset, length)?;
+        self.client.sender.flush_requests()?;
+        let mut status = Vec::new();
+        read_reply(&mut self.client.receiver.reader, offset, |chunk_type, payload| {
+            if chunk_type == TYPE_BLOCK_STATUS {
+                status = payload;
             }
-            let mut payload = vec![0; chunk_length as usize];
-            reader.read_exact(&mut payload)?;
-            if chunk_type & TYPE_FLAG_ERROR != 0 {
-                status = Err(ClientError::RequestFailed { error_code: read_u32(&mut &payload[..])? });
-            } else if chunk_type == TYPE_BLOCK_STATUS {
-                status = status.and(Ok(payload));
-            }
-            if flags & FLAG_DONE != 0 {
-                return status;
-            }
-        }
+            Ok(())
+        })?;
+        Ok(status)
+    }
+
+    pub fn read_at(&mut self, offset: u64, length: u32) -> Result<Vec<u8>, ClientError> {
+        self.client.sender.write_header(CMD_READ, 0, offset, offset, length)?;
+        self.client.sender.flush_requests()?;
+        read_data_reply(&mut self.client.receiver.reader, offset, offset..offset + u64::from(length))
     }
 }
 

@@ -6,6 +6,7 @@ mod input;
 pub mod lock;
 pub mod pending_file;
 pub mod progress;
+mod sequential;
 pub mod transfer;
 
 use std::fs::File;
@@ -24,6 +25,7 @@ use self::input::Input;
 use self::lock::VolumeLock;
 use self::pending_file::PendingFile;
 use self::progress::{print_summary, run_transfer};
+use self::sequential::SequentialInput;
 use super::Client;
 
 const DETACH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,9 +34,9 @@ const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(clap::Args)]
 pub struct ImportCommand {
     name: String,
-    /// A raw image or a block device
+    /// A raw image, a block device, an NBD URI, a pipe, or - for the standard input
     input: PathBuf,
-    /// The volume's size [default: that of the image, rounded up to 4 KiB]
+    /// The volume's size [default: that of the image, rounded up to 4 KiB]. A pipe needs exactly that size
     #[arg(long, value_parser = super::volume::parse_volume_size)]
     size: Option<ByteSize>,
     /// Copy the file as it is even if it has the header of another format, such as qcow2
@@ -59,23 +61,35 @@ pub struct ExportCommand {
     gateway: Option<String>,
 }
 
+/// Copies an image to the export with the given URI, and returns the bytes of data.
+type ImageCopy = Box<dyn FnOnce(&str, &ProgressBar) -> Result<u64> + Send>;
+
 impl ImportCommand {
+    /// Also returns the image's size.
+    fn open_source(&self) -> Result<(ImageCopy, u64)> {
+        let is_raw = self.raw;
+        if let Some((input, image_bytes)) = SequentialInput::open_input(&self.input, self.size.map(|size| size.0))? {
+            return Ok((Box::new(move |uri, bar| input.copy_to_export(uri, image_bytes, is_raw, bar)), image_bytes));
+        }
+        let (file, image_bytes) = open_image(&self.input, is_raw)?;
+        let input = Input::new(file, image_bytes)?;
+        let copy_image = move |uri: &str, bar: &ProgressBar| {
+            let data_bytes = transfer::copy_to_export(&input, uri, bar)?;
+            input.check_unchanged().map(|()| data_bytes)
+        };
+        Ok((Box::new(copy_image), image_bytes))
+    }
+
     pub async fn run_command(self, client: &Client) -> Result<()> {
         let name = &self.name;
         let input = self.input.display();
         let start_time = Instant::now();
-        let (file, image_bytes) =
-            open_image(&self.input, self.raw).with_context(|| format!("cannot import {input}"))?;
-        let source = Input::new(file, image_bytes)?;
+        let (copy_image, image_bytes) = self.open_source().with_context(|| format!("cannot import {input}"))?;
         let size_bytes = self.size.map_or(image_bytes.next_multiple_of(BLOCK_BYTES), |size| size.0);
         ensure!(size_bytes >= image_bytes, "size_bytes={size_bytes} is less than image_bytes={image_bytes} of {input}");
         let import = Import::new(client, name, self.gateway.as_deref())?;
         import.create_volume(size_bytes).await?;
-        let copy_image = move |uri: &str, _, bar: &ProgressBar| {
-            let data_bytes = transfer::copy_to_export(&source, uri, bar)?;
-            source.check_unchanged().map(|()| data_bytes)
-        };
-        let data_bytes = import.write_content(None, copy_image).await?;
+        let data_bytes = import.write_content(None, |uri, _, bar| copy_image(uri, bar)).await?;
         print_summary(format!("Imported {input} as {name}"), size_bytes, data_bytes, start_time)
     }
 }
@@ -170,7 +184,7 @@ fn open_image(path: &Path, is_raw: bool) -> Result<(File, u64)> {
     let mut file = File::open(path)?;
     ensure!(!file.metadata()?.is_dir(), "it is a directory");
     let file_type = file.metadata()?.file_type();
-    ensure!(file_type.is_file() || file_type.is_block_device(), "the input must be a file or a block device");
+    ensure!(file_type.is_file() || file_type.is_block_device(), "the input must be a pipe, a file or a block device");
     let size_bytes = file.seek(SeekFrom::End(0))?;
     ensure!(size_bytes > 0, "it is empty: size_bytes=0");
     if !is_raw {

@@ -228,7 +228,7 @@ fn resume_backup_and_restore_after_crashes() -> Result<()> {
 }
 
 /// Runs `script` in the scratch directory, with the environment of the cluster's commands.
-fn run_script(cluster: &LocalCluster, script: &str) -> Result<String> {
+pub(crate) fn run_script(cluster: &LocalCluster, script: &str) -> Result<String> {
     let template = cluster.create_tervol_command();
     let mut command = cluster.get_network().create_command("bash");
     command.envs(template.get_envs().filter_map(|(name, value)| Some((name, value?)))).env("BINARY", locate_binary()?);

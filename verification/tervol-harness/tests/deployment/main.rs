@@ -10,6 +10,7 @@ mod enforcement;
 mod export_info;
 mod false_success;
 mod foreign_cluster;
+mod image_inputs;
 mod leftovers;
 mod misread_input;
 mod mistakes;

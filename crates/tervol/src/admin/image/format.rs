@@ -60,13 +60,19 @@ const REMEDIES: [(&[Signature], &str); 4] = [
 
 /// Fails if `file` has the signature of another format.
 pub fn check_raw_format(file: &File, size_bytes: u64) -> Result<()> {
+    check_signatures(size_bytes, |offset, length| {
+        let mut bytes = vec![0; length];
+        file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
+    })
+}
+
+/// Like `check_raw_format`. `read_bytes` gets an offset and a length, and returns `None` if it lacks those bytes.
+pub fn check_signatures(size_bytes: u64, read_bytes: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Result<()> {
     for (signatures, remedy) in REMEDIES {
         for &(offset, expected, format) in signatures {
             let (origin, location) = if offset < 0 { (size_bytes, "footer") } else { (0, "header") };
             let Some(offset) = origin.checked_add_signed(offset) else { continue };
-            let mut bytes = vec![0; expected.len()];
-            let result = file.read_exact_at(&mut bytes, offset);
-            if result.is_ok() && bytes == expected {
+            if read_bytes(offset, expected.len()).is_some_and(|bytes| bytes == expected) {
                 bail!("it has a {format} {location}: {remedy}, or pass --raw");
             }
         }

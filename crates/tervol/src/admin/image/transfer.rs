@@ -22,7 +22,7 @@ use crate::admin::rebuild::{Limit, parse_rate};
 pub const WORKER_COUNT: usize = 8;
 /// A worker holds one chunk. Its runs of data are fewer than the requests that a connection accepts at once, so a
 /// worker can send them all before it reads a reply.
-const CHUNK_BYTES: u64 = 2 << 20;
+pub const CHUNK_BYTES: u64 = 2 << 20;
 /// Reading a hole of this size is cheaper than another request.
 const MAX_GAP_BYTES: u64 = 64 << 10;
 
@@ -91,6 +91,20 @@ impl DataMap {
         Ok(Self(ranges))
     }
 
+    pub fn from_client(client: &mut AllocationClient) -> Result<Self> {
+        let mut map = Self::default();
+        for window in split_range(0..client.get_size_bytes(), MAX_RANGE_BYTES) {
+            let ranges = client.list_data_ranges(window.clone());
+            let ranges = ranges.with_context(|| format!("cannot query the allocation of byte_range={window:?}"))?;
+            ranges.into_iter().for_each(|range| map.push_range(range));
+        }
+        Ok(map)
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.0.iter().map(|range| range.end - range.start).sum()
+    }
+
     pub fn iter_chunks(&self) -> impl Iterator<Item = Range<u64>> + Send {
         self.0.iter().flat_map(|range| split_range(range.clone(), CHUNK_BYTES))
     }
@@ -102,7 +116,7 @@ impl DataMap {
         bar: &ProgressBar,
         copy_chunk: impl Fn(&mut NbdClient, Range<u64>) -> Result<u64> + Sync,
     ) -> Result<u64> {
-        bar.set_length(self.0.iter().map(|range| range.end - range.start).sum());
+        bar.set_length(self.count_bytes());
         let data_bytes = AtomicU64::new(0);
         run_workers(
             WORKER_COUNT,
@@ -147,12 +161,34 @@ fn list_data_runs(offset: u64, data: &[u8]) -> Vec<(u64, &[u8])> {
 
 /// Copies `input` to an export that reads as zeros. Returns the bytes of data.
 pub fn copy_to_export(input: &Input, uri: &str, bar: &ProgressBar) -> Result<u64> {
-    DataMap::from_file(&input.file, input.size_bytes)?.copy_chunks(uri, bar, |client, chunk| {
-        let data = input.read_chunk(chunk.clone())?;
-        let runs = list_data_runs(chunk.start, &data);
-        client.execute_commands(runs.iter().map(|&(offset, data)| Command::Write { offset, data }))?;
-        Ok(runs.iter().map(|(_, data)| data.len() as u64).sum())
-    })
+    DataMap::from_file(&input.file, input.size_bytes)?
+        .copy_chunks(uri, bar, |client, chunk| write_data_runs(client, chunk.start, &input.read_chunk(chunk.clone())?))
+}
+
+/// Returns the bytes of data.
+fn write_data_runs(client: &mut NbdClient, offset: u64, data: &[u8]) -> Result<u64> {
+    let runs = list_data_runs(offset, data);
+    client.execute_commands(runs.iter().map(|&(offset, data)| Command::Write { offset, data }))?;
+    Ok(runs.iter().map(|(_, data)| data.len() as u64).sum())
+}
+
+/// Writes `chunks`, each with its offset, to an export that reads as zeros. Returns the bytes of data.
+pub fn write_chunks(
+    uri: &str,
+    chunks: impl Iterator<Item = Result<(u64, Vec<u8>)>> + Send,
+    bar: &ProgressBar,
+) -> Result<u64> {
+    let data_bytes = AtomicU64::new(0);
+    let connect = || Ok(NbdClient::connect(uri)?);
+    run_workers(WORKER_COUNT, chunks, connect, |client, chunk| {
+        let (offset, data) = chunk?;
+        let result =
+            write_data_runs(client, offset, &data).with_context(|| format!("cannot write from offset={offset}"));
+        data_bytes.fetch_add(result?, Ordering::Relaxed);
+        bar.inc(data.len() as u64);
+        Ok(())
+    })?;
+    Ok(data_bytes.into_inner())
 }
 
 /// Copies the first `size_bytes` of an export to the empty `file`. Returns the bytes of data.
