@@ -9,6 +9,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Revocation by generation](revocation-generations.md)
 - [The backup repository](backup-repository.md)
 - [One backup catalog per volume](backup-partitions.md)
+- [Listing a snapshot's changes](listing-changes.md)
 - [Backup streams](backup-streams.md)
 - [Baseline](baseline.md)
 - [Block checksums](block-checksums.md)

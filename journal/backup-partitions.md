@@ -31,3 +31,20 @@ So an entry's object name contains the backup's ID, and a command writes its ent
 - Deleting the old versions would let a paused client recreate one and believe it. Clients check for 64 later versions, so the commit is written again 64 versions later.
 - A store that fills up during the migration could not be pruned, so `--abort` competes with the commit for one version.
 - `init` cannot know whether a rollback will follow unless it asks a cluster. Refusing backups of an unfinalized cluster instead would stop a shared repository, so without an answer it writes format 1.
+
+## Measurements
+
+The example `fleet_repository` times one volume's commands in an empty repository and beside 700,000 backups of 40,000 volumes, alternately. These are medians of 41 rounds, in milliseconds,
+from a dev build on tmpfs. The machine had two to three runnable threads per core, so only the ratios count. The fleet had catalogs and name entries, but no data.
+
+| Store | `create` | `list --volumes` | `restore` | `prune --volumes` |
+|---|---|---|---|---|
+| Directory: empty; fleet | 60.0; 62.5 | 12.3; 12.4 | 37.8; 41.5 | 159; 186 |
+| MinIO: empty; fleet | 140; 134 | 46.8; 47.5 | 122; 126 | 370; 381 |
+
+- The ratios are 0.95 to 1.17. The slowest rounds took 48 to 531 ms in the fleet, and 79 to 556 ms in the empty repository.
+- Listing all 700,000 took 67 s in the directory and 190 s in MinIO, with 16 catalogs in flight and six requests for each. A mistyped backup name costs that too.
+- Migrating a full catalog of 187,000 backups took 40 s in a directory.
+
+**Tests.** A seeded scheduler interleaves the requests of up to five clients, and crashes them; 24 seeds passed. In ten repositories, three loops of 0.3.1's `create` and `prune` ran beside 35 killed migrations and some aborts.
+The last confirmed backup of each loop was restored correctly.

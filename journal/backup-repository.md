@@ -21,7 +21,7 @@ The store still sees the IDs of clusters and volumes, and the compressed size of
 |---|---|
 | Lock objects | A killed command blocks pruning until a timeout or an operator decides that it is dead |
 | One manifest per backup, and pin objects | Listings are not atomic. With two prunes and a chain of backups, every order of listings that we tried had a race |
-| One catalog, whose next version is created with `If-None-Match` (chosen) | Updates are linearizable, and garbage stays garbage, so deleting needs no lock. The catalog grows with the number of backups |
+| One catalog, whose next version is created with `If-None-Match` (chosen) | Updates are linearizable, and garbage stays garbage, so deleting needs no lock. The catalog grows with the number of backups, so [each volume now has one](backup-partitions.md) |
 
 A prune must write the catalog before it frees anything, which failed on a full disk. A directory repository therefore has a reserve file of 1 MiB.
 
@@ -42,7 +42,7 @@ They omit the [download of inherited packs](bugs/backup-inherited-damage.md).
 - The targets for restores (500 MB/s) and for the guest's p99 (1.5 times) are missed.
 - `verify`, which is a restore without its writes, ran at 2.5 to 7.4 GB/s. In one cluster a restore reached 276 MiB/s and `volume import` 270 MiB/s, so the limit is the volume's write path.
 - The repository's writes share the servers' disk here, and no scheduler paces them. We have not separated that from the cost of the reads. Untried: a repository on another disk, and fewer than four reads in flight.
-- An almost empty 16 TiB volume takes 9 to 13 s, because its 16,384 windows are queried one after another.
+- An almost empty 16 TiB volume took 9 to 13 s, because its 16,384 windows were [queried one after another](listing-changes.md).
 - Of five further runs on the idle machine, three were killed at their limit of 100 s. In the two after those, a `tervol backup` command failed, and its message was lost.
   A disk full of the killed runs' data is a guess. The benchmark now reports the message.
 
