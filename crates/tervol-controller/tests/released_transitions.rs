@@ -1,7 +1,7 @@
 //! A command that a release can write keeps its effect, or controllers of two releases would diverge.
 //!
 //! The state machine of commit 7eea42ae has written `transitions-0.3.0.zst`, from the core tests, the simulator's scenarios and random
-//! volume updates. Never regenerate it.
+//! volume updates. That of 5d5b333d has written `transitions-0.3.1.zst`, from the core tests at cluster version 7. Never regenerate them.
 
 use tervol_controller::{ClusterState, Command};
 use tervol_protocol::encoding::{decode_tagged_exact, encode_tagged};
@@ -13,9 +13,8 @@ fn split_field<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 }
 
 /// Each history has a state, and then pairs of a command and the first bytes of the next state's hash.
-#[test]
-fn apply_commands_like_their_release() {
-    let archive = zstd::decode_all(include_bytes!("transitions-0.3.0.zst").as_slice()).unwrap();
+fn count_checked_commands(compressed_archive: &[u8]) -> usize {
+    let archive = zstd::decode_all(compressed_archive).unwrap();
     let (mut histories, mut command_count) = (archive.as_slice(), 0);
     while let Some(mut history) = split_field(&mut histories) {
         let mut state: ClusterState = decode_tagged_exact(split_field(&mut history).unwrap()).unwrap();
@@ -28,5 +27,15 @@ fn apply_commands_like_their_release() {
             command_count += 1;
         }
     }
-    assert_eq!(command_count, 5121);
+    command_count
+}
+
+#[test]
+fn apply_commands_like_release_0_3_0() {
+    assert_eq!(count_checked_commands(include_bytes!("transitions-0.3.0.zst")), 5121);
+}
+
+#[test]
+fn apply_commands_like_release_0_3_1() {
+    assert_eq!(count_checked_commands(include_bytes!("transitions-0.3.1.zst")), 14_749);
 }
