@@ -18,6 +18,8 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Controller recovery](controller-recovery.md)
 - [Formats of the controllers and the wire](control-formats.md)
 - [Rolling upgrades](rolling-upgrade.md)
+- [Guarding the rolling upgrade](upgrade-guard.md)
+- [Converting old releases offline](offline-conversion.md)
 - [Adding and removing controllers](controller-membership.md)
 - [No authority for restored controllers](controller-authority.md)
 - [Rejoining from the log](rejoin.md)

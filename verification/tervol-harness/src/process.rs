@@ -62,7 +62,15 @@ pub fn locate_binary() -> Result<PathBuf> {
             }
         }
         command.current_dir(env!("CARGO_MANIFEST_DIR")).env_remove("OUT_DIR");
-        run_command(command.args(["build", "--package", "tervol", "--profile", profile]))?;
+        run_command(command.args([
+            "build",
+            "--package",
+            "tervol",
+            "--package",
+            "tervol-migrate",
+            "--profile",
+            profile,
+        ]))?;
         *is_built = true;
     }
     let path = profile_directory.join("tervol");

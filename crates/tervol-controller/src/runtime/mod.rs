@@ -62,7 +62,7 @@ use self::peers::Peers;
 use self::recovery::Recovery;
 use self::shared_core::SharedCore;
 use self::state_machine::StateMachine;
-pub use self::survivor::read_surviving_state;
+pub use self::survivor::{convert_directory, read_surviving_state};
 use self::thread_pool::ThreadPool;
 
 /// A member that lags a snapshot by more entries receives the snapshot.

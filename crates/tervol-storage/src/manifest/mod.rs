@@ -156,6 +156,12 @@ impl Manifest {
         self.wal_segments.last().expect("a manifest has a WAL segment")
     }
 
+    /// Returns whether a replay reads batches that a release before 0.3.0 has written.
+    pub fn needs_unsalted_batches(&self) -> bool {
+        let has_batches = |segment: &WalSegment| segment.positions.end > segment.positions.start.max(self.wal_tail);
+        self.wal_segments.iter().any(|segment| segment.boot_id.is_none() && has_batches(segment))
+    }
+
     pub fn record_boot(&mut self, boot_id: BootId) {
         self.wal_segments.last_mut().expect("a manifest has a WAL segment").boot_id = Some(boot_id);
         self.recent_boot_ids.insert(0, boot_id);

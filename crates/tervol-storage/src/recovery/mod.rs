@@ -31,15 +31,18 @@ pub(crate) struct LoadedStore {
     copies: [FileName; 2],
 }
 
-/// Formats the directory if it holds no store and no remains of one.
-pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: DiskId) -> Result<(), StoreError> {
+/// Returns whether the directory holds no store and no remains of one.
+pub(crate) async fn is_unformatted(disk: &DiskQueue) -> Result<bool, StoreError> {
     let (files, errors) = open_files(disk).await?;
     let has_content = files.iter().chain(errors.keys()).any(|file| file.get_replica_id().is_some())
         || (files.contains(&FileName::Wal)
             && disk.read(FileName::Wal, 0, PAGE_SIZE).await?.iter().any(|byte| *byte != 0));
-    if has_content
-        || !matches!(Manifest::read(disk, &files, decode_manifest).await, Err(StoreError::DamagedManifest { .. }))
-    {
+    Ok(!has_content
+        && matches!(Manifest::read(disk, &files, decode_manifest).await, Err(StoreError::DamagedManifest { .. })))
+}
+
+pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: DiskId) -> Result<(), StoreError> {
+    if !is_unformatted(disk).await? {
         return Ok(());
     }
     if !ALLOWED_WAL_BYTES.contains(&wal_bytes) || !wal_bytes.is_multiple_of(PAGE_BYTES) {

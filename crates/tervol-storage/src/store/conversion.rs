@@ -1,7 +1,10 @@
 //! The part of the public interface that converts the checksums of earlier formats.
 
+mod offline;
+
 use tervol_protocol::ReplicaId;
 
+pub use self::offline::{ConversionRefusal, ConversionSummary, PendingConversion};
 use super::Store;
 use crate::error::ReadError;
 

@@ -34,6 +34,7 @@ use crate::replica::{DiskReplica, LogWrite, ReplicaState, WriteTicket};
 use crate::runtime::TaskReceiver;
 use crate::wal::WalEntry;
 
+pub use self::conversion::{ConversionRefusal, ConversionSummary, PendingConversion};
 pub use self::export::{ExportRequest, ExportSummary, export_replica};
 pub use self::shards::StoreLoad;
 #[cfg(feature = "test-util")]

@@ -6,7 +6,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::executor::LocalPool;
+use futures::future::LocalBoxFuture;
 use futures::task::LocalSpawnExt;
 use rand::prelude::*;
 use tervol_protocol::*;
@@ -65,14 +67,50 @@ fn open_driver(disk: MemoryDisk) -> Driver {
     Driver::open_with_options(disk, 1, StoreOptions::default()).unwrap()
 }
 
+#[derive(Clone, Copy)]
+enum Converter {
+    Server,
+    Offline,
+}
+
+/// Returns the running store, and the task that converts it.
+async fn start_converter(
+    converter: Converter,
+    queue: DiskQueue,
+) -> Result<(Store, LocalBoxFuture<'static, ()>), StoreError> {
+    if let Converter::Offline = converter {
+        let conversion = PendingConversion::load(queue, StoreOptions::default()).await.unwrap();
+        let store = conversion.expect("the shard has an earlier format").start_boot(BootId(0)).await?;
+        return Ok((store.clone(), store.convert_shard().map(drop).boxed_local()));
+    }
+    let (store, recovery) = Store::open(queue, StoreOptions::default(), DiskId(0), BootId(0)).await?;
+    let converter = store.clone();
+    let convert_checksums = async move {
+        for replica in recovery.replicas {
+            while converter.clone().convert_next_region(replica.replica_id).await.unwrap().is_some() {}
+        }
+        // The indexes and the WAL are converted by periodic tasks.
+        std::future::pending().await
+    };
+    Ok((store, convert_checksums.boxed_local()))
+}
+
+fn run_conversion(
+    disk: &mut MemoryDisk,
+    visit_change: impl FnMut(&MemoryDisk, &DiskOperation),
+) -> Result<(), StoreError> {
+    run_converter(Converter::Server, disk, visit_change)
+}
+
 /// Opens a store on `disk` and runs it, one disk operation at a time. Calls `visit_change` before each operation that
 /// changes what a crash can leave.
-fn run_conversion(
+fn run_converter(
+    converter: Converter,
     disk: &mut MemoryDisk,
     mut visit_change: impl FnMut(&MemoryDisk, &DiskOperation),
 ) -> Result<(), StoreError> {
     let (queue, mut pool, output) = (DiskQueue::new(), LocalPool::new(), Output::default());
-    let open = Store::open(queue.clone(), StoreOptions::default(), DiskId(0), BootId(0));
+    let open = start_converter(converter, queue.clone());
     let (spawner, sender) = (pool.spawner(), output.clone());
     spawner.spawn_local(async move { drop(sender.replace(Some(open.await))) }).unwrap();
     let mut execute_requests = || loop {
@@ -91,20 +129,18 @@ fn run_conversion(
         queue.complete(disk.execute(request));
     };
     execute_requests();
-    let (store, recovery) = output.take().unwrap()?;
+    let (store, conversion) = output.take().unwrap()?;
     let run = store.run();
     spawner.spawn_local(async { panic!("fatal_error={}", run.await) }).unwrap();
-    let converter = store.clone();
-    let convert_checksums = async move {
-        for replica in recovery.replicas {
-            while converter.clone().convert_next_region(replica.replica_id).await.unwrap().is_some() {}
-        }
-    };
-    spawner.spawn_local(convert_checksums).unwrap();
+    let mut completion = spawner.spawn_local_with_handle(conversion).unwrap();
     for milliseconds in (0..CONVERSION_DURATION.as_millis() as u64).step_by(10) {
         store.start_due_work(Timestamp(Duration::from_millis(milliseconds)));
         execute_requests();
+        if (&mut completion).now_or_never().is_some() {
+            return Ok(());
+        }
     }
+    assert!(matches!(converter, Converter::Server), "the offline conversion does not end");
     Ok(())
 }
 
@@ -135,7 +171,7 @@ fn read_replicas(disk: MemoryDisk) -> Vec<(String, Vec<BlockVersions>)> {
     replicas.into_iter().map(read_replica).collect()
 }
 
-fn check_crashes(disks: impl IntoIterator<Item = MemoryDisk>) {
+fn check_crashes(converter: Converter, disks: impl IntoIterator<Item = MemoryDisk>) {
     let mut operation_count = 0;
     for mut disk in disks {
         let expected = read_replicas(disk.clone());
@@ -153,33 +189,69 @@ fn check_crashes(disks: impl IntoIterator<Item = MemoryDisk>) {
                 assert!(read_replicas(disk) == expected, "operation_count={operation_count} crash_kind={crash_kind}");
             }
         };
-        run_conversion(&mut disk, check_crash).unwrap();
+        run_converter(converter, &mut disk, check_crash).unwrap();
     }
     assert!(operation_count > 50, "operation_count={operation_count}");
 }
 
 #[test]
 fn crash_at_every_operation_on_version_1() {
-    check_crashes(load_fixture("stored-data-0.1.0").disks);
+    check_crashes(Converter::Server, load_fixture("stored-data-0.1.0").disks);
 }
 
 #[test]
 fn crash_at_every_operation_on_version_1_with_clones_and_rollbacks() {
     // Each check reads 100 MiB, so the servers get one thread each.
-    let check_server = |index| check_crashes([load_fixture("used-cluster-0.1.0").disks.swap_remove(index)]);
+    let check_server =
+        |index| check_crashes(Converter::Server, [load_fixture("used-cluster-0.1.0").disks.swap_remove(index)]);
     let server_count = load_fixture("used-cluster-0.1.0").disks.len();
     std::thread::scope(|scope| (0..server_count).for_each(|index| drop(scope.spawn(move || check_server(index)))));
 }
 
 #[test]
 fn crash_at_every_operation_on_version_5() {
-    check_crashes(load_fixture("stored-data-ca7fcc2").disks);
+    check_crashes(Converter::Server, load_fixture("stored-data-ca7fcc2").disks);
 }
 
 /// The three servers have the same replicas, so the four shards of one suffice.
 #[test]
 fn crash_at_every_operation_on_version_5_with_frames_of_version_1() {
-    check_crashes(load_fixture("upgraded-cluster-ca7fcc2").disks.into_iter().take(4));
+    check_crashes(Converter::Server, load_fixture("upgraded-cluster-ca7fcc2").disks.into_iter().take(4));
+}
+
+#[test]
+fn crash_at_every_operation_of_offline_conversion_of_version_1() {
+    check_crashes(Converter::Offline, load_fixture("stored-data-0.1.0").disks);
+}
+
+#[test]
+fn crash_at_every_operation_of_offline_conversion_of_version_5() {
+    check_crashes(Converter::Offline, load_fixture("upgraded-cluster-ca7fcc2").disks.into_iter().take(4));
+}
+
+/// A WAL write would also advance the position by which the controllers recognize an old disk.
+#[test]
+fn leave_no_old_checksum_or_frame_and_write_no_wal_batch_offline() {
+    for mut disk in ARCHIVE_NAMES.into_iter().flat_map(|name| load_fixture(name).disks) {
+        let expected = read_replicas(disk.clone());
+        let check_change = |_: &MemoryDisk, operation: &DiskOperation| {
+            assert!(!matches!(operation, DiskOperation::Write { file: FileName::Wal, .. }));
+        };
+        run_converter(Converter::Offline, &mut disk, check_change).unwrap();
+        disk.discard_unflushed_changes();
+        for (file, offset) in list_old_frames(&mut disk) {
+            assert_eq!(file, FileName::Wal);
+            write_page(&mut disk, file, offset, &[0; PAGE_SIZE]);
+        }
+        let mut driver = open_driver(disk.clone());
+        for StoredReplica { replica_id, state, .. } in driver.recovery.replicas.clone() {
+            assert_eq!(
+                (count_crc_only_versions(&mut driver, replica_id), state.checksum_phase),
+                (0, ChecksumPhase::Migrated)
+            );
+        }
+        assert!(read_replicas(disk) == expected);
+    }
 }
 
 /// The digests are those of the guest that wrote the fixture. A retained rollback or deletion hides a volume's content in a

@@ -36,6 +36,8 @@ fn run_demo_from_package_as_restricted_user() -> Result<()> {
     let package = run_command(Command::new(script).arg(directory.path()).env("TERVOL_BINARY", locate_binary()?))?;
     run_command(Command::new("dpkg-deb").args(["--extract", package.trim()]).arg(&root))?;
     let binary = root.join("usr/bin/tervol");
+    let migration_version = run_command(Command::new(root.join("usr/bin/tervol-migrate")).arg("--version"))?;
+    assert_eq!(migration_version.trim(), format!("tervol-migrate {}", env!("CARGO_PKG_VERSION")));
     let dependencies = run_command(Command::new("dpkg-deb").args(["--field", package.trim(), "Depends"]))?;
     assert!(dependencies.contains("procps"), "ExecReload needs /bin/kill: dependencies={dependencies}");
 

@@ -1,0 +1,62 @@
+//! `tervol-migrate`: converts the data directory of one stopped node from any earlier release.
+//!
+//! Every check precedes the first write, so a refusal changes nothing. After a kill, the directory can be converted again or started.
+
+mod directory;
+mod server;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::directory::{DirectoryKind, classify_directory, run_as_file_owner};
+
+const UNCHANGED_MESSAGE: &str = "Nothing has an earlier format. The directory is unchanged";
+
+/// Convert the data directory of a stopped Tervol node from any earlier release. After an interruption, run it again
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// The `data_directory` of a server or controller
+    #[arg(long, value_name = "PATH")]
+    directory: PathBuf,
+}
+
+/// Returns the report for the standard output.
+#[tokio::main(flavor = "current_thread")]
+async fn convert_directory(directory: &Path) -> Result<String> {
+    let kind = classify_directory(directory)?;
+    if let Some(main_file) = kind.get_main_file() {
+        run_as_file_owner(&directory.join(main_file))?;
+    }
+    let report = match kind {
+        DirectoryKind::Server => server::convert_server_directory(directory).await?,
+        DirectoryKind::Controller => tervol_controller::runtime::convert_directory(directory)
+            .await?
+            .map(|format_version| format!("Converted the controller's directory from format_version={format_version}")),
+        DirectoryKind::Stateless => None,
+    };
+    Ok(report.unwrap_or_else(|| UNCHANGED_MESSAGE.into()))
+}
+
+fn main() -> ExitCode {
+    let Arguments { directory } = Arguments::parse();
+    // A store opens the files of all its replicas. If the limit stays too low, loading it fails.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    match convert_directory(&directory).with_context(|| format!("cannot convert directory={}", directory.display())) {
+        Ok(report) => {
+            // The conversion is complete even if the output is closed.
+            _ = writeln!(std::io::stdout(), "{report}");
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
