@@ -34,13 +34,13 @@ impl HolePuncher {
             throttle: io.throttle.clone(),
             space: io.space.clone(),
             open_files: io.open_files.clone(),
-            timer: DutyCycleTimer::new(io, Pressure::Urgent),
+            timer: DutyCycleTimer::new(io, Pressure::OverLimit),
             sizer: Default::default(),
         }
     }
 
     pub fn is_punching_paced(&self) -> bool {
-        !self.throttle.is_foreground_idle() && self.space.get_pressure() < Pressure::Urgent
+        !self.throttle.is_foreground_idle() && self.space.get_pressure() < Pressure::OverLimit
     }
 
     /// The caller must hold no view and no reservation, because the pause would delay the reuse of space.

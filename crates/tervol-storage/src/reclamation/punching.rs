@@ -60,7 +60,7 @@ impl Reclaimer {
             Pressure::Urgent => Some(1),
             Pressure::None if state.compaction.has_work() => None,
             _ if state.compaction.has_work() => large_hole,
-            Pressure::OverBudget => Some(1),
+            Pressure::OverBudget | Pressure::OverLimit => Some(1),
             _ if state.is_idle(self.runtime.get_time(), &self.options) => Some(1),
             Pressure::AboveTarget => large_hole,
             Pressure::None => None,

@@ -41,7 +41,7 @@ impl LogWrite {
 #[derive(Default)]
 pub(crate) struct ReplicaWrites {
     writes: VecDeque<(WriteTicket, LogWrite)>,
-    /// The length of the prefix that is in `WriteQueue::scheduler`.
+    /// The length of the prefix that has an item in `WriteQueue`.
     scheduled_count: usize,
 }
 

@@ -3,7 +3,7 @@
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeSet;
 
-use tervol_protocol::{ReplicaId, Timestamp};
+use tervol_protocol::ReplicaId;
 
 use super::{Footprint, Pressure, SpaceBudget, SpaceLoad};
 use crate::disk::DiskSpace;
@@ -38,10 +38,6 @@ impl SpaceAccount {
 
     pub fn set_other_load(&self, load: SpaceLoad) {
         self.budget.borrow_mut().set_other_load(load);
-    }
-
-    pub fn record_wal_batch(&self, now: Timestamp, fill_fraction: f64) {
-        self.budget.borrow_mut().record_batch(now, fill_fraction);
     }
 
     /// Returns the replicas whose files are to be measured.

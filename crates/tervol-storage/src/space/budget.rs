@@ -7,27 +7,34 @@
 //! | `unmerged_bytes` or `freed_bytes` above a quarter of it | A table merge or a checkpoint makes that space reusable |
 //! | `dead_bytes` above three quarters | Holes are punched in busy replicas too |
 //! | `dead_bytes` above all of it | Reclamation gets more of the disk's time |
-//! | `dead_bytes` above the limit, and the files grow | WAL batches are delayed, along a curve like that of the OpenZFS write throttle |
+//! | `dead_bytes` above the limit, and the files grow | Punches are not paced, and the large writes of the replicas that cause it overwrite in place |
+//! | The same without `unmerged_bytes` | Their writes are delayed, along a curve like that of the OpenZFS write throttle |
+//! | Less than the reserve is free | The writes of all replicas are delayed |
+//!
+//! `unmerged_bytes` may all be referenced, so they delay writes only if they take half of the room that is left on the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use tervol_protocol::{ReplicaId, Timestamp};
+use tervol_protocol::{BLOCK_BYTES, REGION_BYTES, ReplicaId};
 
 use super::Footprint;
+use super::excess::{ExcessTracker, SpaceSample};
 use crate::DiskSpace;
 
 const LIMIT_DIVISOR: u64 = 32;
 const BUDGET_DIVISOR: u64 = 6;
-/// The delay of a full WAL batch at the end of the curve. It is short enough that no peer suspects this server.
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(100);
+/// The delay of a write of `REGION_BYTES` or more at the end of the curve. It is short enough that no peer suspects this server.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Pressure {
     None,
     AboveTarget,
     OverBudget,
+    /// The files grow beyond the limit, but merges may show that space to be referenced.
+    OverLimit,
     /// Writes are delayed or refused for lack of reclamation.
     Urgent,
 }
@@ -58,16 +65,13 @@ pub(crate) struct SpaceBudget {
     totals: Footprint,
     /// The number of footprints with `freed_bytes`.
     freeing_replica_count: u64,
-    /// The least `allocated_bytes` since `dead_bytes` was within the limit.
-    min_allocated_bytes: u64,
-    last_dead_bytes: u64,
     last_allocated_bytes: u64,
-    /// The last measurement found the files larger, or writes are delayed.
+    /// The last measurement found the files larger, or `possible_excess` on the curve.
     is_growing: bool,
-    /// `dead_bytes` beyond the limit, as far as the files have grown meanwhile. Thus neither a large deletion nor a
-    /// writer that adds only referenced data is delayed.
-    excess_bytes: u64,
-    next_batch_time: Option<Timestamp>,
+    /// Of `dead_bytes`.
+    possible_excess: ExcessTracker,
+    /// Of `dead_bytes` without `unmerged_bytes`.
+    confirmed_excess: ExcessTracker,
 }
 
 impl SpaceBudget {
@@ -94,6 +98,11 @@ impl SpaceBudget {
     pub fn set_footprint(&mut self, replica_id: ReplicaId, footprint: Footprint) {
         let old_footprint = self.footprints.remove(&replica_id).unwrap_or_default();
         self.totals = self.totals.combine_fields(old_footprint, Sub::sub).combine_fields(footprint, Add::add);
+        let sample_all = |Footprint { allocated_bytes, dead_bytes, .. }| SpaceSample { allocated_bytes, dead_bytes };
+        let sample_confirmed =
+            |footprint: Footprint| SpaceSample { dead_bytes: footprint.get_confirmed_bytes(), ..sample_all(footprint) };
+        self.possible_excess.record_change(replica_id, sample_all(old_footprint), sample_all(footprint));
+        self.confirmed_excess.record_change(replica_id, sample_confirmed(old_footprint), sample_confirmed(footprint));
         self.freeing_replica_count -= u64::from(old_footprint.freed_bytes > 0);
         self.freeing_replica_count += u64::from(footprint.freed_bytes > 0);
         if footprint != Footprint::default() {
@@ -104,22 +113,13 @@ impl SpaceBudget {
     /// Ends a measurement, after [`Self::set_footprint`] for each changed replica.
     pub fn finish_measurement(&mut self, disk: DiskSpace) {
         self.disk = disk;
-        let dead_bytes = self.totals.dead_bytes;
-        let overflow_bytes = dead_bytes.saturating_sub(self.get_limit_bytes());
-        if overflow_bytes == 0 || self.totals.allocated_bytes < self.min_allocated_bytes || self.is_unmeasured() {
-            self.min_allocated_bytes = self.totals.allocated_bytes;
-        }
-        let growth_bytes = self.totals.allocated_bytes - self.min_allocated_bytes;
-        let excess_bytes = (self.excess_bytes + dead_bytes).saturating_sub(self.last_dead_bytes);
-        self.excess_bytes = excess_bytes.min(growth_bytes).min(overflow_bytes);
-        self.last_dead_bytes = dead_bytes;
-        self.is_growing = self.totals.allocated_bytes > self.last_allocated_bytes || self.get_delay_fraction() > 0.0;
+        let limit_bytes = self.get_limit_bytes();
+        self.possible_excess.finish_measurement(self.totals.dead_bytes.saturating_sub(limit_bytes));
+        self.confirmed_excess.finish_measurement(self.totals.get_confirmed_bytes().saturating_sub(limit_bytes));
+        self.is_growing = self.totals.allocated_bytes > self.last_allocated_bytes
+            || self.is_over_limit()
+            || self.get_delay_fraction(None) > 0.0;
         self.last_allocated_bytes = self.totals.allocated_bytes;
-    }
-
-    /// The files that a start finds are no growth.
-    fn is_unmeasured(&self) -> bool {
-        self.min_allocated_bytes == 0
     }
 
     pub fn get_disk_space(&self) -> DiskSpace {
@@ -148,11 +148,14 @@ impl SpaceBudget {
     }
 
     /// On a nearly full disk, dead space may take only half of the room that is left.
-    fn get_limit_bytes(&self) -> u64 {
+    fn get_room_limit_bytes(&self) -> u64 {
         let usable_bytes = (self.disk.free_bytes.saturating_add(self.get_disk_backlog_bytes()))
             .saturating_sub(self.get_reserve_bytes());
-        (self.totals.referenced_bytes / LIMIT_DIVISOR + self.wal_bytes / 2)
-            .min((usable_bytes / 2).saturating_sub(self.other_load.backlog_bytes))
+        (usable_bytes / 2).saturating_sub(self.other_load.backlog_bytes)
+    }
+
+    fn get_limit_bytes(&self) -> u64 {
+        (self.totals.referenced_bytes / LIMIT_DIVISOR + self.wal_bytes / 2).min(self.get_room_limit_bytes())
     }
 
     fn get_budget_bytes(&self) -> u64 {
@@ -175,8 +178,10 @@ impl SpaceBudget {
 
     pub fn get_pressure(&self) -> Pressure {
         let dead_bytes = self.totals.dead_bytes;
-        if self.get_delay_fraction() > 0.0 || self.get_missing_reserve_bytes() > 0 {
+        if self.get_delay_fraction(None) > 0.0 || self.get_missing_reserve_bytes() > 0 {
             Pressure::Urgent
+        } else if self.is_over_limit() {
+            Pressure::OverLimit
         } else if dead_bytes > self.get_budget_bytes() {
             Pressure::OverBudget
         } else if dead_bytes > self.get_budget_bytes() / 4 * 3 {
@@ -219,23 +224,40 @@ impl SpaceBudget {
         self.is_growing && self.totals.freed_bytes > self.get_limit_bytes() / 3
     }
 
-    /// Rises from 0 to 1 as `excess_bytes` goes from 1/8 to 3/8 of the WAL, or as half of the reserve is used.
-    fn get_delay_fraction(&self) -> f64 {
-        let excess_fraction = self.excess_bytes.saturating_sub(self.wal_bytes / 8) as f64 / (self.wal_bytes / 4) as f64;
+    /// Rises from 0 to 1 as `excess_bytes` goes from 1/8 to 3/8 of the WAL.
+    fn get_excess_fraction(&self, excess_bytes: u64) -> f64 {
+        excess_bytes.saturating_sub(self.wal_bytes / 8) as f64 / (self.wal_bytes / 4) as f64
+    }
+
+    fn is_over_limit(&self) -> bool {
+        self.get_excess_fraction(self.possible_excess.get_total_bytes()) > 0.0
+    }
+
+    /// Returns the position on the curve of `replica_id`, or else the highest one. It also reaches 1 when half of the reserve is used.
+    fn get_delay_fraction(&self, replica_id: Option<ReplicaId>) -> f64 {
+        let get_excess_bytes = |tracker: &ExcessTracker| match replica_id {
+            Some(replica_id) if !tracker.is_cause(replica_id) => 0,
+            _ => tracker.get_total_bytes(),
+        };
+        let room_overflow_bytes = self.totals.dead_bytes.saturating_sub(self.get_room_limit_bytes());
+        let excess_bytes = get_excess_bytes(&self.confirmed_excess)
+            .max(get_excess_bytes(&self.possible_excess).min(room_overflow_bytes));
         let reserve_fraction = self.get_missing_reserve_bytes() as f64 / (self.get_reserve_bytes() / 2) as f64;
         // A full disk accepts only records that free space.
-        if self.is_full() { 0.0 } else { excess_fraction.max(reserve_fraction).min(1.0) }
+        if self.is_full() { 0.0 } else { self.get_excess_fraction(excess_bytes).max(reserve_fraction).min(1.0) }
     }
 
-    /// `fill_fraction` is the size of the submitted WAL batch, relative to a full one.
-    pub fn record_batch(&mut self, now: Timestamp, fill_fraction: f64) {
-        let delay = MAX_BATCH_DELAY.mul_f64(self.get_delay_fraction().powi(2) * fill_fraction.min(1.0));
-        self.next_batch_time = (!delay.is_zero()).then(|| now + delay);
+    /// Returns the time that a write of `size_bytes` takes from the rate that all delayed replicas share.
+    pub fn get_write_delay(&self, replica_id: ReplicaId, size_bytes: u64) -> Duration {
+        let size_fraction = size_bytes.clamp(BLOCK_BYTES, REGION_BYTES) as f64 / REGION_BYTES as f64;
+        MAX_WRITE_DELAY.mul_f64(self.get_delay_fraction(Some(replica_id)).powi(2) * size_fraction)
     }
 
-    /// Returns the time for which the next WAL batch has to wait.
-    pub fn get_batch_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        self.next_batch_time.filter(|time| *time > now)
+    /// Returns whether the writes of `replica_id` should overwrite in place, which adds no dead space.
+    pub fn should_avoid_growth(&self, replica_id: ReplicaId) -> bool {
+        self.is_over_limit() && self.possible_excess.is_cause(replica_id)
+            || self.get_delay_fraction(Some(replica_id)) > 0.0
+            || self.get_missing_reserve_bytes() > 0
     }
 }
 
@@ -274,6 +296,30 @@ mod tests {
         assert_eq!(list_pressures(deletion_and_first_writes), [None, OverBudget, OverBudget, OverBudget]);
         let writes_and_trims = [(1024, 0), (924, 100), (1024, 100), (924, 200)];
         assert_eq!(list_pressures(writes_and_trims), [None, OverBudget, OverBudget, Urgent]);
+    }
+
+    #[test]
+    fn delay_a_replica_for_unmerged_space_only_on_a_filling_disk() {
+        let (writer_id, neighbor_id) = (ReplicaId(1), ReplicaId(2));
+        for (unmerged_mib, free_mib, is_delay_expected) in [(0, 9000, true), (500, 9000, false), (500, 600, true)] {
+            let mut budget = SpaceBudget::new(64 * MIB, 256 * MIB);
+            for step in [0, 1] {
+                let footprint =
+                    Footprint { allocated_bytes: 512 * MIB, referenced_bytes: 512 * MIB, ..Footprint::default() };
+                let create_footprint = |dead_mib: u64, unmerged_mib: u64| Footprint {
+                    allocated_bytes: footprint.allocated_bytes + step * dead_mib * MIB,
+                    dead_bytes: step * dead_mib * MIB,
+                    unmerged_bytes: step * unmerged_mib * MIB,
+                    ..footprint
+                };
+                budget.set_footprint(writer_id, create_footprint(500, unmerged_mib));
+                budget.set_footprint(neighbor_id, create_footprint(1, 0));
+                budget.finish_measurement(DiskSpace { free_bytes: free_mib * MIB, ..DiskSpace::default() });
+            }
+            let ids = [writer_id, neighbor_id];
+            assert_eq!(ids.map(|id| !budget.get_write_delay(id, 4096).is_zero()), [is_delay_expected, false]);
+            assert_eq!(ids.map(|id| budget.should_avoid_growth(id)), [true, false]);
+        }
     }
 
     #[test]

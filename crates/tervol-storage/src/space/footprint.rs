@@ -109,6 +109,11 @@ impl Footprint {
         }
     }
 
+    /// Returns the part of `dead_bytes` that no merge can show to be referenced.
+    pub fn get_confirmed_bytes(&self) -> u64 {
+        self.dead_bytes - self.unmerged_bytes
+    }
+
     /// Returns what reclamation is expected to return to the file system.
     pub fn get_backlog_bytes(&self) -> u64 {
         self.dead_bytes + self.garbage_bytes

@@ -9,6 +9,7 @@ mod budget;
 mod census;
 mod compaction;
 mod counters;
+mod excess;
 mod footprint;
 mod gaps;
 mod pacing;

@@ -23,12 +23,12 @@ pub(crate) struct DutyCycle {
 }
 
 impl DutyCycle {
-    /// Work takes a tenth of the time within the budget, half of it beyond, and all of it once writes wait.
+    /// Work takes a tenth of the time within the budget, half of it beyond, and all of it beyond the limit.
     pub fn record_work(&mut self, start_time: Timestamp, now: Timestamp, pressure: Pressure) {
         let period_factor = match pressure {
             Pressure::None | Pressure::AboveTarget => 10,
             Pressure::OverBudget => 2,
-            Pressure::Urgent => 1,
+            Pressure::OverLimit | Pressure::Urgent => 1,
         };
         self.resume_time = (self.resume_time.max(start_time) + period_factor * (now - start_time)).min(now + MAX_PAUSE);
     }

@@ -163,9 +163,7 @@ impl Store {
 
     /// Returns when paced I/O next needs a call of [`Self::start_due_work`].
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        let StoreContext { runtime, throttle, space, .. } = &self.engine.context;
-        let batch_deadline = space.get_budget().get_batch_deadline(runtime.get_time());
-        throttle.get_deadline().into_iter().chain(batch_deadline).min()
+        self.engine.context.throttle.get_deadline().into_iter().chain(self.engine.log.find_deadline()).min()
     }
 
     /// From now on, background work continues only through [`Self::start_background_step`], unless the WAL is filling up.

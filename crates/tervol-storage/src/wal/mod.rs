@@ -12,4 +12,4 @@ pub use self::entry::WalEntry;
 pub(crate) use self::entry::{BatchSalt, EntryId, WalBatch, WalTicket};
 pub(crate) use self::reader::WalReader;
 pub(crate) use self::redirected_write::{Piece, RedirectedWrite, locate_piece};
-pub(crate) use self::ring::{MAX_BATCH_BYTES, Wal, WalStatus};
+pub(crate) use self::ring::{Wal, WalStatus};

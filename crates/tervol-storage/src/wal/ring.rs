@@ -10,7 +10,7 @@ use super::entry::{BatchSalt, EntryId, WalBatch, WalEntry, WalTicket};
 use super::round::{CheckpointRound, ROUND_START_FILL, RingExtent};
 use crate::frame::{compute_encoded_size, get_padded_size};
 
-pub(crate) const MAX_BATCH_BYTES: u64 = 1 << 20;
+const MAX_BATCH_BYTES: u64 = 1 << 20;
 /// Bounds the encoded size of the other fields of a [`WalBatch`].
 const BATCH_OVERHEAD_SIZE: usize = 32;
 /// A batch that is not full waits while this many are in flight, which is what groups commits.

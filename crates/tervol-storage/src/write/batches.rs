@@ -9,7 +9,7 @@ use tervol_protocol::{RecordBody, ReplicaId};
 use super::queue::LogWriter;
 use crate::error::StoreError;
 use crate::file_name::FileName;
-use crate::wal::{MAX_BATCH_BYTES, WalEntry, WalTicket};
+use crate::wal::{WalEntry, WalTicket};
 
 /// From the completion of the last batch to the batch that witnesses it.
 const WITNESS_DELAY: Duration = Duration::from_millis(100);
@@ -71,10 +71,8 @@ impl LogWriter {
     }
 
     pub fn submit_wal_batches(self: &Rc<Self>) {
-        let now = self.runtime.get_time();
-        while !self.map_budget.is_wal_blocked() && self.space.get_budget().get_batch_deadline(now).is_none() {
+        while !self.map_budget.is_wal_blocked() {
             let Some((position, frame)) = self.wal.build_batch() else { return };
-            self.space.record_wal_batch(now, frame.len() as f64 / MAX_BATCH_BYTES as f64);
             self.runtime.spawn_task(self.clone().write_wal_batch(position, frame));
         }
     }

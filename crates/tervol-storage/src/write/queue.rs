@@ -10,12 +10,12 @@ use std::rc::Rc;
 use tervol_flow::{Class, Scheduler, ThroughputWindow};
 use tervol_protocol::{ReplicaId, Timestamp};
 
+use super::pacing::{PacedQueue, ReadyWrite};
 use crate::context::StoreContext;
 use crate::io::{Io, Throttle, create_device_window};
 use crate::map::{MapBudget, MapExcess};
 use crate::replica::{DiskReplica, LogWrite, ReplicaRegistry, ReplicaState, WriteTicket};
 use crate::runtime::Runtime;
-use crate::space::SpaceAccount;
 use crate::wal::{Wal, WalTicket};
 
 /// A replica that writes less than this per round waits neither for the window nor for the checkpoints. A round of
@@ -23,7 +23,9 @@ use crate::wal::{Wal, WalTicket};
 const QUANTUM_BYTES: u32 = 512 << 10;
 
 struct WriteQueue {
-    /// One item per ready write.
+    /// The ready writes that have yet to reach `scheduler`, by the cause of their delay.
+    paced_queues: Vec<PacedQueue>,
+    /// One item per other ready write.
     scheduler: Scheduler<ReplicaId, Rc<DiskReplica>>,
     /// Limit on the WAL entries that are not yet durable, which no later write can overtake.
     window: ThroughputWindow,
@@ -34,8 +36,9 @@ struct WriteQueue {
 }
 
 impl WriteQueue {
-    fn new() -> Self {
+    fn new(paced_queues: Vec<PacedQueue>) -> Self {
         Self {
+            paced_queues,
             scheduler: Scheduler::new(QUANTUM_BYTES),
             window: create_device_window(),
             last_ticket: WriteTicket::default(),
@@ -50,7 +53,22 @@ impl WriteQueue {
         self.last_ticket
     }
 
+    fn push_write(&mut self, write: ReadyWrite) {
+        match self.paced_queues.iter_mut().find(|queue| queue.is_delayed(&write)) {
+            Some(queue) => queue.push_write(write),
+            None => self.scheduler.push(Class::Guest, write.replica.id, write.cost_bytes, write.replica),
+        }
+    }
+
+    fn remove_replica(&mut self, replica_id: ReplicaId) {
+        self.scheduler.retain(|other_id, _| *other_id != replica_id);
+        self.paced_queues.iter_mut().for_each(|queue| queue.remove_replica(replica_id));
+    }
+
     fn pop_replica(&mut self, now: Timestamp, wal: &Wal) -> Option<Rc<DiskReplica>> {
+        while let Some(write) = self.paced_queues.iter_mut().find_map(|queue| queue.pop_due_write(now)) {
+            self.scheduler.push(Class::Guest, write.replica.id, write.cost_bytes, write.replica);
+        }
         if self.scheduler.is_empty() {
             return None;
         }
@@ -69,7 +87,6 @@ impl WriteQueue {
 pub(crate) struct LogWriter {
     pub(super) runtime: Rc<Runtime>,
     pub(super) wal: Rc<Wal>,
-    pub(super) space: Rc<SpaceAccount>,
     pub(super) map_budget: Rc<MapBudget>,
     pub(super) replicas: Rc<ReplicaRegistry>,
     pub(super) throttle: Rc<Throttle>,
@@ -82,22 +99,29 @@ pub(crate) struct LogWriter {
 impl LogWriter {
     pub fn new(context: &StoreContext) -> Rc<Self> {
         let StoreContext { runtime, wal, space, map_budget, replicas, throttle, io, .. } = context.clone();
+        let paced_queues = vec![PacedQueue::new(move |replica_id, size_bytes| {
+            space.get_budget().get_write_delay(replica_id, size_bytes)
+        })];
         Rc::new(Self {
             runtime,
             wal,
-            space,
             map_budget,
             replicas,
             throttle,
             io,
             witness_deadline: Cell::default(),
-            queue: WriteQueue::new().into(),
+            queue: WriteQueue::new(paced_queues).into(),
         })
     }
 
     /// Returns the size of the writes that are not yet durable.
     pub fn get_backlog_bytes(&self) -> u64 {
         self.wal.get_status().backlog_bytes + self.queue.borrow().queued_bytes
+    }
+
+    /// Returns when a delayed write next needs a call of [`Self::admit_writes`].
+    pub fn find_deadline(&self) -> Option<Timestamp> {
+        self.queue.borrow().paced_queues.iter().filter_map(PacedQueue::find_deadline).min()
     }
 
     pub(super) fn record_durable_bytes(&self, byte_count: u64) {
@@ -118,8 +142,8 @@ impl LogWriter {
                 true => None,
                 false => state.queued_writes.schedule_next_write(),
             };
-        while let Some(cost) = replica.modify_state(schedule_next_write) {
-            self.queue.borrow_mut().scheduler.push(Class::Guest, replica.id, cost, replica.clone());
+        while let Some(cost_bytes) = replica.modify_state(schedule_next_write) {
+            self.queue.borrow_mut().push_write(ReadyWrite { replica: replica.clone(), cost_bytes });
         }
         self.admit_writes();
     }
@@ -129,7 +153,7 @@ impl LogWriter {
         if replica.read_state(|state| state.map_excess == excess) {
             return;
         }
-        self.queue.borrow_mut().scheduler.retain(|replica_id, _| *replica_id != replica.id);
+        self.queue.borrow_mut().remove_replica(replica.id);
         replica.update_state(|state| {
             state.map_excess = excess;
             state.queued_writes.unschedule_writes();
@@ -149,7 +173,7 @@ impl LogWriter {
 
     /// Moves all writes of `replica` into the WAL at once. Must precede a reset, a clone or a deletion, which do not queue.
     pub fn flush_queued_writes(&self, replica: &DiskReplica) {
-        self.queue.borrow_mut().scheduler.retain(|replica_id, _| *replica_id != replica.id);
+        self.queue.borrow_mut().remove_replica(replica.id);
         let write_count = replica.modify_state(ReplicaState::schedule_all_writes);
         (0..write_count).for_each(|_| self.log_next_write(replica));
     }

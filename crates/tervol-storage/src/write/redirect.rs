@@ -13,7 +13,7 @@ use super::append::Appender;
 use crate::error::StoreError;
 use crate::geometry::{REGION_BLOCK_COUNT, get_indexes, get_regions, intersect_region};
 use crate::replica::{ReaderGuard, Redirect, ReplicaState, Stream};
-use crate::space::{Pressure, UnitKind};
+use crate::space::UnitKind;
 use crate::wal::{Piece, RedirectedWrite, locate_piece};
 
 /// A stream's write is redirected from this fraction of `min_redirect_bytes`, 128 KiB by default. For a shorter one, the
@@ -39,7 +39,8 @@ impl Appender {
         let blocks = *first_block..first_block + payload.get_block_count();
         // An overwrite through the WAL is in place, so it adds no dead space.
         if min_bytes > REGION_BYTES
-            || self.space.get_pressure() == Pressure::Urgent
+            || self.space.has_blocked_write()
+            || self.space.get_budget().should_avoid_growth(replica_id)
             || self.open_files.is_removing_files(replica_id)
         {
             return None;

@@ -16,6 +16,7 @@ mod learner_tables;
 mod lost_blocks;
 mod migration;
 mod model;
+mod pacing;
 mod paging;
 mod placement;
 mod rebuild_property;
