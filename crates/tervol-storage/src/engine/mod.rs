@@ -138,7 +138,7 @@ fn create_context(runtime: Rc<Runtime>, disk: DiskQueue, options: StoreOptions, 
                 || space.get_budget().is_reuse_late()
         }
     };
-    let throttle = Rc::new(Throttle::new(runtime.clone(), disk.clone(), is_writeback_urgent));
+    let throttle = Rc::new(Throttle::new(runtime.clone(), disk.clone(), map_budget.clone(), is_writeback_urgent));
     let open_files = Rc::new(OpenFiles::default());
     let io = Rc::new(Io::new(runtime.clone(), disk, throttle.clone(), space.clone(), open_files.clone()));
     let puncher = Rc::new(HolePuncher::new(&io));

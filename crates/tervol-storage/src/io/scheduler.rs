@@ -40,8 +40,17 @@ pub(crate) enum IoClass {
     /// Rebuild, proof, scrub and table merges.
     Bulk,
     Compute,
-    /// `Writeback` to a table. It has its own queue, so that merges cannot hold up the checkpoints.
+    /// `Writeback` to a table. It has its own queue, so that merges cannot hold up the checkpoints. A transfer that names this
+    /// class itself is not paced.
     TableWriteback,
+}
+
+/// What the guests need of the disk.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub is_foreground_idle: bool,
+    pub is_writeback_urgent: bool,
+    pub is_merge_late: bool,
 }
 
 pub(crate) struct IoScheduler {
@@ -66,14 +75,16 @@ impl IoScheduler {
         Self { semaphores: semaphores.map(Rc::new), bulk_windows: Default::default(), update_time: Cell::default() }
     }
 
-    /// Background I/O runs deep only if no foreground request would notice, or if the WAL would otherwise fill up.
-    pub fn update_capacities(&self, now: Timestamp, is_foreground_idle: bool, is_wal_filling: bool) {
-        let writeback_bytes = if is_foreground_idle || is_wal_filling { DEEP_BYTES } else { SHALLOW_WRITEBACK_BYTES };
+    /// Background I/O runs deep only if no foreground request would notice, or if writes would otherwise wait for it.
+    pub(super) fn update_capacities(&self, now: Timestamp, demand: Demand) {
+        let Demand { is_foreground_idle, is_writeback_urgent, is_merge_late } = demand;
+        let get_writeback_bytes =
+            |is_urgent| if is_foreground_idle || is_urgent { DEEP_BYTES } else { SHALLOW_WRITEBACK_BYTES };
         let get_bulk_bytes =
             |direction| if is_foreground_idle { DEEP_BULK_BYTES } else { self.get_bulk_window_bytes(direction) };
         let capacities = [
-            (IoClass::Writeback as usize, writeback_bytes),
-            (IoClass::TableWriteback as usize, writeback_bytes),
+            (IoClass::Writeback as usize, get_writeback_bytes(is_writeback_urgent)),
+            (IoClass::TableWriteback as usize, get_writeback_bytes(is_writeback_urgent || is_merge_late)),
             (IoClass::Bulk as usize, get_bulk_bytes(Direction::Read)),
             (BULK_WRITE_INDEX, get_bulk_bytes(Direction::Write)),
         ];

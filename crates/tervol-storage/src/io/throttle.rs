@@ -8,10 +8,11 @@ use tervol_protocol::Timestamp;
 
 use super::pacer::WritebackPacer;
 use super::quota::{DiskQuotas, Transfer};
-use super::scheduler::{IoClass, IoScheduler, Permit};
+use super::scheduler::{Demand, IoClass, IoScheduler, Permit};
 use crate::disk::{Direction, DiskQueue, PAGE_SIZE};
 use crate::file_name::FileName;
 use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT};
+use crate::map::MapBudget;
 use crate::runtime::{Runtime, Signal};
 
 const FOREGROUND_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -23,6 +24,7 @@ pub(crate) struct Throttle {
     disk: DiskQueue,
     /// Returns whether writes would soon have to wait for checkpoints.
     is_writeback_urgent: Box<dyn Fn() -> bool>,
+    map_budget: Rc<MapBudget>,
     scheduler: IoScheduler,
     pacer: RefCell<WritebackPacer>,
     quotas: RefCell<DiskQuotas>,
@@ -41,11 +43,17 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    pub fn new(runtime: Rc<Runtime>, disk: DiskQueue, is_writeback_urgent: impl Fn() -> bool + 'static) -> Self {
+    pub fn new(
+        runtime: Rc<Runtime>,
+        disk: DiskQueue,
+        map_budget: Rc<MapBudget>,
+        is_writeback_urgent: impl Fn() -> bool + 'static,
+    ) -> Self {
         Self {
             runtime,
             disk,
             is_writeback_urgent: Box::new(is_writeback_urgent),
+            map_budget,
             scheduler: IoScheduler::new(),
             pacer: RefCell::default(),
             quotas: RefCell::default(),
@@ -71,7 +79,12 @@ impl Throttle {
         if has_new_request || is_unfinished {
             self.last_foreground_time.set(now);
         }
-        self.scheduler.update_capacities(now, self.is_foreground_idle(), (self.is_writeback_urgent)());
+        let demand = Demand {
+            is_foreground_idle: self.is_foreground_idle(),
+            is_writeback_urgent: (self.is_writeback_urgent)(),
+            is_merge_late: self.map_budget.is_merge_late(),
+        };
+        self.scheduler.update_capacities(now, demand);
         if self.pacer_deadline.get().is_some_and(|deadline| deadline <= now) {
             self.pacer_deadline.set(None);
             self.pacer_signal.notify_all();

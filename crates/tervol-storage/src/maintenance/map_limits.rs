@@ -1,7 +1,11 @@
 //! Keeps the block maps of all replicas within their memory: by eviction, by rewrites of index files, and by delaying or
 //! refusing writes.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
+
+use tervol_protocol::ReplicaId;
 
 use crate::checkpoint::Checkpointer;
 use crate::context::StoreContext;
@@ -98,7 +102,8 @@ impl MapLimiter {
 
         // A merge ends even if lost pages keep it from freeing anything.
         let delta_limit = self.memory.get_limit(MemoryKind::DeltaCost).saturating_add(change_limit).saturating_mul(2);
-        let has_delta_excess = self.replicas.get_total_delta_cost() > delta_limit && self.replicas.is_any_merging();
+        let delta_cost = if self.replicas.is_any_merging() { self.replicas.get_total_delta_cost() } else { 0 };
+        let has_delta_excess = delta_cost > delta_limit;
         let postponed_count =
             self.replicas.sum_states(
                 |ReplicaState { map, .. }| {
@@ -114,6 +119,15 @@ impl MapLimiter {
 
         let get_delta_cost = ReplicaState::get_mergeable_delta_cost;
         let get_change_count = |state: &ReplicaState| state.map.get_tail_change_count();
+        let late_delta_cost = self.map_budget.get_late_delta_cost();
+        let mut delay_fractions = BTreeMap::new();
+        self.delay_writers(&mut delay_fractions, delta_cost, late_delta_cost..delta_limit, get_delta_cost);
+        // A delay would only put off the forced rewrite.
+        if postponed_count == 0 {
+            self.delay_writers(&mut delay_fractions, excess_count, change_limit / 2..change_limit, get_change_count);
+        }
+        self.map_budget.set_pacing(delta_cost > late_delta_cost, delay_fractions);
+
         let min_delta_cost = has_delta_excess.then(|| self.find_min_blocked_size(delta_limit, get_delta_cost));
         let min_change_count = (excess_count > change_limit)
             .then(|| self.find_min_blocked_size(change_limit.saturating_mul(2), get_change_count));
@@ -129,6 +143,25 @@ impl MapLimiter {
                 self.log.set_map_excess(&replica, excess);
             }
             self.log.submit_wal_batches();
+        }
+    }
+
+    /// Raises the fraction of each replica with at least half of the largest size to the position of `total` within `ramp`.
+    fn delay_writers(
+        &self,
+        fractions: &mut BTreeMap<ReplicaId, f64>,
+        total: usize,
+        ramp: Range<usize>,
+        get_size: fn(&ReplicaState) -> usize,
+    ) {
+        if total <= ramp.start {
+            return;
+        }
+        let replicas = self.replicas.list_all();
+        let max_size = replicas.iter().map(|replica| replica.read_state(get_size)).max().unwrap_or(0);
+        for replica in replicas.iter().filter(|replica| replica.read_state(get_size) >= max_size / 2) {
+            let fraction = fractions.entry(replica.id).or_default();
+            *fraction = fraction.max((total - ramp.start) as f64 / ramp.len() as f64).min(1.0);
         }
     }
 

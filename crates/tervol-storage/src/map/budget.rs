@@ -1,7 +1,11 @@
 //! The memory that the block maps of all replicas share.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
+
+use tervol_protocol::{REGION_BYTES, ReplicaId};
 
 use crate::memory::{MemoryBudget, MemoryKind};
 
@@ -9,6 +13,13 @@ use crate::memory::{MemoryBudget, MemoryKind};
 const MIN_SUMMARY_LIMIT_BYTES: usize = 16 << 20;
 /// The part of `map_bytes` for the available slots.
 const SLOT_SHARE_DIVISOR: usize = 32;
+
+/// The delay of a small write halfway to a limit. It is about the time in which a merge rewrites one table page.
+const HALFWAY_WRITE_DELAY: Duration = Duration::from_micros(100);
+/// The delay of a small write just before a limit.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(5);
+/// Each multiple of this size adds the delay of a small write, up to a region.
+const DELAY_UNIT_BYTES: u64 = 64 << 10;
 
 /// The exceeded limits for which one replica waits.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -32,6 +43,10 @@ pub(crate) struct MapBudget {
     is_check_due: Cell<bool>,
     /// The changes are halfway from the start of rewrites to their limit.
     is_rewrite_late: Cell<bool>,
+    /// The deltas exceed `get_late_delta_cost`.
+    is_merge_late: Cell<bool>,
+    /// For each delayed replica, how far the maps are from late merges or rewrites (0) to their limit (1).
+    delay_fractions: RefCell<BTreeMap<ReplicaId, f64>>,
     summary_bytes: Cell<usize>,
     other_summary_bytes: Cell<usize>,
     /// The replicas with a [`MapExcess`] may add nothing until rewrites or table merges have caught up.
@@ -92,7 +107,7 @@ impl MapBudget {
     }
 
     pub fn is_check_due(&self) -> bool {
-        self.is_check_due.get() || self.is_exhausted()
+        self.is_check_due.get() || self.is_exhausted() || self.is_merge_late()
     }
 
     pub fn start_check(&self) {
@@ -101,6 +116,30 @@ impl MapBudget {
 
     pub fn is_rewrite_late(&self) -> bool {
         self.is_rewrite_late.get()
+    }
+
+    /// Above this cost of all deltas, merges are not paced, and the writes that outrun them are.
+    pub fn get_late_delta_cost(&self) -> usize {
+        let delta_limit = self.memory.get_limit(MemoryKind::DeltaCost);
+        delta_limit.saturating_add(delta_limit / 4)
+    }
+
+    pub fn is_merge_late(&self) -> bool {
+        self.is_merge_late.get()
+    }
+
+    pub fn set_pacing(&self, is_merge_late: bool, delay_fractions: BTreeMap<ReplicaId, f64>) {
+        self.is_merge_late.set(is_merge_late);
+        self.delay_fractions.replace(delay_fractions);
+    }
+
+    /// Returns the time that a write of `size_bytes` takes from the rate that all delayed replicas share. The curve is a hyperbola,
+    /// as in the OpenZFS write throttle, so the writes settle at the rate of the merges whatever that is.
+    pub fn get_write_delay(&self, replica_id: ReplicaId, size_bytes: u64) -> Duration {
+        let Some(&fraction) = self.delay_fractions.borrow().get(&replica_id) else { return Duration::ZERO };
+        let max_factor = MAX_WRITE_DELAY.div_duration_f64(HALFWAY_WRITE_DELAY);
+        let unit_count = 1 + size_bytes.min(REGION_BYTES) / DELAY_UNIT_BYTES;
+        HALFWAY_WRITE_DELAY.mul_f64((fraction / (1.0 - fraction)).min(max_factor) * unit_count as f64)
     }
 
     pub fn is_exhausted(&self) -> bool {

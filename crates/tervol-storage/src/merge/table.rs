@@ -11,7 +11,7 @@ use tervol_protocol::{DiskId, END_REGION, Lsn, ReplicaId, Timestamp};
 
 use super::page_demand::is_page_needed_by_clones;
 use crate::context::StoreContext;
-use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
+use crate::disk::{COMPUTE_JOB_COUNT, PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::file_name::FileName;
 use crate::frame::{FrameChecksum, HEADER_SIZE, get_padded_size};
 use crate::geometry::{Extent, MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region};
@@ -46,6 +46,9 @@ const COLD_MERGE_FACTOR: u64 = 16;
 
 /// A replica counts as full once the region of a page that clones require has this many more deltas than live versions.
 const MAX_DEAD_DELTA_COUNT: usize = 16 * REGION_BLOCK_COUNT;
+
+/// A late merge runs this many steps at once. Their regions are disjoint. One compute job remains for checkpoints and guests.
+const LATE_STEP_COUNT: usize = COMPUTE_JOB_COUNT - 1;
 
 /// Per table page of a learner that does not read back as it was written. The page then counts as damaged.
 const MAX_WRITE_ATTEMPT_COUNT: usize = 4;
@@ -222,6 +225,25 @@ impl ReplicaState {
         self.checkpoint.record_table_write();
     }
 
+    /// Returns the ascending regions of up to `step_count` consecutive steps.
+    fn start_merge_steps(
+        &mut self,
+        mut first_region: Region,
+        scope: MergeScope,
+        step_count: usize,
+    ) -> Vec<Vec<Region>> {
+        let select_step = || {
+            let mut regions = BTreeSet::from_iter(self.limit_step(self.iter_delta_regions(first_region, scope)));
+            regions.extend(self.limit_step(self.map.get_garbage_regions().range(first_region..)));
+            let regions = self.limit_step(regions.into_iter());
+            first_region = regions.last()? + 1;
+            Some(regions)
+        };
+        let steps: Vec<_> = std::iter::from_fn(select_step).take(step_count).collect();
+        self.map.start_merge_step(&steps.concat());
+        steps
+    }
+
     /// Yields the groups with deltas that a merge of `scope` covers.
     fn iter_delta_groups(&self, first_region: Region, scope: MergeScope) -> impl Iterator<Item = (GroupIndex, &Group)> {
         let first_index = if scope == MergeScope::Garbage { END_GROUP } else { get_group(first_region) };
@@ -368,24 +390,20 @@ impl TableMerger {
         let (mut next_region, mut lost_delta_cost) = (0, 0);
         let is_complete = scope == MergeScope::AllDeltas;
         while !replica.is_deleted() {
-            let delta_limit = self.memory.get_limit(MemoryKind::DeltaCost);
-            let is_urgent = self.replicas.get_total_delta_cost() > delta_limit.saturating_add(delta_limit / 4);
-            scope = if is_urgent { MergeScope::AllDeltas } else { scope };
+            let is_late = self.replicas.get_total_delta_cost() > self.map_budget.get_late_delta_cost();
+            scope = if is_late { MergeScope::AllDeltas } else { scope };
             // Units that a merge has freed cannot be punched before a checkpoint, which needs space.
             if scope == MergeScope::Garbage && self.space.is_disk_exhausted() {
                 break;
             }
             let _pins = self.load_delta_groups(&replica, next_region, scope).await;
-            let regions = replica.update_state(|state| {
-                let mut regions = BTreeSet::from_iter(state.limit_step(state.iter_delta_regions(next_region, scope)));
-                regions.extend(state.limit_step(state.map.get_garbage_regions().range(next_region..)));
-                let regions = state.limit_step(regions.into_iter());
-                state.map.start_merge_step(&regions);
-                regions
-            });
-            let Some(&last_region) = regions.last() else { break };
-            let class = if is_urgent { IoClass::Writeback } else { self.io.get_reclamation_class() };
-            lost_delta_cost += self.merge_regions(&replica, regions, Vec::new(), class).await;
+            let step_count = if is_late { LATE_STEP_COUNT } else { 1 };
+            let steps = replica.update_state(|state| state.start_merge_steps(next_region, scope, step_count));
+            let Some(&last_region) = steps.iter().flatten().last() else { break };
+            // `Writeback` is paced by the writes, which wait for a late merge.
+            let class = if is_late { IoClass::TableWriteback } else { self.io.get_reclamation_class() };
+            let merges = steps.into_iter().map(|regions| self.merge_regions(&replica, regions, Vec::new(), class));
+            lost_delta_cost += join_all(merges).await.into_iter().sum::<usize>();
             replica.modify_state(|state| state.map.finish_merge_step());
             next_region = last_region + 1;
         }

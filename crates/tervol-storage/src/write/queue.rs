@@ -99,9 +99,13 @@ pub(crate) struct LogWriter {
 impl LogWriter {
     pub fn new(context: &StoreContext) -> Rc<Self> {
         let StoreContext { runtime, wal, space, map_budget, replicas, throttle, io, .. } = context.clone();
-        let paced_queues = vec![PacedQueue::new(move |replica_id, size_bytes| {
-            space.get_budget().get_write_delay(replica_id, size_bytes)
-        })];
+        let paced_queues = {
+            let map_budget = map_budget.clone();
+            vec![
+                PacedQueue::new(move |id, size_bytes| space.get_budget().get_write_delay(id, size_bytes)),
+                PacedQueue::new(move |id, size_bytes| map_budget.get_write_delay(id, size_bytes)),
+            ]
+        };
         Rc::new(Self {
             runtime,
             wal,

@@ -116,3 +116,24 @@ fn delay_only_the_replica_whose_dead_space_grows() {
     assert!((36..=44).contains(&guests[0].completed_count), "completed_count={}", guests[0].completed_count);
     assert!(guests[1].max_latency <= 2 * STEP_DURATION, "max_latency={:?}", guests[1].max_latency);
 }
+
+#[test]
+fn slow_a_writer_smoothly_to_the_rate_of_the_merges() {
+    let options = StoreOptions {
+        wal_bytes: 64 * MIB,
+        cache_bytes: 0,
+        total_delta_limit: 8000,
+        replica_delta_limit: 8000,
+        tail_change_limit: 4000,
+        ..StoreOptions::default()
+    };
+    let mut driver = open_store(options);
+    let mut guests = [Guest::new(REPLICA, 64, create_scattered_write::<8192>), create_neighbor()];
+    run_guests(&mut driver, &mut guests, 4 * SECOND);
+    run_guests(&mut driver, &mut guests, 4 * SECOND);
+    let [writer, neighbor] = &guests;
+    let description = format!("completed_count={} max_latency={:?}", writer.completed_count, writer.max_latency);
+    assert!(writer.completed_count > 10_000 && writer.max_latency <= 20 * STEP_DURATION, "{description}");
+    assert!(neighbor.max_latency <= 2 * STEP_DURATION, "max_latency={:?}", neighbor.max_latency);
+    eprintln!("{description}");
+}
