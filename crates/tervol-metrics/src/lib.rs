@@ -139,7 +139,7 @@ mod tests {
         let mut client = tokio::net::TcpStream::connect(address).await.unwrap();
         client.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
         endpoint.receive_scrape().await.send_metrics(|metrics| {
-            metrics.add_counter("disk_flushes", 3, "Completed flushes");
+            metrics.add_counter("disk_flushes", 3_u64, "Completed flushes");
             metrics.add_labeled_gauge("slow_servers", [(DelayCause::DiskWrite, true)], "cause", "Slow servers");
             metrics.add_labeled_counter("events", Vec::<(String, u64)>::new(), "kind", "Has no sample");
         });

@@ -62,7 +62,7 @@ impl MetricSet {
     }
 
     /// Appends `_total` to `name`.
-    pub fn add_counter(&mut self, name: &str, value: u64, help: &str) {
+    pub fn add_counter(&mut self, name: &str, value: impl Sample, help: &str) {
         self.add_family(&format!("{name}_total"), help, MetricType::COUNTER, vec![build_counter(value)]);
     }
 
@@ -140,7 +140,7 @@ fn attach_label(mut sample: Metric, name: &str, key: impl Serialize) -> Metric {
     sample
 }
 
-fn build_counter(value: u64) -> Metric {
+fn build_counter(value: impl Sample) -> Metric {
     let mut counter = Counter::default();
     counter.set_value(value.to_f64());
     let mut sample = Metric::default();

@@ -16,6 +16,7 @@ pub struct Gauges {
     is_disk_full: bool,
     disk_stall_seconds: f64,
     wal_backlog_bytes: u64,
+    wal_full_seconds: f64,
     retained_log_bytes: u64,
     unconverted_regions: u64,
 }
@@ -33,6 +34,7 @@ impl Gauges {
             is_disk_full: self.is_disk_full || shard.is_disk_full,
             disk_stall_seconds: self.disk_stall_seconds.max(shard.disk_stall_seconds),
             wal_backlog_bytes: self.wal_backlog_bytes + shard.wal_backlog_bytes,
+            wal_full_seconds: self.wal_full_seconds + shard.wal_full_seconds,
             retained_log_bytes: self.retained_log_bytes + shard.retained_log_bytes,
             unconverted_regions: self.unconverted_regions + shard.unconverted_regions,
         };
@@ -51,6 +53,7 @@ pub(crate) fn collect_gauges(set: &ReplicaSet) -> Gauges {
         is_disk_full: status.is_disk_full,
         disk_stall_seconds: status.stall_duration.as_secs_f64(),
         wal_backlog_bytes: status.backlog_bytes,
+        wal_full_seconds: status.wal_full_duration.as_secs_f64(),
         retained_log_bytes: set.server.get_retained_bytes(),
         unconverted_regions: set
             .replicas
@@ -71,6 +74,7 @@ pub(crate) fn add_server_metrics(metrics: &mut MetricSet, counters: Counters, ga
         is_disk_full: add_gauge("1 while the server refuses writes for lack of space"),
         disk_stall_seconds: add_gauge("Time for which the disk has not completed pending requests"),
         wal_backlog_bytes: add_gauge("Size of the log writes that are not yet durable"),
+        wal_full_seconds: add_counter("Time for which writes waited for space in the WAL, summed over the shards"),
         retained_log_bytes: add_gauge("Size of the log in memory"),
         unconverted_regions: add_gauge("Regions of 1 MiB in which a block may have only the CRC32C of an earlier release"),
     }

@@ -8,6 +8,7 @@ mod punching;
 mod quota;
 mod scheduler;
 mod throttle;
+mod wal_waits;
 mod writeback;
 
 use std::ops::Range;

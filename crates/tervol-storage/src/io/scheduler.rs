@@ -51,6 +51,8 @@ pub(super) struct Demand {
     pub is_foreground_idle: bool,
     pub is_writeback_urgent: bool,
     pub is_merge_late: bool,
+    /// No bulk read may start.
+    pub has_blocking_checkpoint: bool,
 }
 
 pub(crate) struct IoScheduler {
@@ -77,7 +79,7 @@ impl IoScheduler {
 
     /// Background I/O runs deep only if no foreground request would notice, or if writes would otherwise wait for it.
     pub(super) fn update_capacities(&self, now: Timestamp, demand: Demand) {
-        let Demand { is_foreground_idle, is_writeback_urgent, is_merge_late } = demand;
+        let Demand { is_foreground_idle, is_writeback_urgent, is_merge_late, has_blocking_checkpoint } = demand;
         let get_writeback_bytes =
             |is_urgent| if is_foreground_idle || is_urgent { DEEP_BYTES } else { SHALLOW_WRITEBACK_BYTES };
         let get_bulk_bytes =
@@ -85,15 +87,17 @@ impl IoScheduler {
         let capacities = [
             (IoClass::Writeback as usize, get_writeback_bytes(is_writeback_urgent)),
             (IoClass::TableWriteback as usize, get_writeback_bytes(is_writeback_urgent || is_merge_late)),
-            (IoClass::Bulk as usize, get_bulk_bytes(Direction::Read)),
+            (IoClass::Bulk as usize, if has_blocking_checkpoint { 0 } else { get_bulk_bytes(Direction::Read) }),
             (BULK_WRITE_INDEX, get_bulk_bytes(Direction::Write)),
         ];
         for (index, capacity) in capacities {
             self.semaphores[index].capacity.set(capacity);
         }
         let elapsed = now - self.update_time.replace(now);
-        for semaphore in self.semaphores.iter().filter(|semaphore| semaphore.used_cost.get() > 0) {
-            semaphore.busy_time.update(|time| time + elapsed);
+        for semaphore in &self.semaphores {
+            if semaphore.used_cost.get() > 0 {
+                semaphore.busy_time.update(|time| time + elapsed);
+            }
             semaphore.grant_permits();
         }
     }
@@ -114,6 +118,10 @@ impl IoScheduler {
 
     pub fn has_guest_request(&self) -> bool {
         self.semaphores[IoClass::Guest as usize].used_cost.get() > 0
+    }
+
+    pub fn has_writeback(&self) -> bool {
+        self.semaphores[IoClass::Writeback as usize].used_cost.get() > 0
     }
 
     fn get_semaphore(&self, class: IoClass, direction: Direction) -> &Rc<Semaphore> {

@@ -9,6 +9,7 @@ use tervol_protocol::Timestamp;
 use super::pacer::WritebackPacer;
 use super::quota::{DiskQuotas, Transfer};
 use super::scheduler::{Demand, IoClass, IoScheduler, Permit};
+use super::wal_waits::WalWaits;
 use crate::disk::{Direction, DiskQueue, PAGE_SIZE};
 use crate::file_name::FileName;
 use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT};
@@ -40,6 +41,8 @@ pub(crate) struct Throttle {
     last_foreground_time: Cell<Timestamp>,
     /// Of the other stores on the disk.
     other_foreground_time: Cell<Timestamp>,
+    has_other_blocking_checkpoint: Cell<bool>,
+    wal_waits: Cell<WalWaits>,
 }
 
 impl Throttle {
@@ -65,6 +68,8 @@ impl Throttle {
             has_foreground_request: Cell::default(),
             last_foreground_time: Cell::default(),
             other_foreground_time: Cell::default(),
+            has_other_blocking_checkpoint: Cell::default(),
+            wal_waits: Cell::default(),
         }
     }
 
@@ -83,6 +88,7 @@ impl Throttle {
             is_foreground_idle: self.is_foreground_idle(),
             is_writeback_urgent: (self.is_writeback_urgent)(),
             is_merge_late: self.map_budget.is_merge_late(),
+            has_blocking_checkpoint: self.has_blocking_checkpoint() || self.has_other_blocking_checkpoint.get(),
         };
         self.scheduler.update_capacities(now, demand);
         if self.pacer_deadline.get().is_some_and(|deadline| deadline <= now) {
@@ -105,6 +111,24 @@ impl Throttle {
 
     pub fn set_other_foreground_time(&self, time: Timestamp) {
         self.other_foreground_time.set(time);
+    }
+
+    pub fn set_other_blocking_checkpoint(&self, has_blocking_checkpoint: bool) {
+        self.has_other_blocking_checkpoint.set(has_blocking_checkpoint);
+    }
+
+    /// Returns whether writes wait for a checkpoint whose transfers are using the disk. Those end without any bulk read, so no
+    /// checkpoint waits for a read that waits for it.
+    pub fn has_blocking_checkpoint(&self) -> bool {
+        self.wal_waits.get().is_stalled(self.runtime.get_time()) && self.scheduler.has_writeback()
+    }
+
+    pub fn record_wal_state(&self, is_full: bool) {
+        self.wal_waits.update(|waits| waits.record_state(self.runtime.get_time(), is_full));
+    }
+
+    pub fn get_wal_full_duration(&self) -> Duration {
+        self.wal_waits.get().get_total_duration(self.runtime.get_time())
     }
 
     pub fn set_pacing(&self, is_enabled: bool) {

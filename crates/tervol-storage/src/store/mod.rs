@@ -139,6 +139,7 @@ impl Store {
         self.set_time(now);
         self.engine.log.admit_writes();
         self.engine.log.close_wal_batch();
+        self.engine.log.record_waiting_writes();
         self.engine.checkpointer.start_checkpoint_round();
     }
 

@@ -20,6 +20,7 @@ pub struct StoreLoad {
     summary_bytes: usize,
     space: SpaceLoad,
     last_foreground_time: Timestamp,
+    has_blocking_checkpoint: bool,
     disk_progress: DiskProgress,
 }
 
@@ -31,6 +32,7 @@ impl StoreLoad {
             summary_bytes: self.summary_bytes + other.summary_bytes,
             space: self.space.add_load(other.space),
             last_foreground_time: self.last_foreground_time.max(other.last_foreground_time),
+            has_blocking_checkpoint: self.has_blocking_checkpoint || other.has_blocking_checkpoint,
             disk_progress: self.disk_progress.merge_progress(other.disk_progress),
         }
     }
@@ -50,6 +52,7 @@ impl Store {
             summary_bytes: map_budget.get_summary_bytes(),
             space: space.get_budget().get_load(),
             last_foreground_time: throttle.get_last_foreground_time(),
+            has_blocking_checkpoint: throttle.has_blocking_checkpoint(),
             disk_progress: io.get_disk().get_progress(),
         }
     }
@@ -62,6 +65,7 @@ impl Store {
         map_budget.set_other_summary_bytes(load.summary_bytes);
         space.set_other_load(load.space);
         throttle.set_other_foreground_time(load.last_foreground_time);
+        throttle.set_other_blocking_checkpoint(load.has_blocking_checkpoint);
         io.get_disk().set_other_progress(load.disk_progress);
     }
 }

@@ -22,6 +22,8 @@ pub struct StoreStatus {
     pub is_disk_full: bool,
     /// A write waits for space, so no checkpoint may end, and at most an eighth of the WAL is free.
     pub is_wal_exhausted: bool,
+    /// The total time in which writes have waited for a checkpoint to free space in the WAL.
+    pub wal_full_duration: Duration,
     /// Size of the entries that are not yet durable.
     pub backlog_bytes: u64,
     /// The longest of: the time without a completed write while a guest waits for one, the time without a completion while I/O is in flight, and the
@@ -102,7 +104,7 @@ impl Store {
     }
 
     pub fn get_status(&self) -> StoreStatus {
-        let StoreContext { runtime, io, wal, space, map_budget, .. } = &self.engine.context;
+        let StoreContext { runtime, io, wal, space, map_budget, throttle, .. } = &self.engine.context;
         let disk_space = space.get_budget().get_disk_space();
         StoreStatus {
             wal_position: wal.get_status().durable_position,
@@ -112,6 +114,7 @@ impl Store {
             can_create_replica: !disk_space.is_out_of_files && !map_budget.is_full(),
             is_disk_full: space.is_disk_full() || map_budget.is_full(),
             is_wal_exhausted: space.has_blocked_write() && wal.get_status().is_nearly_full(),
+            wal_full_duration: throttle.get_wal_full_duration(),
             backlog_bytes: self.engine.log.get_backlog_bytes(),
             stall_duration: io.get_disk().get_stall_duration(runtime.get_time()),
         }

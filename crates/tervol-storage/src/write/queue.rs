@@ -128,6 +128,16 @@ impl LogWriter {
         self.queue.borrow().paced_queues.iter().filter_map(PacedQueue::find_deadline).min()
     }
 
+    /// Must follow the submission of all batches that are possible. A write that waits counts as a guest's request.
+    pub fn record_waiting_writes(&self) {
+        let is_waiting = !self.wal.has_submitted_batch() && self.get_backlog_bytes() > 0;
+        if is_waiting {
+            self.throttle.record_foreground_request();
+        }
+        let has_ready_write = self.wal.has_queued_entry() || !self.queue.borrow().scheduler.is_empty();
+        self.throttle.record_wal_state(is_waiting && has_ready_write && !self.map_budget.is_wal_blocked());
+    }
+
     pub(super) fn record_durable_bytes(&self, byte_count: u64) {
         self.queue.borrow_mut().window.record_completion(self.runtime.get_time(), byte_count);
     }

@@ -135,5 +135,42 @@ fn slow_a_writer_smoothly_to_the_rate_of_the_merges() {
     let description = format!("completed_count={} max_latency={:?}", writer.completed_count, writer.max_latency);
     assert!(writer.completed_count > 10_000 && writer.max_latency <= 20 * STEP_DURATION, "{description}");
     assert!(neighbor.max_latency <= 2 * STEP_DURATION, "max_latency={:?}", neighbor.max_latency);
-    eprintln!("{description}");
+}
+
+thread_local! {
+    static DATA_READ_COUNT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+#[test]
+fn start_no_bulk_read_while_writes_wait_for_the_writeback_of_a_checkpoint() {
+    let mut driver = open_store(StoreOptions { wal_bytes: 4 * MIB, ..StoreOptions::default() });
+    commit_record(&mut driver, &create_write(1, get_region_blocks(0..1)));
+    write_checkpoint(&mut driver);
+    assert_eq!(driver.store.get_status().wal_full_duration, Duration::ZERO);
+    driver.select_fault = |operation| match operation {
+        DiskOperation::Write { file: FileName::Data { .. }, .. } => Fault::Hang,
+        DiskOperation::Read { file: FileName::Data { .. }, .. } => {
+            DATA_READ_COUNT.set(DATA_READ_COUNT.get() + 1);
+            Fault::None
+        }
+        _ => Fault::None,
+    };
+    let mut guests = [Guest::new(NEIGHBOR, 1, |lsn| create_write(lsn, lsn * 32..lsn * 32 + 8))];
+    run_guests(&mut driver, &mut guests, 10 * SECOND);
+    // A round without progress still admits a write now and then.
+    guests[0].completed_count = 0;
+    while guests[0].completed_count == 0 {
+        run_guests(&mut driver, &mut guests, STEP_DURATION);
+    }
+    // The batch that witnesses it follows after 100 ms.
+    run_guests(&mut driver, &mut guests, SECOND / 5);
+    let start_duration = driver.store.get_status().wal_full_duration;
+    let read = driver.spawn_future(driver.store.read_versions(REPLICA, get_region_blocks(0..1), ALL_STAMPS));
+    run_guests(&mut driver, &mut guests, SECOND / 4);
+    assert_eq!((guests[0].completed_count, DATA_READ_COUNT.get()), (0, 0));
+    assert_eq!(driver.store.get_status().wal_full_duration - start_duration, SECOND / 4);
+
+    driver.select_fault = |_| Fault::None;
+    run_guests(&mut driver, &mut guests, SECOND);
+    assert!(guests[0].completed_count > 0 && read.take().is_some_and(|result| result.is_ok()));
 }
