@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use self::background::BackgroundScheduler;
+pub use self::control_group::{MemoryLimits, read_memory_limits};
 pub use self::coordinator::run_server;
 use crate::{Counters, Gauges, ServerOptions, ShardContent, ShardCore, ShardInput, SharedResources};
 

@@ -3,6 +3,7 @@
 mod allocator;
 mod config;
 mod data_directory;
+mod default_memory;
 mod gateway_metrics;
 pub mod ownership;
 
@@ -77,13 +78,16 @@ pub async fn run_controller(config_path: &Path) -> Result<()> {
 }
 
 pub async fn run_server(config_path: &Path) -> Result<()> {
-    let (config, directory) = load_config::<ServerConfig>(config_path)?;
+    let (mut config, directory) = load_config::<ServerConfig>(config_path)?;
+    let data_path = resolve_path(directory, "data_directory", &config.data_directory)?;
+    let memory_limit = config.memory_limit.unwrap_or_else(|| choose_memory_limit(&config, &data_path));
+    config.memory_limit = Some(memory_limit);
     let (store, limits) = resolve_storage_settings(&config)?;
     let shards = resolve_shard_options(&config)?;
     let disk_quotas = resolve_disk_quotas(&config)?;
     let affordable_shard_count = count_affordable_shards(&config)?;
-    let memory_limit = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT);
     let _log_guard = start_logging()?;
+    tracing::info!(%memory_limit, shard_count = shards.count, "starting the server");
     let credentials = initialize_node(&resolve_path(directory, "credentials", &config.credentials)?, Role::Server)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let listen_address = resolve_address(&config.listen_address)?;
@@ -322,6 +326,18 @@ fn resolve_disk_quotas(config: &ServerConfig) -> Result<Vec<DiskQuota>> {
         quotas.push(DiskQuota { direction: None, unit: QuotaUnit::Requests, rate });
     }
     Ok(quotas)
+}
+
+/// A small control group lowers the default only as far as the other settings allow.
+fn choose_memory_limit(config: &ServerConfig, data_directory: &Path) -> ByteSize {
+    let required_bytes = [
+        config.metadata_cache_size.map(|size| size.0.saturating_mul(2)),
+        config.metadata_delta_size.map(|size| size.0.saturating_mul(8)),
+        config.shard_count.map(|count| (count as u64).saturating_mul(MIN_MEMORY_PER_SHARD.0)),
+    ];
+    let min_bytes = required_bytes.into_iter().flatten().fold(MIN_MEMORY_LIMIT.0, u64::max);
+    let limit_bytes = default_memory::Machine::read(data_directory).compute_memory_limit();
+    ByteSize(limit_bytes.max(min_bytes.min(default_memory::BASE_BYTES)))
 }
 
 /// Divides `memory_limit` among the store and the retained log. An eighth remains for the rest of the process, and

@@ -1,8 +1,8 @@
-//! Reads the disk quotas that the process's control groups impose.
+//! Reads the disk quotas and the memory limits that the process's control groups impose.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tervol_storage::Direction::{self, Read, Write};
 use tervol_storage::DiskQuota;
@@ -34,18 +34,52 @@ fn find_disk(directory: &Path) -> Option<String> {
     }
 }
 
-/// `memberships` is the content of `/proc/PID/cgroup`. Includes the groups' ancestors: in a container, the mount point is its group.
+/// Yields the directory of each group with `controller` in `memberships`, the content of `/proc/PID/cgroup`, and then those of its
+/// ancestors. Each comes with its distance from the group, and whether it has version 2. In a container, the mount point is its group.
+fn iter_groups(
+    mount_point: &Path,
+    memberships: &str,
+    controller: &str,
+) -> impl Iterator<Item = (PathBuf, usize, bool)> {
+    let groups = memberships.lines().filter_map(move |line| match line.split_once(':')?.1.split_once(":/")? {
+        ("", group) => Some((mount_point.to_owned(), group, true)),
+        (name, group) => (name == controller).then(|| (mount_point.join(name), group, false)),
+    });
+    groups.flat_map(|(root, group, is_version_2)| {
+        Path::new(group).ancestors().enumerate().map(move |(depth, group)| (root.join(group), depth, is_version_2))
+    })
+}
+
+/// The lowest limits of the control groups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MemoryLimits {
+    pub own_bytes: Option<u64>,
+    /// Other servers may share it.
+    pub ancestor_bytes: Option<u64>,
+}
+
+/// An unreadable file counts as no limit.
+pub fn read_memory_limits() -> MemoryLimits {
+    find_memory_limits(Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").unwrap_or_default())
+}
+
+fn find_memory_limits(mount_point: &Path, memberships: &str) -> MemoryLimits {
+    let find_limit = |is_own: bool| {
+        let groups = iter_groups(mount_point, memberships, "memory").filter(|(_, depth, _)| (*depth == 0) == is_own);
+        let paths = groups.flat_map(|(directory, _, is_version_2)| {
+            let names: &[_] = if is_version_2 { &["memory.max", "memory.high"] } else { &["memory.limit_in_bytes"] };
+            names.iter().map(move |name| directory.join(name))
+        });
+        paths.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).min()
+    };
+    MemoryLimits { own_bytes: find_limit(true), ancestor_bytes: find_limit(false) }
+}
+
 fn read_quotas(mount_point: &Path, memberships: &str, disk: &str) -> Vec<DiskQuota> {
     let read_quota = |(file_name, key, direction, unit)| {
-        let groups = memberships.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
-            ("", group) => Some((mount_point.to_owned(), group, "io.max", key)),
-            ("blkio", group) => Some((mount_point.join("blkio"), group, file_name, "")),
-            _ => None,
-        });
-        let rates = groups.flat_map(|(root, group, file_name, key)| {
-            let read_rate =
-                move |group| parse_rate(&fs::read_to_string(root.join(group).join(file_name)).ok()?, disk, key);
-            Path::new(group).ancestors().filter_map(read_rate)
+        let rates = iter_groups(mount_point, memberships, "blkio").filter_map(|(directory, _, is_version_2)| {
+            let (file_name, key) = if is_version_2 { ("io.max", key) } else { (file_name, "") };
+            parse_rate(&fs::read_to_string(directory.join(file_name)).ok()?, disk, key)
         });
         Some(DiskQuota { direction: Some(direction), unit, rate: rates.min()? })
     };
@@ -60,6 +94,26 @@ fn parse_rate(rules: &str, disk: &str, key: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn read_the_lowest_memory_limits_of_both_versions() {
+        let root = tempfile::tempdir().unwrap();
+        for (path, limit) in [
+            ("slice/memory.max", "900\n"),
+            ("slice/server/memory.max", "max\n"),
+            ("slice/server/memory.high", "300\n"),
+            ("memory/memory.limit_in_bytes", "400\n"),
+        ] {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, limit).unwrap();
+        }
+        for (memberships, own_bytes, ancestor_bytes) in
+            [("0::/slice/server\n", Some(300), Some(900)), ("4:memory:/\n0::/\n", Some(400), None), (":\n", None, None)]
+        {
+            assert_eq!(find_memory_limits(root.path(), memberships), MemoryLimits { own_bytes, ancestor_bytes });
+        }
+    }
 
     #[test]
     fn read_the_lowest_quotas_of_both_versions() {

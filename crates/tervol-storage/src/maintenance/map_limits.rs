@@ -95,7 +95,7 @@ impl MapLimiter {
         let change_limit = self.memory.get_limit(MemoryKind::ChangeCount).saturating_mul(factor);
         self.start_index_rewrites(change_limit, |state| state.map.get_tail_change_count());
         // A start reads the logs, in which even a checkpoint with one change takes a page.
-        let log_limit_bytes = self.options.index_rewrite_bytes.saturating_mul(TOTAL_LOG_FACTOR) as usize;
+        let log_limit_bytes = self.get_log_limit_bytes();
         self.start_index_rewrites(log_limit_bytes.saturating_mul(factor), |state| {
             state.index_extent.checkpoint_offset.saturating_sub(state.index_extent.base_length) as usize
         });
@@ -144,6 +144,14 @@ impl MapLimiter {
             }
             self.log.submit_wal_batches();
         }
+    }
+
+    /// A rewrite copies a whole index, so the logs of large ones grow further, as far as the memory of their changes does.
+    fn get_log_limit_bytes(&self) -> usize {
+        let base_bytes = self.replicas.sum_states(|state| state.index_extent.base_length as usize);
+        let change_bytes = self.memory.get_limit(MemoryKind::ChangeCount).saturating_mul(CHANGE_BYTES as usize);
+        (self.options.index_rewrite_bytes.saturating_mul(TOTAL_LOG_FACTOR) as usize)
+            .max(change_bytes.min(base_bytes / 2))
     }
 
     /// Raises the fraction of each replica with at least half of the largest size to the position of `total` within `ramp`.
