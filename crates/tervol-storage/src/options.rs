@@ -45,7 +45,8 @@ pub struct StoreOptions {
     /// is written twice; below, large random writes fragment the volume. See `journal/block-layout.md`.
     /// Once a sequential stream has this size, its writes of at least an eighth of it bypass the WAL too.
     pub min_redirect_bytes: u64,
-    /// A region is compacted if that removes this many discontinuities between its blocks.
+    /// A region is compacted if that removes this many discontinuities between its blocks. A sixth of that suffices for
+    /// copying only its scattered blocks.
     pub min_fragment_count: usize,
 }
 

@@ -25,7 +25,7 @@ use crate::options::StoreOptions;
 use crate::read::BlockReader;
 use crate::replica::{DiskReplica, GroupPin, MAX_STEP_GROUP_COUNT, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
-use crate::space::{CompactionPlan, Pressure, SpaceAccount, UnitKind};
+use crate::space::{CompactionPlan, CompactionPriority, Pressure, SpaceAccount, UnitKind};
 use crate::table::{
     ALL_INDEXES, BlockEntry, PageCache, Retention, StoredRegion, VersionSet, get_page_key, hash_live_versions,
     hash_page,
@@ -72,7 +72,7 @@ struct MergedRegion {
     unused_extents: Vec<Extent>,
     /// The dropped versions in chunks that stay.
     gap_block_count: usize,
-    is_fragmented: bool,
+    compaction_priority: Option<CompactionPriority>,
     /// The XOR of the hashes of the old and the new page, if the old one is known.
     hash_difference: Option<u128>,
     pages: Range<u32>,
@@ -100,11 +100,17 @@ impl MergedRegion {
                 hash_live_versions(region, &old.list_live_versions(catalog, Vec::new(), &ALL_INDEXES))
                     == hash_page(region, &page)
             });
-        let is_fragmented = CompactionPlan::from_page(&page, retention, min_fragment_count).is_some();
-        (Self::from_page(region, old, page, is_fragmented), is_exact)
+        let plan =
+            CompactionPlan::from_page(&page, retention, min_fragment_count, |_, _| retention.cloned_stamps.is_empty());
+        (Self::from_page(region, old, page, plan.map(|plan| plan.priority)), is_exact)
     }
 
-    fn from_page(region: Region, old: StoredRegion, page: VersionSet, is_fragmented: bool) -> Option<Self> {
+    fn from_page(
+        region: Region,
+        old: StoredRegion,
+        page: VersionSet,
+        compaction_priority: Option<CompactionPriority>,
+    ) -> Option<Self> {
         if old.deltas.is_none() && old.get_page().map_or(!old.is_page_lost(), |old_page| *old_page == page) {
             return None;
         }
@@ -128,7 +134,7 @@ impl MergedRegion {
             body,
             unused_extents,
             gap_block_count: gap_extents.len(),
-            is_fragmented,
+            compaction_priority,
             pages: 0..0,
         })
     }
@@ -218,8 +224,8 @@ impl ReplicaState {
         let is_kept_chunk = |extent: &Extent| matches!(extent, Extent::Chunk(_)) && later_extents.contains(extent);
         let has_kept_chunk = merged.unused_extents.iter().any(is_kept_chunk);
         map.gaps.insert_gap(region, if has_kept_chunk { REGION_BLOCK_COUNT } else { merged.gap_block_count });
-        if merged.is_fragmented && self.is_durably_complete {
-            self.compaction.mark_fragmented(region);
+        if let Some(priority) = merged.compaction_priority.filter(|_| self.is_durably_complete) {
+            self.compaction.mark_fragmented(region, priority);
         }
         self.is_sweep_due |= merged.old.is_page_lost();
         self.checkpoint.record_table_write();

@@ -187,9 +187,12 @@ impl View {
     /// The scrub passes every region here, so it finds those whose compaction a restart has cancelled.
     fn detect_fragmentation(&self, region: Region, versions: &[BlockEntry]) {
         let own_versions = versions.iter().filter(|version| version.depth == 0).copied().collect();
-        if CompactionPlan::compute(own_versions, Some(&self.catalog), self.reader.options.min_fragment_count).is_some()
-        {
-            self.own.get_replica().modify_state(|state| state.compaction.mark_fragmented(region));
+        let (replica, min_fragment_count) = (self.own.get_replica(), self.reader.options.min_fragment_count);
+        let plan = CompactionPlan::compute(own_versions, Some(&self.catalog), min_fragment_count, |_, _| {
+            !replica.has_clones()
+        });
+        if let Some(plan) = plan {
+            replica.modify_state(|state| state.compaction.mark_fragmented(region, plan.priority));
         }
     }
 
@@ -259,7 +262,10 @@ impl View {
         };
         let runs = versions.chunk_by(is_same_run).map(create_run).collect();
         versions.retain(BlockEntry::has_data);
-        self.detect_fragmentation(region, &versions);
+        // A base lane omits the latest stamps. A compaction would only compete with its next reads.
+        if *stamps.end() == Lsn(u64::MAX) {
+            self.detect_fragmentation(region, &versions);
+        }
         let blocks = self.load_scattered_blocks(&versions, class).await;
         let is_large = versions.len() > MAX_BACKGROUND_PAGE_COUNT;
         let lineage_id = self.lineage_id;

@@ -3,11 +3,14 @@
 //! Each copy is a delta with the stamp of its original, and of two versions with one stamp the later is current. The next
 //! table merge therefore frees the originals like any dead version. Unlike other dead versions, they return after a
 //! crash, so nothing may punch or overwrite them before a checkpoint.
+//!
+//! A copy into the region's home destroys a dead version. It needs the conditions of both a punch and a write in place.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use tervol_protocol::{Lsn, Payload, REGION_BYTES};
+use tervol_protocol::{LayerId, Lsn, Payload, REGION_BYTES};
 
 use crate::checkpoint::Checkpointer;
 use crate::context::StoreContext;
@@ -75,6 +78,13 @@ impl Compactor {
             return;
         }
         let replicas = self.replicas.list_all();
+        if self.space.get_pressure() < Pressure::OverBudget {
+            let (now, idle_timeout) = (self.runtime.get_time(), self.options.get_idle_timeout() / 2);
+            for replica in &replicas {
+                let applied_lsn = replica.get_applied_lsn();
+                replica.modify_state(|state| state.compaction.promote_deferred_regions(applied_lsn, now, idle_timeout));
+            }
+        }
         let count_regions = |replica: &&Rc<DiskReplica>| {
             replica.read_state(|state| {
                 if state.is_durably_complete { state.compaction.get_fragmented_regions().len() } else { 0 }
@@ -120,6 +130,11 @@ impl Compactor {
         let _pin = self.groups.load_group(replica, get_group(region), false).await?;
         let retention = replica.get_retention();
         let precondition = replica.read_state(|state| state.find_compaction_precondition(region))?;
+        let durable_ticket = self.wal.get_status().durable_ticket;
+        let home_layer = replica.modify_state(|state| {
+            state.release_marked_redirects(durable_ticket);
+            state.find_fillable_home(region)
+        });
         let view = View::capture(&self.reader, replica, get_blocks(region), true);
         let content = view.own.load_regions(&self.reader, &[region], IoClass::Bulk, CachePolicy::Peek).await.pop()?;
         if content.is_page_lost() {
@@ -134,10 +149,18 @@ impl Compactor {
             if page.data_versions.iter().any(is_in_closed_gap) {
                 return None;
             }
-            CompactionPlan::from_page(&page, &retention, min_fragment_count)
+            let stored_versions = content.iter_sets().flat_map(|set| &set.data_versions);
+            let used_addresses: BTreeSet<_> = stored_versions.map(|version| version.address).collect();
+            let can_fill_gap = |version: &BlockEntry, address| {
+                !used_addresses.contains(&address)
+                    && home_layer.is_some_and(|(home, layer)| {
+                        home == Extent::from_address(address) && catalog.find_layer(version.stamp) == Some(layer)
+                    })
+            };
+            CompactionPlan::from_page(&page, &retention, min_fragment_count, can_fill_gap)
         };
         let plan = self.io.compute(compute_plan).await?;
-        let versions = [&plan.chunk_versions[..], &plan.slot_versions].concat();
+        let versions = [&plan.home_versions[..], &plan.chunk_versions, &plan.slot_versions].concat();
         let blocks = view.load_scattered_blocks(&versions, IoClass::Bulk).await;
         let lineage_id = view.lineage_id;
         let payload = self
@@ -146,6 +169,14 @@ impl Compactor {
             .await
             .ok()?;
         if replica.read_state(|state| state.find_compaction_precondition(region))? != precondition {
+            return None;
+        }
+        // Until now, the view has kept writes out of the gaps. Any other view may read or punch them.
+        drop(view);
+        let can_fill_home = |state: &ReplicaState| {
+            state.find_fillable_home(region) == home_layer && state.can_overwrite_blocks(&get_blocks(region))
+        };
+        if !plan.home_versions.is_empty() && !replica.read_state(can_fill_home) {
             return None;
         }
         self.replicas.change_replica(replica, |state| state.insert_copies(region, &plan, &payload))
@@ -177,14 +208,23 @@ impl ReplicaState {
         })
     }
 
-    /// `payload` holds the data of `plan.chunk_versions`, then that of `plan.slot_versions`.
+    /// Returns the home of `region` and its layer, if copies may fill its gaps. The views of clones would not prevent that.
+    fn find_fillable_home(&self, region: Region) -> Option<(Extent, LayerId)> {
+        let entry = self.map.find_entry(region)?;
+        let layer = self.metadata.volume_state.catalog.find_layer(entry.home_stamp)?;
+        let is_fillable = self.clones.is_empty() && !self.metadata.is_retired && self.can_destroy_dead_versions(region);
+        Some((entry.get_home()?, layer)).filter(|_| is_fillable)
+    }
+
+    /// `payload` holds the data of `plan.home_versions`, `plan.chunk_versions` and `plan.slot_versions`, in this order.
     fn insert_copies(&mut self, region: Region, plan: &CompactionPlan, payload: &Payload) -> Option<Vec<Address>> {
         let entry = self.map.find_entry(region)?;
         let slot_count = plan.slot_versions.len() as u32;
         let first_slot =
             if slot_count == 0 { 0 } else { self.map.allocator.allocate_units(UnitKind::Slot, slot_count)? };
         self.streams.close_region(region);
-        let mut addresses = Vec::new();
+        let get_home_address = |copy: &BlockEntry| Extent::Chunk(entry.home_chunk).get_address(copy.index.into());
+        let mut addresses: Vec<_> = plan.home_versions.iter().map(get_home_address).collect();
         if !plan.chunk_versions.is_empty() {
             let chunk = self.map.allocate_chunk(region, plan.chunk_versions.len());
             let chunk = chunk.expect("a replica occupies less than 240 TiB");
@@ -195,7 +235,8 @@ impl ReplicaState {
             }
         }
         addresses.extend((first_slot..first_slot + slot_count).map(|slot| Extent::Slot(slot).get_address(0)));
-        for (position, original) in plan.chunk_versions.iter().chain(&plan.slot_versions).enumerate() {
+        let originals = plan.home_versions.iter().chain(&plan.chunk_versions).chain(&plan.slot_versions);
+        for (position, original) in originals.enumerate() {
             let BlockEntry { index, stamp, .. } = *original;
             let checksum = StoredChecksum::new(payload.checksums[position], stamp);
             let version = NewVersion { index: index.into(), stamp, checksum, is_logged: false };

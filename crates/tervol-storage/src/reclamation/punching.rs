@@ -197,13 +197,7 @@ impl Reclaimer {
         let durable_ticket = self.wal.get_status().durable_ticket;
         let retention = replica.update_state(|state| {
             state.release_marked_redirects(durable_ticket);
-            // A deletion ends all waits for checkpoints, although a crash may still undo it.
-            let is_replayable = !state.is_deleted
-                && !state.has_unmarked_redirect(region)
-                && state.reset_count == state.durable_reset_count
-                && !state.checkpoint.has_superseding_merge(region)
-                && !state.compaction.is_moved(region);
-            if !is_replayable || state.has_unapplied_part(region) {
+            if !state.can_destroy_dead_versions(region) {
                 return None;
             }
             state.streams.close_region(region);

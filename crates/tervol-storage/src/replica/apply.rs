@@ -216,6 +216,17 @@ impl ReplicaState {
             && !self.operations.has_reader(|reader| reader.reads_blocks(blocks))
     }
 
+    /// Returns whether what has made versions of `region` dead would happen again after a crash. Views may still read them.
+    pub fn can_destroy_dead_versions(&self, region: Region) -> bool {
+        // A deletion ends all waits for checkpoints, although a crash may still undo it.
+        !self.is_deleted
+            && !self.has_unmarked_redirect(region)
+            && self.reset_count == self.durable_reset_count
+            && !self.checkpoint.has_superseding_merge(region)
+            && !self.compaction.is_moved(region)
+            && !self.has_unapplied_part(region)
+    }
+
     /// Returns whether no snapshot or clone tells the two versions of a block apart, so that one may replace the other.
     fn is_replaceable(&self, old_stamp: Lsn, new_stamp: Lsn) -> bool {
         let catalog = &self.metadata.volume_state.catalog;

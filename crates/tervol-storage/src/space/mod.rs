@@ -21,7 +21,7 @@ pub(crate) use allocator::{
 };
 pub(crate) use budget::{Pressure, SpaceBudget, SpaceLoad};
 pub(crate) use census::{Census, CensusResult, Readers, select_sample};
-pub(crate) use compaction::{CompactionPlan, CompactionQueue, MIN_EXTENT_BLOCK_COUNT};
+pub(crate) use compaction::{CompactionPlan, CompactionPriority, CompactionQueue, MIN_EXTENT_BLOCK_COUNT};
 pub(crate) use counters::SpaceCounters;
 pub(crate) use footprint::{FileBytes, Footprint, MapCounts};
 pub(crate) use gaps::Gaps;

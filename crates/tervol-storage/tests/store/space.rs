@@ -1,5 +1,6 @@
 //! Dead space stays within the server's budget, and the reported usage matches the files.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -186,6 +187,85 @@ fn compact_regions_after_the_deletion_of_their_snapshot() {
     fixture.write_blocks(9..10);
     write_checkpoint(&mut fixture.driver);
     assert_eq!(locate_block(&mut fixture.driver, 9), location);
+    fixture.verify_after_power_loss();
+}
+
+thread_local! {
+    static DATA_WRITE_BYTES: Cell<usize> = const { Cell::new(0) };
+    static READ_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
+fn count_transfers(operation: &DiskOperation) -> Fault {
+    match operation {
+        DiskOperation::Write { file: FileName::Data { .. }, data, .. } => {
+            DATA_WRITE_BYTES.set(DATA_WRITE_BYTES.get() + data.len())
+        }
+        DiskOperation::Read { file: FileName::Data { .. }, .. } => READ_COUNT.set(READ_COUNT.get() + 1),
+        _ => {}
+    }
+    Fault::None
+}
+
+impl Fixture {
+    /// Overwrites every eleventh block of `regions` from `first_index` on, in a random order.
+    fn overwrite_some_blocks(&mut self, regions: Range<u64>, first_index: usize) -> usize {
+        let mut blocks: Vec<_> = get_region_blocks(regions).skip(first_index).step_by(11).collect();
+        blocks.shuffle(&mut self.driver.rng);
+        blocks.iter().for_each(|block| self.write_blocks(*block..block + 1));
+        write_checkpoint(&mut self.driver);
+        self.driver.run_for(8 * SECOND);
+        blocks.len()
+    }
+}
+
+#[test]
+fn rewrite_only_the_overwritten_blocks_after_the_deletion_of_their_snapshot() {
+    let mut fixture = Fixture::with_filled_regions(8);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    let block_count = fixture.overwrite_some_blocks(0..8, 0);
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
+    fixture.driver.select_fault = count_transfers;
+    DATA_WRITE_BYTES.set(0);
+    fixture.driver.run_for(8 * SECOND);
+    assert_eq!(DATA_WRITE_BYTES.get(), block_count * BLOCK_SIZE);
+    assert_eq!((fixture.count_fragments(0..2048), fixture.driver.count_data_pages()), (1, 2048));
+    fixture.verify_after_power_loss();
+}
+
+#[test]
+fn fill_no_gap_of_a_home_that_an_earlier_read_needs() {
+    let mut fixture = Fixture::with_filled_regions(1);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    let expected = Content::from_records(&fixture.records).head.read_blocks(0..256);
+    fixture.overwrite_some_blocks(0..1, 0);
+    let read = fixture.driver.store.read_blocks_at(REPLICA, Some(SNAPSHOT.into()), 0..256);
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
+    fixture.driver.run_for(8 * SECOND);
+    assert!(fixture.driver.resolve_future(read) == Ok(expected));
+    fixture.verify_after_power_loss();
+}
+
+#[test]
+fn read_a_region_with_few_requests_under_rotating_snapshots() {
+    const REGION_COUNT: u64 = 32;
+    let mut fixture = Fixture::with_filled_regions(REGION_COUNT);
+    for night in 0..3 {
+        fixture.commit_body(RecordBody::CreateSnapshot { id: SnapshotId(night + 1) });
+        fixture.commit_body(RecordBody::DeleteSnapshot { id: SnapshotId(night).into() });
+        fixture.overwrite_some_blocks(0..REGION_COUNT, night as usize * 3);
+    }
+    fixture.driver.select_fault = count_transfers;
+    READ_COUNT.set(0);
+    for region in 0..REGION_COUNT {
+        let read = fixture.driver.store.read_versions(REPLICA, get_region_blocks(region..region + 1), ALL_STAMPS);
+        let output = fixture.driver.spawn_future(read);
+        while output.borrow().is_none() {
+            fixture.driver.run_step(1.0);
+        }
+        assert!(output.take().unwrap().is_ok());
+    }
+    // The home, and a few runs of slots instead of 23.
+    assert!(READ_COUNT.get() <= 3 * REGION_COUNT as usize, "read_count={}", READ_COUNT.get());
     fixture.verify_after_power_loss();
 }
 
