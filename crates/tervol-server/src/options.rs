@@ -51,7 +51,7 @@ pub struct ScrubOptions {
 }
 
 impl Default for ScrubOptions {
-    /// One pass over 10 TiB takes 15 days, and their conversion two.
+    /// One pass over 10 TiB takes 16 days, and their conversion two.
     fn default() -> Self {
         Self {
             bytes_per_second: 8 << 20,

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use roaring::RoaringBitmap;
-use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, BlockVersions, END_REGION, Lsn, ReplicaId, Timestamp, VolumeId};
+use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, END_REGION, ReplicaId, Timestamp, VolumeId};
 use tervol_replication::Replica;
-use tervol_storage::{ReadError, ScrubPosition, Store};
+use tervol_storage::{ReadError, ScrubPosition, ScrubStep, Store};
 
 use crate::ScrubOptions;
 use crate::effects::ReplicaKey;
@@ -22,12 +22,13 @@ use crate::tasks::TaskSet;
 const BLOCKS_PER_READ: u64 = 64;
 /// The scrub is this many times slower while a base lane needs the disk.
 const REBUILD_SLOWDOWN: u64 = 16;
+/// A shard with little data gets at least this fraction of an equal share, so that its next read stays near.
+const MIN_SHARE_DIVISOR: f64 = 8.0;
 /// The interval between two saves of the position doubles within these bounds, so that a short boot keeps its progress too.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(30);
 
-/// The versions of a prefix of the blocks, and its end.
-type ReadResult = Result<(BlockVersions, u64), ReadError>;
+type ReadResult = Result<ScrubStep, ReadError>;
 
 /// One traversal of a replica.
 struct Scan {
@@ -98,6 +99,13 @@ impl Scan {
         };
         region.filter(|region| *region < self.regions.end)
     }
+}
+
+/// Shares the server's rate by data, so that the passes of all shards take equally long. An urgent scan gets at least an equal share.
+fn compute_rate_share(referenced_bytes: u64, other_load: &ShardLoad, is_urgent: bool) -> f64 {
+    let equal_share = 1.0 / (1 + other_load.occupied_shard_count) as f64;
+    let data_share = referenced_bytes as f64 / (referenced_bytes + other_load.store.referenced_bytes).max(1) as f64;
+    data_share.max(if is_urgent { equal_share } else { equal_share / MIN_SHARE_DIVISOR })
 }
 
 impl Scrubber {
@@ -235,7 +243,7 @@ impl Scrubber {
         while let Some(scan) = self.take_next_scan(set) {
             let replica_id = set.replicas[&scan.volume_id].get_id();
             let read = match scan.next_block {
-                None => store.scrub_metadata(replica_id).map(|()| Ok((BlockVersions::default(), 0))).left_future(),
+                None => store.scrub_metadata(replica_id).map(|()| Ok(ScrubStep::default())).left_future(),
                 Some(next_block) => {
                     let Some(region) = scan.find_region(store, replica_id, next_block / BLOCKS_PER_REGION) else {
                         continue;
@@ -244,11 +252,8 @@ impl Scrubber {
                         self.save_position(set, ScrubPosition { volume_id: scan.volume_id, region });
                     }
                     let first_block = next_block.max(region * BLOCKS_PER_REGION);
-                    // The data of a read is bounded either way, and a lost table page then needs only one repair.
-                    let block_count = if scan.damaged_regions.is_some() { BLOCKS_PER_REGION } else { BLOCKS_PER_READ };
-                    let blocks = first_block..(first_block + 1).next_multiple_of(block_count);
-                    let stamps = Lsn(0)..=Lsn(u64::MAX);
-                    store.read_version_prefix(replica_id, blocks, stamps, BLOCKS_PER_READ as usize).right_future()
+                    let blocks = first_block..(region + 1) * BLOCKS_PER_REGION;
+                    store.scrub_blocks(replica_id, blocks, BLOCKS_PER_READ as usize).right_future()
                 }
             };
             self.read.spawn(async move { (scan, replica_id, read.await) });
@@ -271,8 +276,8 @@ impl Scrubber {
         let volume_id = scan.volume_id;
         let mut byte_count = BLOCK_BYTES;
         let end_block = match result {
-            Ok((versions, end_block)) => {
-                byte_count += versions.payload.data.len() as u64;
+            Ok(ScrubStep { end_block, cost_bytes }) => {
+                byte_count = byte_count.max(cost_bytes);
                 end_block
             }
             Err(ReadError::Damaged { blocks }) => {
@@ -294,13 +299,31 @@ impl Scrubber {
         };
         set.server.counters.scrubbed_regions += u64::from(end_block > 0 && end_block.is_multiple_of(BLOCKS_PER_REGION));
         scan.next_block = Some(end_block);
+        let is_urgent = scan.is_requested || scan.damaged_regions.is_some();
         self.scans.push_front(scan);
-        byte_count *= 1 + other_load.occupied_shard_count;
+        let share = compute_rate_share(set.effects.store.get_load().referenced_bytes, other_load, is_urgent);
         let base_lane_bytes = set.server.counters.count_base_lane_bytes() + other_load.base_lane_bytes;
         if self.base_lane_bytes != base_lane_bytes {
             self.base_lane_bytes = base_lane_bytes;
             byte_count *= REBUILD_SLOWDOWN;
         }
-        self.next_read_time = now + Duration::from_secs_f64(byte_count as f64 / self.options.bytes_per_second as f64);
+        self.next_read_time =
+            now + Duration::from_secs_f64(byte_count as f64 / share / self.options.bytes_per_second as f64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn share_the_rate_by_data() {
+        let mut other_load = ShardLoad { occupied_shard_count: 3, ..ShardLoad::default() };
+        other_load.store.referenced_bytes = 1000;
+        for (referenced_bytes, is_urgent, expected) in
+            [(3000, false, 0.75), (3000, true, 0.75), (1, false, 1.0 / 32.0), (1, true, 0.25)]
+        {
+            assert_eq!(compute_rate_share(referenced_bytes, &other_load, is_urgent), expected);
+        }
     }
 }

@@ -12,7 +12,7 @@ use tervol_storage::{DiskQuota, DiskQuotas, StoreLoad};
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ShardLoad {
     pub is_disk_stalled: bool,
-    /// The shards with a replica. They divide the scrub's rate.
+    /// The shards with a replica. They divide the rate of the checksum conversion.
     pub occupied_shard_count: u64,
     /// Sent and received since the start.
     pub base_lane_bytes: u64,

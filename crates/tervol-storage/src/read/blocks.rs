@@ -20,6 +20,8 @@ use crate::table::{ALL_INDEXES, BlockEntry, BlockKind, LiveVersions, StoredCheck
 
 /// If a region has changed since a snapshot, a longer read probably has a block outside the home.
 const MAX_UNCERTAIN_GUESS_BLOCK_COUNT: u64 = 4;
+/// A shorter request costs a disk as much as one of this size.
+const MIN_REQUEST_COST_BYTES: u64 = 8 << 10;
 
 /// Fails with the span of `damaged_blocks` in the first region that has any.
 pub(crate) fn check_damage(damaged_blocks: impl IntoIterator<Item = u64>) -> Result<(), ReadError> {
@@ -267,6 +269,8 @@ impl View {
             self.detect_fragmentation(region, &versions);
         }
         let blocks = self.load_scattered_blocks(&versions, class).await;
+        let page_counts = blocks.iter_request_page_counts().chain([entry.get_pages().len() as u64]);
+        self.cost_bytes.set(page_counts.map(|count| MIN_REQUEST_COST_BYTES.max(count * BLOCK_BYTES)).sum());
         let is_large = versions.len() > MAX_BACKGROUND_PAGE_COUNT;
         let lineage_id = self.lineage_id;
         let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(lineage_id, region, &versions);

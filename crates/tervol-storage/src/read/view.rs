@@ -4,6 +4,7 @@
 //! its range is overwritten in place and no address is reused, so writers never wait for it.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -130,6 +131,8 @@ pub(crate) struct View {
     /// Digests cover only the CRC32C of the versions through this stamp.
     pub(super) last_crc_lsn: Lsn,
     regions: Range<Region>,
+    /// What the reads of [`Self::read_versions`] have cost the disk.
+    pub cost_bytes: Cell<u64>,
 }
 
 impl View {
@@ -147,7 +150,16 @@ impl View {
             replica.read_state(|state| state.metadata.volume_state.clone());
         let last_crc_lsn = checksum_phase.get_last_crc_lsn();
         let own = FileView::capture(replica, &blocks, reads_data);
-        Self { reader: reader.clone(), own, sources, catalog, lineage_id, last_crc_lsn, regions: get_regions(&blocks) }
+        Self {
+            reader: reader.clone(),
+            own,
+            sources,
+            catalog,
+            lineage_id,
+            last_crc_lsn,
+            regions: get_regions(&blocks),
+            cost_bytes: Cell::default(),
+        }
     }
 
     pub fn get_files(&self, depth: u32) -> &FileView {
@@ -295,6 +307,10 @@ pub(crate) struct ScatteredBlocks {
 }
 
 impl ScatteredBlocks {
+    pub fn iter_request_page_counts(&self) -> impl Iterator<Item = u64> {
+        self.buffers.0.iter().map(|(pages, _)| pages.end - pages.start)
+    }
+
     /// Yields `None` for each of `entries` that has no data or is unreadable. They are those for which the data was loaded.
     pub fn iter_data(&self, entries: &[BlockEntry]) -> impl Iterator<Item = Option<&[u8]>> {
         entries.iter().zip(&self.dirty_blocks).map(|(entry, dirty_data)| {

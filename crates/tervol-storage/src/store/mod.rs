@@ -40,6 +40,7 @@ pub use self::shards::StoreLoad;
 #[cfg(feature = "test-util")]
 pub use self::test_util::{BlockDependency, decode_wal_frame};
 pub use self::usage::StoreStatus;
+pub use self::versions::ScrubStep;
 
 /// The replicas of one shard.
 ///

@@ -16,6 +16,8 @@ use crate::space::SpaceLoad;
 pub struct StoreLoad {
     /// The total time during which a background step was ready.
     pub step_wait_duration: Duration,
+    /// The data that replicas refer to, as of the last measurement.
+    pub referenced_bytes: u64,
     memory: MemoryLoad,
     summary_bytes: usize,
     space: SpaceLoad,
@@ -28,6 +30,7 @@ impl StoreLoad {
     pub fn add_load(self, other: Self) -> Self {
         Self {
             step_wait_duration: self.step_wait_duration + other.step_wait_duration,
+            referenced_bytes: self.referenced_bytes + other.referenced_bytes,
             memory: self.memory.add_load(other.memory),
             summary_bytes: self.summary_bytes + other.summary_bytes,
             space: self.space.add_load(other.space),
@@ -48,6 +51,7 @@ impl Store {
         let StoreContext { io, memory, map_budget, runtime, space, throttle, .. } = &self.engine.context;
         StoreLoad {
             step_wait_duration: runtime.steps.wait_duration.get(),
+            referenced_bytes: space.get_budget().get_totals().referenced_bytes,
             memory: memory.get_load(),
             summary_bytes: map_budget.get_summary_bytes(),
             space: space.get_budget().get_load(),

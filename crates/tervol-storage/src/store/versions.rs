@@ -10,6 +10,13 @@ use crate::geometry::{REGION_BLOCK_COUNT, Region};
 use crate::io::IoClass;
 use crate::merge::MergeKind;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScrubStep {
+    pub end_block: u64,
+    /// The size of the disk's requests, for data and for the table. A short one counts as 8 KiB.
+    pub cost_bytes: u64,
+}
+
 impl Store {
     /// Returns the verified live versions in `blocks`, which lie within one region, whose stamp is in `stamps`: ordered
     /// by layer and block. A block without any has a tombstone with stamp 0 in the head. Bypasses the page cache.
@@ -36,6 +43,21 @@ impl Store {
         async move {
             let view = view?;
             view.check_deletion(view.read_versions(blocks, stamps, max_data_block_count, IoClass::Bulk).await)
+        }
+    }
+
+    /// Verifies what [`Self::read_version_prefix`] would return for all stamps.
+    pub fn scrub_blocks(
+        &self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+        max_data_block_count: usize,
+    ) -> impl Future<Output = Result<ScrubStep, ReadError>> + use<> {
+        let view = self.capture_view(id, blocks.clone(), true);
+        async move {
+            let view = view?;
+            let read = view.read_versions(blocks, Lsn(0)..=Lsn(u64::MAX), max_data_block_count, IoClass::Bulk).await;
+            Ok(ScrubStep { end_block: view.check_deletion(read)?.1, cost_bytes: view.cost_bytes.get() })
         }
     }
 

@@ -233,6 +233,20 @@ fn rewrite_only_the_overwritten_blocks_after_the_deletion_of_their_snapshot() {
 }
 
 #[test]
+fn charge_the_scrub_for_each_request() {
+    let mut fixture = Fixture::with_filled_regions(1);
+    // Three slots that lie too far apart for one request.
+    (0..48)
+        .for_each(|index| fixture.write_blocks((1 + index % 16) * 256 + 1 + index..(1 + index % 16) * 256 + 2 + index));
+    write_checkpoint(&mut fixture.driver);
+    let steps = [0..256, 256..512]
+        .map(|blocks| fixture.driver.resolve_future(fixture.driver.store.scrub_blocks(REPLICA, blocks, 64)));
+    let expected =
+        [(64, 256 + 8), (512, 4 * 8)].map(|(end_block, kib)| Ok(ScrubStep { end_block, cost_bytes: kib << 10 }));
+    assert_eq!(steps, expected);
+}
+
+#[test]
 fn fill_no_gap_of_a_home_that_an_earlier_read_needs() {
     let mut fixture = Fixture::with_filled_regions(1);
     fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
