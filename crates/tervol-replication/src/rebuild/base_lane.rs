@@ -24,6 +24,8 @@ use crate::{Context, Job, JobOutput, JobTag, ServerState};
 /// The low bits of a sequence count the chunks of its lane. The others identify the lane.
 const CHUNK_INDEX_BITS: u32 = 36;
 const MAX_BUFFERED_REGIONS: usize = 8;
+/// The learner writes the regions with less data together, unless the operator's limit delays the next one.
+const MIN_SEPARATE_REGION_BYTES: u64 = 64 << 10;
 const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
 /// Bounds what waits for the learner's disk.
 const MAX_UNWRITTEN_BYTES: u64 = 8 << 20;
@@ -280,7 +282,11 @@ impl BaseLane {
         let chunk = SentChunk { region: *region, byte_count, send_time: server.now };
         self.unreceived_chunks.push_back((sequence, chunk));
         self.unwritten_chunks.insert(sequence, chunk);
-        let flow = ChunkFlow { is_urgent: path_key.is_urgent, is_last_of_read: unsent.runs.is_empty() };
+        let is_last_of_read = unsent.runs.is_empty()
+            && (self.last_read_bytes >= MIN_SEPARATE_REGION_BYTES
+                || self.buffers.len() == 1
+                || self.is_rate_limited(server));
+        let flow = ChunkFlow { is_urgent: path_key.is_urgent, is_last_of_read };
         let message = self.endpoint.create_message(PrimaryMessage::BaseChunk { sequence, versions, flow });
         let volume_id = self.endpoint.volume_id;
         server.push_chunk(path_key, Chunk { volume_id, sequence, message, byte_count, is_window_ignored });

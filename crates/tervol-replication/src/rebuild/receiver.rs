@@ -14,6 +14,8 @@ use crate::server::link_shaper::QueuedReceipt;
 use crate::{Context, Job, JobTag};
 
 const BATCH_BYTES: u64 = 256 << 10;
+/// Each chunk may cover another region, whose merge takes memory and CPU time however small the chunk is.
+const MAX_BATCH_CHUNK_COUNT: usize = 64;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(100);
 
 /// Consecutive chunks that wait to be merged together.
@@ -86,7 +88,7 @@ impl BaseReceiver {
         batch.sequences.end = next_sequence;
         batch.byte_count += byte_count;
         batch.chunks.push(versions);
-        if batch.byte_count >= BATCH_BYTES || flow.is_last_of_read {
+        if batch.byte_count >= BATCH_BYTES || batch.chunks.len() == MAX_BATCH_CHUNK_COUNT || flow.is_last_of_read {
             self.start_merge(context, batch);
         } else {
             self.batches.push(batch);

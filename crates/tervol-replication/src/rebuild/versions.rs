@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tervol_protocol::{BLOCK_SIZE, BLOCKS_PER_REGION, BlockVersions, Lsn, Payload, VersionRun};
+use tervol_protocol::{BLOCK_SIZE, BlockVersions, Lsn, Payload, VersionRun};
 
 fn count_data_blocks(run: &VersionRun) -> usize {
     if run.has_data { run.block_count as usize } else { 0 }
@@ -71,11 +71,9 @@ fn get_end_block(versions: &BlockVersions) -> Option<u64> {
     versions.runs.last().and_then(|run| run.first_block.checked_add(run.block_count.into()))
 }
 
-/// Returns whether the runs of `second` follow those of `first` within one region.
+/// Returns whether the runs of `second` start after the last one of `first`.
 pub(crate) fn can_concatenate(first: &BlockVersions, second: &BlockVersions) -> bool {
-    get_end_block(first).zip(second.runs.first()).is_some_and(|(end_block, run)| {
-        end_block <= run.first_block && end_block.div_ceil(BLOCKS_PER_REGION) > run.first_block / BLOCKS_PER_REGION
-    })
+    get_end_block(first).zip(second.runs.first()).is_some_and(|(end_block, run)| end_block <= run.first_block)
 }
 
 #[cfg(test)]

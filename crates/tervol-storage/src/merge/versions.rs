@@ -26,6 +26,8 @@ use crate::table::{BranchPointReads, LiveVersions, RegionContent, StoredChecksum
 const MIN_HOME_BLOCK_COUNT: usize = 4;
 /// A merge that supersedes this many versions in a home gets a new home. A smaller one takes slots.
 const MIN_HOME_REPLACEMENT_COUNT: usize = 64;
+/// One step of background work merges this many regions.
+const STEP_REGION_COUNT: usize = 16;
 
 struct IncomingVersion {
     index: usize,
@@ -144,7 +146,10 @@ impl VersionMerger {
     ) -> Vec<Address> {
         let replaces_lost = !matches!(kind, MergeKind::Restoration { .. });
         let mut addresses = Vec::new();
-        for (region, versions) in group_by_region(versions) {
+        for (position, (region, versions)) in group_by_region(versions).into_iter().enumerate() {
+            if position > 0 && position.is_multiple_of(STEP_REGION_COUNT) {
+                self.io.yield_to_guests().await;
+            }
             // Replacing an unreadable frame loses its stamps, which only a merge with `replaces_lost` can restore.
             let pin = self.groups.load_group(replica, get_group(region), replaces_lost).await;
             if pin.is_none() && !replaces_lost {
@@ -249,6 +254,10 @@ impl ReplicaState {
         // The copies supersede their originals in an unreadable page, which a crash before the checkpoint needs again.
         if versions.iter().any(|version| stored.is_lost[version.index]) {
             self.checkpoint.record_superseding_merge(region);
+        }
+        // The unwritten blocks are most of a scattered region, and have no effect on an empty one.
+        if stored.versions.is_empty() && !stored.is_lost.contains(&true) {
+            versions.retain(|version| version.stamp > Lsn(0) || version.content.is_some());
         }
         let mut layers = BTreeMap::<LayerId, BTreeMap<usize, IncomingVersion>>::new();
         // Of two versions of a block that this replica's catalog puts in one layer, the newer one remains.

@@ -1,7 +1,7 @@
 //! A slow rebuild continues, and a stuck one is restarted.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ define_tests!(
     restart_session_without_progress,
     limit_copy_beyond_learner_checkpoint,
     finish_copy_before_checkpoint_and_proof,
+    write_scattered_regions_together,
     finish_slow_digest,
     keep_session_behind_large_record,
     divide_copy_between_survivors,
@@ -77,6 +78,24 @@ fn limit_copy_beyond_learner_checkpoint(seed: u64) -> Outcome {
 fn finish_copy_before_checkpoint_and_proof(seed: u64) -> Outcome {
     assert_eq!(count_regions_during_checkpoint(seed, None)?, THIN_REGION_COUNT);
     Ok(())
+}
+
+fn write_scattered_regions_together(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, _, c]) = start_thin_cluster(seed, None)?;
+    let d = simulation.replace_backup(c)?;
+    let offsets = Rc::new(RefCell::new(BTreeSet::new()));
+    let recorded_offsets = offsets.clone();
+    simulation.stall_disk(d, move |operation| {
+        if let DiskOperation::Write { file: FileName::Data { .. }, offset, .. } = *operation {
+            recorded_offsets.borrow_mut().insert(offset);
+        }
+        false
+    });
+    simulation.wait_for_promotion(d)?;
+    let write_count = offsets.borrow().len() as u64;
+    assert!((1..=THIN_REGION_COUNT / 4).contains(&write_count), "write_count={write_count}");
+    simulation.resume_disk(d);
+    simulation.finish().map(drop)
 }
 
 /// The barrier scans the table in steps of 64 regions, and each read of the primary's table takes four timeouts.
