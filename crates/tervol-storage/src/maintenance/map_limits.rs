@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tervol_protocol::ReplicaId;
 
@@ -25,6 +26,17 @@ const TOTAL_LOG_FACTOR: u64 = 4;
 const EXHAUSTED_DISK_FACTOR: usize = 2;
 /// While a limit is exceeded, a replica that uses at most this fraction of it continues to write.
 const REPLICA_SHARE_DIVISOR: usize = 3;
+/// The delay of a small write halfway to the limit of the deltas. It is about the time in which a merge rewrites one table page.
+const HALFWAY_MERGE_DELAY: Duration = Duration::from_micros(100);
+/// The same for the changes. A rewrite frees none before its end, so the remaining ones must last for seconds.
+const HALFWAY_REWRITE_DELAY: Duration = Duration::from_micros(500);
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(5);
+
+/// The curve over `ramp` is a hyperbola, as in the OpenZFS write throttle, so writes settle at any rate of the background work.
+fn compute_write_delay(total: usize, ramp: Range<usize>, halfway_delay: Duration) -> Duration {
+    let factor = total.saturating_sub(ramp.start) as f64 / ramp.end.saturating_sub(total).max(1) as f64;
+    halfway_delay.mul_f64(factor).min(MAX_WRITE_DELAY)
+}
 
 pub(crate) struct MapLimiter {
     options: Rc<StoreOptions>,
@@ -120,13 +132,15 @@ impl MapLimiter {
         let get_delta_cost = ReplicaState::get_mergeable_delta_cost;
         let get_change_count = |state: &ReplicaState| state.map.get_tail_change_count();
         let late_delta_cost = self.map_budget.get_late_delta_cost();
-        let mut delay_fractions = BTreeMap::new();
-        self.delay_writers(&mut delay_fractions, delta_cost, late_delta_cost..delta_limit, get_delta_cost);
+        let mut write_delays = BTreeMap::new();
+        let merge_delay = compute_write_delay(delta_cost, late_delta_cost..delta_limit, HALFWAY_MERGE_DELAY);
+        self.delay_writers(&mut write_delays, merge_delay, get_delta_cost);
         // A delay would only put off the forced rewrite.
         if postponed_count == 0 {
-            self.delay_writers(&mut delay_fractions, excess_count, change_limit / 2..change_limit, get_change_count);
+            let delay = compute_write_delay(excess_count, change_limit / 2..change_limit, HALFWAY_REWRITE_DELAY);
+            self.delay_writers(&mut write_delays, delay, get_change_count);
         }
-        self.map_budget.set_pacing(delta_cost > late_delta_cost, delay_fractions);
+        self.map_budget.set_pacing(delta_cost > late_delta_cost, write_delays);
 
         let min_delta_cost = has_delta_excess.then(|| self.find_min_blocked_size(delta_limit, get_delta_cost));
         let min_change_count = (excess_count > change_limit)
@@ -154,22 +168,21 @@ impl MapLimiter {
             .max(change_bytes.min(base_bytes / 2))
     }
 
-    /// Raises the fraction of each replica with at least half of the largest size to the position of `total` within `ramp`.
+    /// Raises the delay of each replica with at least half of the largest size to `delay`.
     fn delay_writers(
         &self,
-        fractions: &mut BTreeMap<ReplicaId, f64>,
-        total: usize,
-        ramp: Range<usize>,
+        delays: &mut BTreeMap<ReplicaId, Duration>,
+        delay: Duration,
         get_size: fn(&ReplicaState) -> usize,
     ) {
-        if total <= ramp.start {
+        if delay.is_zero() {
             return;
         }
         let replicas = self.replicas.list_all();
         let max_size = replicas.iter().map(|replica| replica.read_state(get_size)).max().unwrap_or(0);
         for replica in replicas.iter().filter(|replica| replica.read_state(get_size) >= max_size / 2) {
-            let fraction = fractions.entry(replica.id).or_default();
-            *fraction = fraction.max((total - ramp.start) as f64 / ramp.len() as f64).min(1.0);
+            let old_delay = delays.entry(replica.id).or_default();
+            *old_delay = delay.max(*old_delay);
         }
     }
 

@@ -14,10 +14,6 @@ const MIN_SUMMARY_LIMIT_BYTES: usize = 16 << 20;
 /// The part of `map_bytes` for the available slots.
 const SLOT_SHARE_DIVISOR: usize = 32;
 
-/// The delay of a small write halfway to a limit. It is about the time in which a merge rewrites one table page.
-const HALFWAY_WRITE_DELAY: Duration = Duration::from_micros(100);
-/// The delay of a small write just before a limit.
-const MAX_WRITE_DELAY: Duration = Duration::from_millis(5);
 /// Each multiple of this size adds the delay of a small write, up to a region.
 const DELAY_UNIT_BYTES: u64 = 64 << 10;
 
@@ -45,8 +41,8 @@ pub(crate) struct MapBudget {
     is_rewrite_late: Cell<bool>,
     /// The deltas exceed `get_late_delta_cost`.
     is_merge_late: Cell<bool>,
-    /// For each delayed replica, how far the maps are from late merges or rewrites (0) to their limit (1).
-    delay_fractions: RefCell<BTreeMap<ReplicaId, f64>>,
+    /// The delay of a small write, for each replica that outruns merges or rewrites.
+    write_delays: RefCell<BTreeMap<ReplicaId, Duration>>,
     summary_bytes: Cell<usize>,
     other_summary_bytes: Cell<usize>,
     /// The replicas with a [`MapExcess`] may add nothing until rewrites or table merges have caught up.
@@ -128,18 +124,15 @@ impl MapBudget {
         self.is_merge_late.get()
     }
 
-    pub fn set_pacing(&self, is_merge_late: bool, delay_fractions: BTreeMap<ReplicaId, f64>) {
+    pub fn set_pacing(&self, is_merge_late: bool, write_delays: BTreeMap<ReplicaId, Duration>) {
         self.is_merge_late.set(is_merge_late);
-        self.delay_fractions.replace(delay_fractions);
+        self.write_delays.replace(write_delays);
     }
 
-    /// Returns the time that a write of `size_bytes` takes from the rate that all delayed replicas share. The curve is a hyperbola,
-    /// as in the OpenZFS write throttle, so the writes settle at the rate of the merges whatever that is.
+    /// Returns the time that a write of `size_bytes` takes from the rate that all delayed replicas share.
     pub fn get_write_delay(&self, replica_id: ReplicaId, size_bytes: u64) -> Duration {
-        let Some(&fraction) = self.delay_fractions.borrow().get(&replica_id) else { return Duration::ZERO };
-        let max_factor = MAX_WRITE_DELAY.div_duration_f64(HALFWAY_WRITE_DELAY);
         let unit_count = 1 + size_bytes.min(REGION_BYTES) / DELAY_UNIT_BYTES;
-        HALFWAY_WRITE_DELAY.mul_f64((fraction / (1.0 - fraction)).min(max_factor) * unit_count as f64)
+        self.write_delays.borrow().get(&replica_id).map_or(Duration::ZERO, |delay| *delay * unit_count as u32)
     }
 
     pub fn is_exhausted(&self) -> bool {

@@ -111,6 +111,12 @@ impl Store {
         Ok(version_count)
     }
 
+    /// Returns the number of changes that wait for a rewrite of their index, and their part of [`Self::get_map_bytes`].
+    pub fn measure_tail_changes(&self) -> (usize, usize) {
+        let change_count = self.engine.context.replicas.sum_states(|state| state.map.get_tail_change_count());
+        (change_count, change_count * crate::options::CHANGE_BYTES as usize / 2)
+    }
+
     /// Returns how many closed gaps of its catalog the replica still remembers.
     pub fn count_closed_gaps(&self, id: ReplicaId) -> usize {
         self.find_replica(id).map_or(0, |replica| replica.get_catalog().get_closed_gaps().iter_ranges().count())
