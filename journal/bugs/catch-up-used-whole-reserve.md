@@ -19,3 +19,7 @@ the messages of 0.3.0, so the first session still times out.
 **Cost.** Some catch-ups on a full server wait for space, so their volumes stay degraded longer. While a learner is full, the primary reads the missed data once more per session.
 
 **Tests.** The simulator's `keep_reserve_during_catch_up_on_full_disk`, `deliver_trims_behind_a_missed_write` and `complete_catch_up_whose_result_fits_on_full_disk`.
+
+**Remainder.** That limit ended as soon as the delivered trims counted as reclaimable. The next chunks then took all free space before the checkpoint that
+would have freed theirs, and the server stayed full for good. Both scenarios failed within 60 seeds, but not in the ten that run by default, until a change of
+timing. The limit now depends only on the free space.

@@ -304,7 +304,8 @@ impl RunningServer {
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let status = self.set.effects.store.get_status();
         self.set.server.set_disk_full(status.is_disk_full, status.is_wal_exhausted);
-        let is_reserve_low = status.is_disk_full && status.free_bytes < status.reserved_bytes / 2;
+        // Reclaimable space does not count, because the checkpoint that frees it needs free space.
+        let is_reserve_low = status.free_bytes < status.reserved_bytes / 2;
         self.set.server.set_low_reserve(is_reserve_low.then_some(status.free_bytes));
         // A server that waits for evictions must look failed to its peers, and get no new replica.
         self.is_store_stalled = status.stall_duration > disk_stall || self.quarantine_gate.is_some();

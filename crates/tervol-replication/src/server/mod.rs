@@ -115,7 +115,7 @@ impl ServerState {
         self.environment.settings = settings;
     }
 
-    /// `free_bytes` is `None` unless the disk is full and less than half of its reserve is free.
+    /// `free_bytes` is `None` unless less than half of the disk's reserve is free.
     pub fn set_low_reserve(&mut self, free_bytes: Option<u64>) {
         self.reserve.set_low_free_bytes(free_bytes);
     }
