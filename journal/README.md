@@ -33,6 +33,8 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Erasing the WAL after a purge](wal-erasure.md)
 - [Which servers share a host](hosts.md)
 - [Dead space](dead-space.md)
+- [Slowing only the writer that outruns background work](write-pacing.md)
+- [Fragments: read them in disk order, or move them](fragmented-regions.md)
 - [Following the deployment guide](deployment.md)
 - [Design review: defaults, structure and documentation](design-review.md)
 - [Diagnostics: latency, actors and releases](diagnostics.md)
