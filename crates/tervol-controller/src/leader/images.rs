@@ -7,7 +7,7 @@ use super::servers::ServerTable;
 use crate::{ClusterState, Command, MoveCause, VolumeRecord};
 
 /// Beyond this many clones of one image on a server, their load outweighs the space of another copy of the image.
-const MAX_CLONES_PER_SERVER: usize = 16;
+pub(super) const MAX_CLONES_PER_SERVER: usize = 16;
 
 /// The content of a snapshot, which its volume and its clones can share on any server.
 #[derive(Clone, Copy)]
@@ -15,7 +15,7 @@ pub(super) struct Image<'a> {
     state: &'a ClusterState,
     servers: &'a ServerTable,
     source_id: VolumeId,
-    snapshot_id: SnapshotId,
+    pub snapshot_id: SnapshotId,
 }
 
 /// How well a server suits one more clone of an image. Lower is better.

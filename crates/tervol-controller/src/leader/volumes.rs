@@ -6,6 +6,7 @@
 mod admission;
 mod conditions;
 mod image_copies;
+mod image_sessions;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -39,6 +40,7 @@ pub(super) struct VolumeReconciler {
     pending_count: u32,
     timers: BTreeSet<(Timestamp, VolumeId)>,
     admission_queue: AdmissionQueue,
+    image_sessions: image_sessions::ImageSessions,
     handover_slots: HandoverSlots,
     /// A status refreshes it through a shared reference.
     conditions: RefCell<ConditionIndex>,

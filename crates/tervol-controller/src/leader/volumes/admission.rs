@@ -3,6 +3,7 @@
 use tervol_protocol::VolumeId;
 
 use super::VolumeReconciler;
+use super::image_sessions::find_shared_image;
 use crate::Command;
 use crate::leader::admission_queue::Candidate;
 use crate::leader::context::LeaderContext;
@@ -49,10 +50,17 @@ impl VolumeReconciler {
         };
         let count_reserved =
             |server_id, resource| context.servers.get_observation(server_id).get_reserved_count(resource);
-        let count_sources =
-            |id| context.state.get_servers()[&id].load.source_count + count_reserved(id, Resource::SourceSlot);
+        let state = context.state;
+        let count_sources = |id| {
+            let session_count = state.get_servers()[&id].load.source_count + count_reserved(id, Resource::SourceSlot);
+            session_count.saturating_sub(self.image_sessions.count_shared_sources(state, id))
+        };
         let target_count =
-            context.state.get_servers()[&target].load.target_count + count_reserved(target, Resource::TargetSlot);
+            state.get_servers()[&target].load.target_count + count_reserved(target, Resource::TargetSlot);
+        let target_count = target_count.saturating_sub(self.image_sessions.count_shared_targets(state, target));
+        let image_id = find_shared_image(state, context.servers, volume_id, candidate);
+        let shares_slot = image_id.is_some_and(|image_id| self.image_sessions.can_join(state, target, image_id));
+        let has_slot = |used_count, slots| shares_slot || has_slot(used_count, slots);
         if !has_slot(target_count, limits.target_slots)
             || !(is_primary_full || is_preempting || has_slot(count_sources(primary), limits.source_slots))
         {
@@ -83,6 +91,7 @@ impl VolumeReconciler {
         let command =
             Command::StartSession { volume_id, config_version, replica_id, source: backup.map(|backup| backup.0) };
         let source = backup.map_or(primary, |backup| backup.1);
+        self.image_sessions.record_admission(state, volume_id, candidate, source, image_id);
         self.propose_for_volume(
             context,
             volume_id,

@@ -12,8 +12,11 @@ use crate::leader::view::VolumeView;
 impl VolumeReconciler {
     /// Returns the copies from which the candidate could inherit its image once they are complete, in their order.
     pub fn list_image_copies(&self, view: &VolumeView, candidate: &Candidate) -> Vec<ImageCopy> {
+        // Only an empty replica can inherit. Former members with data read their image together.
+        let space = view.servers.get_observation(candidate.target).space.find_replica(view.config.volume_id);
+        let has_data = candidate.is_catch_up && space.is_some_and(|space| space.get_copy_bytes() > 0);
         let image = Image::find_inheritable(view.state, view.servers, view.record)
-            .filter(|image| !image.is_held_by(candidate.target));
+            .filter(|image| !has_data && !image.is_held_by(candidate.target));
         let learners =
             image.iter().flat_map(|image| image.list_earlier_learners(candidate.target, Some(candidate.replica_id)));
         let observe_copy = |(record, replica_id): (&VolumeRecord, ReplicaId)| {
