@@ -156,6 +156,10 @@ pub enum FollowerMessage {
     },
     /// Refuses `StartRebuild`: the learner has versions from before [`crate::SnapshotCatalog::get_gap_closure_lsn`].
     GapClosureMissed,
+    /// Refuses a `StartRebuild` whose base is not current: the learner has applied this later record, so it is committed.
+    /// Needs cluster version 8.
+    #[serde(with = "crate::wire::variant_since_v8")]
+    BaseOutdated(Position),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -172,7 +176,7 @@ pub struct Acknowledgment {
     pub is_purge_expected: bool,
     /// The receive window: how much of the log the follower can hold, whether unacknowledged or kept for another member.
     pub window_bytes: u64,
-    /// Increases while the follower computes a digest; 0 if it computes none.
+    /// Increases while the follower computes a digest or reads ahead. 0 if it computes none, and has nothing to read ahead.
     pub digest_step_count: u64,
     /// The number of base lanes that the follower's server sends.
     pub base_lane_count: u64,

@@ -81,12 +81,26 @@ pub enum ReadBack {
     /// Also the older versions, from `first_region` on.
     AllVersions {
         first_region: u64,
+        /// The versions that an earlier job of the same session has read.
+        skipped: crate::Watermark,
     },
 }
 
 impl ReadBack {
+    pub const ALL_VERSIONS: Self =
+        Self::AllVersions { first_region: 0, skipped: crate::Watermark { end_region: 0, lsn: Lsn(0) } };
+
+    /// `watermark` is that of the [`DigestScope::Content`].
+    pub fn covers_version(self, region: u64, stamp: Lsn, watermark: Lsn) -> bool {
+        match self {
+            Self::None => false,
+            Self::AllVersions { skipped, .. } if region < skipped.end_region && stamp <= skipped.lsn => false,
+            _ => stamp > watermark || self.covers_old_versions(region),
+        }
+    }
+
     pub fn covers_old_versions(self, region: u64) -> bool {
-        matches!(self, Self::AllVersions { first_region } if region >= first_region)
+        matches!(self, Self::AllVersions { first_region, .. } if region >= first_region)
     }
 }
 

@@ -1,12 +1,12 @@
 //! The role of every replica but the primary: sealing, matching logs, appending and acknowledging.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Acknowledgment, Append, BLOCKS_PER_REGION, ControlRequest, DigestAudience, EpochHistory, FollowerMessage, Lsn,
-    NodeId, PrimaryMessage, ReadBack, Record, RecordBody, RecordFate, SealReport, ServerId, Session, SessionId,
-    Timestamp, mutation,
+    Acknowledgment, Append, ControlRequest, DigestAudience, EpochHistory, FollowerMessage, Lsn, NodeId, PrimaryMessage,
+    ReadBack, Record, RecordBody, RecordFate, SealReport, ServerId, Session, SessionId, Timestamp, mutation,
 };
 
 use crate::hedged_reads::HedgedReads;
@@ -15,6 +15,7 @@ use crate::primary::stream::redirect_gateways;
 use crate::quiescence::Liveness;
 use crate::rebuild::delegation::DelegatedLane;
 use crate::rebuild::learner::Learner;
+use crate::rebuild::read_progress::{ReadId, get_damaged_regions};
 use crate::rebuild::trust;
 use crate::upstream::Upstream;
 use crate::{Context, Job, JobOutput, JobTag};
@@ -34,11 +35,9 @@ pub(crate) struct Follower {
     is_reply_requested: bool,
     is_copy_paused: bool,
     running_digest_count: usize,
-    /// The proof of an interrupted session of this process and epoch has read the regions before this one.
-    first_unread_region: u64,
-    /// The lowest region with damage since the start of this session. The next one cancels its repair, and reads it again.
-    first_damaged_region: Option<u64>,
-    /// No repair has started for some of that damage, so this session must not complete.
+    /// The last acknowledgment of this learner had a `digest_step_count`, for which the primary may keep an absent member.
+    has_reported_reading: bool,
+    /// No repair has started for some damage since the start of this session, so this session must not complete.
     has_unrepaired_damage: bool,
     /// The round of the last append, while the next record waits for a config. See [`LocalState::is_config_required`].
     postponed_round: Option<u64>,
@@ -68,8 +67,7 @@ impl Follower {
             is_reply_requested: false,
             is_copy_paused: false,
             running_digest_count: 0,
-            first_unread_region: 0,
-            first_damaged_region: None,
+            has_reported_reading: false,
             has_unrepaired_damage: false,
             postponed_round: None,
             heartbeat_interval: None,
@@ -105,10 +103,9 @@ impl Follower {
         self.learner.is_none() && self.delegated_lane.is_none() && self.liveness.is_quiescent(server)
     }
 
-    pub fn record_damage(&mut self, first_block: u64, has_repair: bool) {
-        if self.learner.is_some() {
-            let region = first_block / BLOCKS_PER_REGION;
-            self.first_damaged_region = Some(self.first_damaged_region.map_or(region, |first| first.min(region)));
+    pub fn record_damage(&mut self, blocks: &Range<u64>, has_repair: bool) {
+        if let Some(learner) = &mut self.learner {
+            learner.reads.record_damage(get_damaged_regions(blocks));
             self.has_unrepaired_damage |= !has_repair && !mutation::is_enabled(Mutation::SkipLearnerRepair);
         }
     }
@@ -142,13 +139,8 @@ impl Follower {
             || mutation::is_enabled(Mutation::SkipLearnerSessionCheck) && self.learner.is_some();
         match body {
             PrimaryMessage::StartRebuild(start) if session > current_session => {
-                let is_resumed =
-                    self.learner.is_some() && !local.coverage.is_complete && !local.coverage.is_old_data_trusted;
-                let intact_region = local.coverage.verified_region.min(self.first_damaged_region.unwrap_or(u64::MAX));
-                let first_unread_region = if is_resumed { intact_region } else { 0 };
                 if let Some(learner) = Learner::start_session(local, context, upstream, start) {
                     *self = Self { learner: Some(learner), has_seen_primary: true, ..Self::new(context.server.now) };
-                    self.first_unread_region = first_unread_region;
                     self.acknowledged_lsn = local.log.get_last_lsn();
                     self.upstream = Some(upstream);
                 }
@@ -277,7 +269,10 @@ impl Follower {
 
     pub fn handle_job_result(&mut self, local: &mut LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         match (tag, self.upstream, &mut self.learner) {
-            (JobTag::FollowerDigest { session, lsn }, Some(upstream), _) if session == upstream.session => {
+            (JobTag::FollowerDigest { session, lsn }, Some(upstream), learner) if session == upstream.session => {
+                if let Some(learner) = learner {
+                    learner.reads.finish_read(local, ReadId::Digest(lsn), &output);
+                }
                 self.running_digest_count = self.running_digest_count.saturating_sub(1);
                 let (digest, blocks) = output.into_digests();
                 upstream.send(local, context, FollowerMessage::Digest { lsn, digest, blocks });
@@ -298,7 +293,7 @@ impl Follower {
     }
 
     /// Returns true if either end of a base lane waits for a pacer.
-    pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
+    pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context, has_pending_repair: bool) -> bool {
         if trust::revoke_trust_after_damage(local, context) {
             self.learner = None;
         }
@@ -309,6 +304,9 @@ impl Follower {
         }
         self.acknowledge(local, context);
         self.apply_records(local, context);
+        if let Some(learner) = self.learner.as_mut().filter(|learner| learner.is_started()) {
+            learner.reads.read_ahead(local, context, has_pending_repair);
+        }
         self.hedged_reads.start_reads(local, context);
         // An incomplete learner's log may lack payloads, so it is never kept for another replica. A complete one may
         // already be a member.
@@ -341,6 +339,9 @@ impl Follower {
         {
             self.is_reply_requested |= context.server.poll_heartbeat(&mut self.heartbeat_interval);
         }
+        let is_reading = self.running_digest_count > 0
+            || self.learner.as_ref().is_some_and(|learner| learner.reads.has_unread_regions(local));
+        self.is_reply_requested |= self.has_reported_reading && !is_reading;
         let durable_lsn = local.log.get_acknowledged_lsn();
         let is_eligible = self.learner.as_ref().map_or(local.can_vote(), Learner::is_started);
         if is_eligible
@@ -352,7 +353,8 @@ impl Follower {
             let probe_sequence = self.probe_sequence;
             let is_disk_full = context.is_replica_full();
             let window_bytes = context.server.get_receive_window_bytes();
-            let digest_step_count = if self.running_digest_count > 0 { context.io.count_digest_steps() } else { 0 };
+            self.has_reported_reading = is_reading && self.learner.is_some();
+            let digest_step_count = if is_reading { context.io.count_digest_steps().max(1) } else { 0 };
             let is_converting = local.log.get_applied_state().checksum_phase.is_in_progress();
             let acknowledgment = Acknowledgment {
                 durable_lsn,
@@ -386,7 +388,10 @@ impl Follower {
                     true => ReadBack::NewVersions,
                     false if mutation::is_enabled(Mutation::SkipReadBack) => ReadBack::None,
                     false if local.coverage.is_old_data_trusted => ReadBack::NewVersionsAndSample,
-                    false => ReadBack::AllVersions { first_region: self.first_unread_region },
+                    false if let Some(learner) = &mut self.learner => {
+                        learner.reads.start_read(local, ReadId::Digest(record.position.lsn), scope)
+                    }
+                    false => ReadBack::ALL_VERSIONS,
                 };
                 let job = Job::ComputeDigest(scope.clone(), read_back);
                 context.io.start_job(tag, job);

@@ -190,6 +190,9 @@ pub enum JobTag {
         session: Session,
         lsn: Lsn,
     },
+    ReadAhead {
+        session: Session,
+    },
     LearnerCheckpoint {
         session: Session,
         is_complete: bool,

@@ -93,6 +93,8 @@ pub(crate) struct FollowerLink {
     pub base_lane_count: u64,
     pub is_copy_paused: bool,
     /// `None` before the first acknowledgment.
+    pub digest_step_count: Option<u64>,
+    /// `None` before the first acknowledgment.
     pub unconverted_region_count: Option<u64>,
     pub is_disk_full: bool,
     pub is_trim_reserve_exhausted: bool,
@@ -148,6 +150,7 @@ impl FollowerLink {
             confirmed_probe_sequence: 0,
             base_lane_count: 0,
             is_copy_paused: false,
+            digest_step_count: None,
             unconverted_region_count: None,
             is_disk_full: false,
             is_trim_reserve_exhausted: false,
@@ -284,6 +287,7 @@ impl FollowerLink {
         let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
         self.base_lane_count = acknowledgment.base_lane_count;
         self.is_copy_paused = acknowledgment.is_copy_paused;
+        self.digest_step_count = Some(acknowledgment.digest_step_count);
         self.unconverted_region_count = Some(acknowledgment.unconverted_region_count);
         self.is_disk_full = acknowledgment.is_disk_full;
         self.is_trim_reserve_exhausted = acknowledgment.is_trim_reserve_exhausted;

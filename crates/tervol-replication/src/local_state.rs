@@ -5,6 +5,7 @@ mod held_regions;
 mod stored_config;
 pub(crate) mod unconfirmed_versions;
 
+use rangemap::RangeSet;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};
 
@@ -28,6 +29,9 @@ pub(crate) struct LocalState {
     pub damage_deadline: Timestamp,
     /// Since the start of this process, or since a proof last read the whole replica.
     pub has_found_damage: bool,
+    /// The regions in which this learner's process has read every version through the verified watermark. They outlive sessions
+    /// and epochs, because no base lane rewrites those versions.
+    pub read_regions: RangeSet<u64>,
     pub unconfirmed_versions: unconfirmed_versions::UnconfirmedVersions,
 }
 
@@ -54,6 +58,19 @@ impl LocalState {
     /// Returns whether a peer's current versions may be merged into this replica.
     pub fn is_repairable(&self) -> bool {
         self.is_readable() || self.has_current_session() && !mutation::is_enabled(Mutation::SkipLearnerRepair)
+    }
+
+    /// A member that is evicted reads all its blocks again, so `read_regions` ends with a promotion.
+    pub fn replace_config(&mut self, config: VolumeConfig) {
+        // A promotion and an eviction take one version each.
+        let may_miss_promotion = self.coverage.is_complete
+            && config.config_version.0.checked_sub(self.config.config_version.0).is_none_or(|count| count > 1);
+        if (may_miss_promotion || config.find_learner(self.replica_id).is_none())
+            && !mutation::is_enabled(Mutation::KeepReadRegionsOfMember)
+        {
+            self.read_regions.clear();
+        }
+        self.config = config;
     }
 
     pub fn mark_suspect(&mut self, context: &mut Context) {

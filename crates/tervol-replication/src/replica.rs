@@ -20,6 +20,7 @@ use crate::log::Log;
 use crate::primary::authorization::authorize_stream;
 use crate::primary::{Primary, stream};
 use crate::rebuild::pacing::is_rebuild_urgent;
+use crate::rebuild::read_progress::get_damaged_regions;
 use crate::repair::Repairer;
 use crate::snapshot_reads::SnapshotReads;
 use crate::{Context, JobOutput, JobTag, MemoryUsage, ServerState};
@@ -59,6 +60,7 @@ impl Replica {
             is_confirmed,
             damage_deadline: context.server.now,
             has_found_damage: false,
+            read_regions: Default::default(),
             unconfirmed_versions: Default::default(),
         };
         let role = Role::Follower(Box::new(Follower::new(context.server.now)));
@@ -134,7 +136,7 @@ impl Replica {
 
     pub fn handle_config(&mut self, context: &mut Context, config: VolumeConfig) {
         if config.revision > self.local.config.revision {
-            self.local.config = config;
+            self.local.replace_config(config);
             self.apply_config(context);
         }
     }
@@ -333,13 +335,16 @@ impl Replica {
     pub fn handle_damage(&mut self, context: &mut Context, blocks: Range<u64>) {
         context.server.counters.damaged_reads += 1;
         self.local.has_found_damage = true;
+        if !mutation::is_enabled(Mutation::KeepDamagedReadRegions) {
+            self.local.read_regions.remove(get_damaged_regions(&blocks));
+        }
         if self.inspection.as_ref().is_some_and(|inspection| inspection.is_running(context.server)) {
             self.local.damage_deadline = context.server.now + context.server.timeouts.failure;
         } else if self.local.is_repairable() {
             self.repairer.start_repair(&self.local, blocks.clone());
         }
         if let Role::Follower(follower) = &mut self.role {
-            follower.record_damage(blocks.start, self.repairer.is_repairing(&blocks));
+            follower.record_damage(&blocks, self.repairer.is_repairing(&blocks));
         }
     }
 
@@ -445,7 +450,9 @@ impl Replica {
         }
         let is_waiting = match &mut self.role {
             Role::Primary(primary) => primary.run_due_work(&mut self.local, context),
-            Role::Follower(follower) => follower.run_due_work(&mut self.local, context),
+            Role::Follower(follower) => {
+                follower.run_due_work(&mut self.local, context, self.repairer.has_pending_repair())
+            }
         };
         self.resign_if_suspect(context);
         self.local.report_divergence(context, &mut self.divergence_report_interval);

@@ -52,6 +52,8 @@ pub struct Timeouts {
     pub delegation: Duration,
     /// After this long without any hashing, the answer to a digest record counts as lost.
     pub digest: Duration,
+    /// After this long without a commit, a learner reads ahead of the digests.
+    pub commit_stall: Duration,
     /// How long a session waits for the repair of a block that it needs.
     pub session_repair: Duration,
     /// A session without progress is restarted. This exceeds `base_chunk` and `digest`, which name a cause.
@@ -103,6 +105,7 @@ impl Timeouts {
             base_chunk: failure_timeout * 5,
             delegation: (failure_timeout * 2).max(DEFAULT_FAILURE_TIMEOUT),
             digest: failure_timeout * 10,
+            commit_stall: period * 2 / 5,
             session_repair: failure_timeout * 2,
             rebuild_progress: failure_timeout * 20,
             stale_session_report: failure_timeout * 10,

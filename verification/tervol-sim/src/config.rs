@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use tervol_api::{BaseSource, RebuildLimits};
 use tervol_protocol::{BLOCK_BYTES, REGION_BYTES, ShardOptions};
 use tervol_server::{ReplicationLimits, ScrubOptions};
-use tervol_storage::StoreOptions;
+use tervol_storage::{DiskOperation, FileName, StoreOptions};
 
 use crate::DiskLimits;
 use crate::scheduler::sample_duration;
@@ -36,6 +36,8 @@ pub struct SimulationConfig {
     pub link_bytes_per_second: u64,
     pub fabric: Option<FabricConfig>,
     pub disk_limits: Option<DiskLimits>,
+    /// Without `disk_limits`, the rate at which a disk reads its data files.
+    pub data_read_bytes_per_second: Option<u64>,
     /// Each server has one core, which its messages and disk requests occupy.
     pub has_cpu_costs: bool,
     /// The longest time for which a node batches inputs before it processes them.
@@ -120,6 +122,7 @@ impl SimulationConfig {
             link_bytes_per_second: 100 << 20,
             fabric: None,
             disk_limits: None,
+            data_read_bytes_per_second: None,
             has_cpu_costs: false,
             batch_delay: Duration::from_micros(20),
             audit_probability: 0.2,
@@ -136,6 +139,13 @@ impl SimulationConfig {
             },
             is_traced: std::env::var_os("TERVOL_SIM_TRACE").is_some(),
         }
+    }
+
+    pub(crate) fn find_disk_limits(&self, operation: &DiskOperation) -> Option<DiskLimits> {
+        let is_data_read = matches!(operation, DiskOperation::Read { file: FileName::Data { .. }, .. });
+        let rate = self.data_read_bytes_per_second.filter(|_| is_data_read);
+        self.disk_limits
+            .or(rate.map(|bytes_per_second| DiskLimits { bytes_per_second, operations_per_second: u64::MAX }))
     }
 
     pub(crate) fn get_shard_options(&self, server: usize) -> ShardOptions {
@@ -224,6 +234,7 @@ impl SimulationConfig {
                 packet_bytes: choose(queue_random, &[1500, 9000]),
             }),
             has_cpu_costs: false,
+            data_read_bytes_per_second: None,
             disk_limits: queue_random.random_bool(0.25).then(|| DiskLimits {
                 bytes_per_second: choose(queue_random, &[5, 100]) << 20,
                 operations_per_second: choose(queue_random, &[500, 5000]),

@@ -4,13 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use tervol_storage::{FileName, PAGE_SIZE};
+use tervol_storage::{DiskOperation, FileName, PAGE_SIZE};
+
+/// The start of a request for a data page.
+#[derive(Clone, Copy)]
+pub(crate) enum PageAccess {
+    Read(Duration),
+    Write(Duration),
+}
 
 /// An entry outlasts the repair of its page, because the store may have made the loss durable.
 #[derive(Default)]
 pub(crate) struct DamageLog {
     /// The last damage by file and page index.
     damage_times: BTreeMap<(FileName, u64), Duration>,
+    last_accesses: BTreeMap<(FileName, u64), PageAccess>,
+    /// The value of `last_accesses` at the last damage.
+    accesses_before_damage: BTreeMap<(FileName, u64), Option<PageAccess>>,
     read_error_times: BTreeMap<FileName, Duration>,
     /// The pages that have lost a write of the bytes which the volatile cache already had. No proof can detect that.
     hidden_pages: BTreeSet<(FileName, u64)>,
@@ -24,7 +34,26 @@ fn get_pages(bytes: Range<u64>) -> Range<u64> {
 
 impl DamageLog {
     pub fn record_damage(&mut self, now: Duration, file: FileName, bytes: Range<u64>) {
-        self.damage_times.extend(get_pages(bytes).map(|page| ((file, page), now)));
+        for key in get_pages(bytes).map(|page| (file, page)) {
+            self.damage_times.insert(key, now);
+            self.accesses_before_damage.insert(key, self.last_accesses.get(&key).copied());
+        }
+    }
+
+    pub fn record_access(&mut self, now: Duration, operation: &DiskOperation) {
+        let (file, offset, length, access) = match *operation {
+            DiskOperation::Read { file, offset, length } => (file, offset, length, PageAccess::Read(now)),
+            DiskOperation::Write { file, offset, ref data, .. } => (file, offset, data.len(), PageAccess::Write(now)),
+            _ => return,
+        };
+        if matches!(file, FileName::Data { .. }) {
+            self.last_accesses.extend(get_pages(offset..offset + length as u64).map(|page| ((file, page), access)));
+        }
+    }
+
+    /// Yields the access that has preceded the last damage of each damaged data page in `bytes`.
+    pub fn iter_accesses_before_damage(&self, file: FileName, bytes: Range<u64>) -> impl Iterator<Item = PageAccess> {
+        get_pages(bytes).filter_map(move |page| *self.accesses_before_damage.get(&(file, page))?)
     }
 
     /// Until its completion, the store reads the blocks of a write from memory, so the loss dates from then.

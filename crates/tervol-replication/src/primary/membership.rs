@@ -226,7 +226,6 @@ impl Membership {
         required_lsn: Lsn,
     ) -> Option<(Vec<ReplicaId>, Option<Proof>)> {
         let iter_backups = || peers.iter().filter(|peer| peer.rebuild.is_none());
-        let iter_rebuilds = || peers.iter().filter_map(|peer| peer.rebuild.as_ref());
         let has_failed = |peer: &&Peer| peer.find_failure(server).is_some();
         // Evicting the chosen member of a pair, at once or after a promotion, would cancel the operator's confirmed choice.
         let is_chosen = |peer: &Peer| peer.has_vote && local.config.is_replica_chosen(peer.link.endpoint.replica_id);
@@ -260,9 +259,11 @@ impl Membership {
             iter_backups().filter(|peer| !has_failed(peer)).map(|peer| peer.link.endpoint.replica_id).collect();
         let awaits_rebuild =
             |peer: &Peer| !peer.has_vote || peer.link.state == LinkState::Detached && !peer.link.is_silent(server);
-        // Losing a sole member needs forced recovery, so the set shrinks that far only when it blocks a rebuild.
-        let is_rebuild_blocked =
-            iter_rebuilds().any(|rebuild| rebuild.is_commit_required()) || iter_backups().any(awaits_rebuild);
+        // Losing a sole member needs forced recovery, and a last backup that returns as a member serves at once. So the set
+        // shrinks that far only when it blocks a rebuild.
+        let requires_commit =
+            |peer: &Peer| peer.rebuild.as_ref().is_some_and(|rebuild| rebuild.is_commit_required(server, &peer.link));
+        let is_rebuild_blocked = peers.iter().any(requires_commit) || iter_backups().any(awaits_rebuild);
         // A backup that can still rejoin may have the only intact copy of what this replica cannot read.
         let is_damaged = server.now < local.damage_deadline;
         // Its silence may also predate the election, for which it has just restarted.

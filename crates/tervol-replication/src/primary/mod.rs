@@ -265,6 +265,9 @@ impl Primary {
             (FollowerMessage::HedgedBlocks { read_id, applied_lsn, payload }, None) => {
                 self.frontend.reads.handle_hedged_blocks(local, context.server, read_id, applied_lsn, payload);
             }
+            (FollowerMessage::BaseOutdated(position), Some(rebuild)) => {
+                rebuild.advance_base(local, context, &mut peer.link, position, self.epoch_start_lsn)
+            }
             (body, Some(rebuild)) => {
                 rebuild.handle_message(context, &mut peer.link, backup, local.log.get_commit_lsn(), body)
             }

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Coverage, DigestScope, END_REGION, EpochHistory, FollowerMessage, Lsn, PrimaryMessage, RecordFate, ServerId,
-    Sharing, StartRebuild, Watermark,
+    ClusterVersion, Coverage, DigestScope, END_REGION, EpochHistory, FollowerMessage, Lsn, PrimaryMessage, RecordFate,
+    ServerId, Sharing, StartRebuild, Watermark,
 };
 
 use super::checkpoints::CheckpointSchedule;
+use super::read_progress::{ReadId, SessionReads};
 use super::receiver::BaseReceiver;
 use super::watermarks;
 use crate::local_state::LocalState;
@@ -31,6 +32,7 @@ pub(crate) struct Learner {
     upstream: Upstream,
     phase: Phase,
     pub receiver: BaseReceiver,
+    pub reads: SessionReads,
     checkpoints: CheckpointSchedule,
     base_lsn: Lsn,
     delay_report_interval: Option<u64>,
@@ -56,9 +58,17 @@ impl Learner {
             return None;
         }
         // Every stamp on disk must be at most the base LSN, because the log lane overwrites without a comparison.
-        let highest_stamp = if start.is_base_current { local.log.get_applied_lsn() } else { local.log.get_last_lsn() };
+        // A complete log may also have committed records after a base that is not current, which the reset must not drop.
+        let is_tail_irrelevant = start.is_base_current || !local.coverage.is_complete && !local.log.is_recovering();
+        let highest_stamp = if is_tail_irrelevant { local.log.get_applied_lsn() } else { local.log.get_last_lsn() };
         if highest_stamp > start.base.lsn {
-            upstream.send(local, context, FollowerMessage::RebuildRequired);
+            let is_commit_known =
+                !start.is_base_current && is_tail_irrelevant && context.server.cluster_version >= ClusterVersion::V8;
+            let refusal = match is_commit_known {
+                true => FollowerMessage::BaseOutdated(local.log.get_position(highest_stamp)),
+                false => FollowerMessage::RebuildRequired,
+            };
+            upstream.send(local, context, refusal);
             return None;
         }
         // This log may hold the only intact copy of a saved write, so the reset drops no record that is known to be committed.
@@ -90,6 +100,9 @@ impl Learner {
         let is_resumed = !local.coverage.is_complete
             && watermarks.iter().chain(&copied_watermarks).any(|watermark| watermark.lsn.0 > 0);
         context.server.counters.rebuilds_resumed += u64::from(is_resumed);
+        if local.header.is_suspect || local.config.has_failed_proof || local.config.held_regions.has_divergence() {
+            local.read_regions.clear();
+        }
         local.coverage = Coverage {
             session,
             verified_region: 0,
@@ -106,6 +119,7 @@ impl Learner {
             upstream,
             phase: Phase::Resetting,
             receiver: BaseReceiver::new(session),
+            reads: SessionReads::new(session),
             checkpoints: CheckpointSchedule::new(context.server.now),
             base_lsn: start.base.lsn,
             delay_report_interval: None,
@@ -140,10 +154,14 @@ impl Learner {
             }
             (Phase::Copying | Phase::Proving, PrimaryMessage::Verified { end_region }) => {
                 local.coverage.verified_region = end_region.clamp(local.coverage.verified_region, END_REGION);
+                self.reads.release_proved_regions(local.coverage.verified_region);
                 self.store_coverage(local, context);
             }
             (Phase::Copying, PrimaryMessage::Copied { ranges, copied_count, total_count }) => {
                 for regions in ranges {
+                    if regions.start == 0 {
+                        self.reads.copied_region = regions.end.clamp(self.reads.copied_region, END_REGION);
+                    }
                     watermarks::record_copied_regions(&mut local.coverage, regions, self.base_lsn);
                 }
                 self.checkpoints.record_region_counts(copied_count, total_count);
@@ -241,6 +259,9 @@ impl Learner {
                     self.report_written_chunks(local, context, sender, sequences);
                 }
             }
+            JobTag::ReadAhead { session } if session == self.upstream.session => {
+                self.reads.finish_read(local, ReadId::ReadAhead, &output)
+            }
             JobTag::LearnerCheckpoint { session, is_complete } if session == self.upstream.session => {
                 self.checkpoints.record_completion();
                 if is_complete || self.phase == Phase::Resetting {
@@ -300,6 +321,7 @@ fn inherit_local_snapshot(local: &mut LocalState, context: &mut Context) {
         context.server.counters.cloned_replicas += 1;
         local.coverage.verified_watermarks = vec![Watermark { end_region: END_REGION, lsn }];
         local.coverage.copied_watermarks.clear();
+        local.read_regions.clear();
         local.coverage.is_old_data_trusted = false;
         context.io.set_coverage(local.coverage.clone());
     }

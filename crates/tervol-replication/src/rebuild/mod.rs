@@ -9,6 +9,7 @@ pub(crate) mod log_lane;
 pub(crate) mod mismatch;
 pub(crate) mod pacing;
 pub(crate) mod proof;
+pub(crate) mod read_progress;
 mod receiver;
 mod repair_wait;
 mod session_proof;

@@ -23,6 +23,11 @@ const MAX_COMPUTING_DIGESTS: usize = 6;
 /// A range of several regions in which replicas diverge is compared again in this many parts.
 const SPLIT_PART_COUNT: u64 = 16;
 
+/// Each snapshot may add a version of every block.
+pub(super) fn get_max_digest_region_count(local: &LocalState) -> u64 {
+    MAX_REGIONS_PER_DIGEST / (1 + local.log.get_applied_state().catalog.iter_snapshots().count() as u64 / 8)
+}
+
 struct Comparison {
     lsn: Lsn,
     /// `None` for the barrier.
@@ -171,8 +176,7 @@ impl Prover {
     /// Returns the end of the next digest, and the number of its allocated regions.
     fn plan_digest(&self, local: &LocalState, context: &Context, max_end: u64) -> (u64, u64) {
         let state = local.log.get_applied_state();
-        // Each snapshot may add a version of every block.
-        let max_count = MAX_REGIONS_PER_DIGEST / (1 + state.catalog.iter_snapshots().count() as u64 / 8);
+        let max_count = get_max_digest_region_count(local);
         let max_changed_count = match self.audience {
             // A digest ends at its first damaged region, and a verification must find all of them.
             DigestAudience::Members => 1,

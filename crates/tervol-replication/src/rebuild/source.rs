@@ -4,9 +4,9 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use tervol_protocol::{
-    BaseImage, BaseProgress, Bottleneck, ControlRequest, END_REGION, FollowerMessage, Lane, Learner, Lsn,
-    PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, RebuildState, SessionEndReason, StartRebuild,
-    Timestamp,
+    BaseImage, BaseProgress, Bottleneck, ControlRequest, END_REGION, FollowerMessage, Lane, Learner, Lsn, Position,
+    PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, RebuildState, RecordFate, SessionEndReason,
+    StartRebuild, Timestamp,
 };
 
 use super::base_copy::{BackupSource, BaseCopy};
@@ -17,7 +17,7 @@ use super::watchdog::Watchdog;
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::local_state::unconfirmed_versions::has_withheld_data;
-use crate::{Context, JobOutput};
+use crate::{Context, JobOutput, ServerState};
 
 /// Under an operator's rate limit, a lane may wait for this much of the server's other lanes.
 const RATE_LIMIT_QUEUE_BYTES: u64 = 16 * REGION_BYTES;
@@ -66,6 +66,8 @@ pub(crate) struct Rebuild {
     /// When a disk quota last delayed the learner or the primary's lane.
     quota_delay_time: Timestamp,
     watchdog: Watchdog<SessionProgress>,
+    /// Watches `FollowerLink::digest_step_count` while the copy is done and no record can commit.
+    read_watchdog: Watchdog<Option<u64>>,
 }
 
 impl Rebuild {
@@ -91,6 +93,7 @@ impl Rebuild {
             peak_retained_bytes: 0,
             quota_delay_time: Timestamp::default(),
             watchdog: Watchdog::new(),
+            read_watchdog: Watchdog::new(),
         };
         link.detach();
         if is_epoch_committed || !local.log.is_recovering() {
@@ -116,6 +119,30 @@ impl Rebuild {
             recopy_regions: self.recopy_regions.clone(),
         });
         self.send_phase_request(context, link);
+    }
+
+    /// The learner has heard of a later commit than this replica did as a backup. Waiting for the commit of this epoch instead
+    /// would take the eviction of an absent member.
+    pub fn advance_base(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        link: &mut FollowerLink,
+        committed: Position,
+        epoch_start_lsn: Lsn,
+    ) {
+        if !matches!(&self.phase, Phase::Starting(start) if !start.is_base_current && start.base.lsn < committed.lsn) {
+            return;
+        }
+        if committed.lsn < epoch_start_lsn
+            && local.log.get_history().classify_position(committed) == RecordFate::Contained
+        {
+            local.log.commit_through(committed.lsn);
+            self.set_base_lsn(local, context, link, false);
+        } else {
+            self.phase = Phase::AwaitingCommit;
+            link.detach();
+        }
     }
 
     /// Sends the message whose effect the current phase waits for.
@@ -165,8 +192,16 @@ impl Rebuild {
     }
 
     /// Returns whether the session can make no more progress until records commit.
-    pub fn is_commit_required(&self) -> bool {
-        !matches!(self.phase, Phase::Starting(_)) && !self.has_ended() && (!self.is_copying() || self.is_copy_withheld)
+    pub fn is_commit_required(&self, server: &ServerState, link: &FollowerLink) -> bool {
+        match self.phase {
+            Phase::Starting(_) | Phase::Ended(_) => false,
+            Phase::Copying(_) if self.is_copying() => self.is_copy_withheld,
+            // The learner reads its blocks ahead of the digests.
+            Phase::Copying(_) => {
+                link.digest_step_count == Some(0) || self.read_watchdog.is_expired(server, server.timeouts.digest)
+            }
+            Phase::AwaitingCommit | Phase::Completing(_) | Phase::Proven { .. } => true,
+        }
     }
 
     /// The lag beyond which the guest is paced.
@@ -286,6 +321,8 @@ impl Rebuild {
         let backups = if self.proof.requires_primary_source() { &[] } else { backups };
         let is_waiting = self.advance_copy(local, context, link, progress, backups);
         self.advance_proof(local, context, link, progress);
+        let is_read_ahead_due = !progress.can_commit && matches!(self.phase, Phase::Copying(_)) && !self.is_copying();
+        self.read_watchdog.record_progress(context.server.now, is_read_ahead_due.then_some(link.digest_step_count));
         let is_promotion_delayed = self.get_proof().is_some() && !progress.is_promotion_due;
         self.check_progress(context, link, progress.can_commit && !is_promotion_delayed && !self.is_copy_withheld);
         let is_repair_pending = self.copy_wait.is_waiting() || self.proof.is_waiting_for_repair();

@@ -2,12 +2,14 @@
 
 mod barrier;
 mod blocks;
+mod image_reads;
 mod read_back;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tervol_protocol::{Digest, Lsn, ReadBack, SnapshotCatalog};
 
 pub(crate) use self::barrier::{BarrierState, InheritedHashCache};
+pub(crate) use self::image_reads::ImageReads;
 use super::blocks::check_lost_blocks;
 use super::view::{CachePolicy, View};
 use crate::error::ReadError;
@@ -30,6 +32,7 @@ struct RegionSummary {
     /// `None` if the page is lost, or if the digest is no barrier.
     page_hash: Option<u128>,
     versions: Vec<BlockEntry>,
+    content: RegionContent,
 }
 
 #[derive(Clone, Copy)]
@@ -77,22 +80,11 @@ impl View {
                 let (entry, deltas) = self.own.get_region(region);
                 !can_skip(region) || entry.has_stamp_after(deltas, watermark)
             });
-            let select_versions = |RegionSummary { region, versions, .. }| {
-                let reads_old_versions = read_back.covers_old_versions(u64::from(region));
-                let is_read = move |version: &BlockEntry| {
-                    read_back != ReadBack::None
-                        && version.has_data()
-                        && (version.stamp > watermark || reads_old_versions)
-                };
-                Vec::into_iter(versions).filter(is_read).map(move |version| (region, version))
-            };
             let prove_step = async |step| {
                 let summaries = self.summarize_step(step, options).await?;
                 let hashes =
                     Vec::from_iter(summaries.iter().map(|summary| summary.live_hash).filter(|hash| *hash != 0));
-                let batches = stream::iter(summaries.into_iter().flat_map(select_versions)).chunks(REGION_BLOCK_COUNT);
-                let reads = batches.map(|batch| self.read_back_versions(batch)).buffered(CONCURRENT_BATCH_COUNT);
-                reads.try_collect::<()>().await.map(|()| hashes)
+                self.read_back_step(summaries, watermark, read_back).await.map(|()| hashes)
             };
             // The consumer of a buffered stream must not wait for I/O: the steps in the buffer would keep their permits.
             let steps = self.split_steps(&regions).map(&prove_step).buffered(CONCURRENT_STEP_COUNT);
@@ -101,6 +93,29 @@ impl View {
             }
             self.release_before(end_region);
         }
+    }
+
+    async fn read_back_step(
+        &self,
+        summaries: Vec<RegionSummary>,
+        watermark: Lsn,
+        read_back: ReadBack,
+    ) -> Result<(), ReadError> {
+        let (mut own_versions, mut image_versions) = (Vec::new(), Vec::new());
+        for RegionSummary { region, mut versions, content, .. } in summaries {
+            versions.retain(|version| {
+                version.has_data() && read_back.covers_version(region.into(), version.stamp, watermark)
+            });
+            if matches!(read_back, ReadBack::AllVersions { .. }) {
+                image_versions.extend(self.extract_image_versions(&content, &mut versions, watermark));
+            }
+            own_versions.extend(versions.into_iter().map(|version| (region, version)));
+        }
+        let image_reads = stream::iter(image_versions).map(|versions| self.read_back_image_versions(versions));
+        image_reads.buffered(CONCURRENT_BATCH_COUNT).try_collect::<()>().await?;
+        let own_reads =
+            stream::iter(own_versions).chunks(REGION_BLOCK_COUNT).map(|batch| self.read_back_versions(batch));
+        own_reads.buffered(CONCURRENT_BATCH_COUNT).map_ok(drop).try_collect().await
     }
 
     /// The groups of `regions` must be loaded.
@@ -157,5 +172,5 @@ fn summarize_region(
     let versions: Vec<_> = live.versions.into_iter().map(|(_, version)| version).collect();
     let is_hashed = versions.iter().any(|version| Some(version.stamp) > watermark);
     let live_hash = if is_hashed { hash_compared_versions(region, versions.clone(), last_crc_lsn) } else { 0 };
-    Ok(RegionSummary { region, live_hash, page_hash, versions })
+    Ok(RegionSummary { region, live_hash, page_hash, versions, content })
 }

@@ -31,6 +31,7 @@ pub(crate) struct BlockReader {
     io: Rc<Io>,
     groups: Rc<GroupCache>,
     inherited_hashes: digest::InheritedHashCache,
+    pub image_reads: digest::ImageReads,
 }
 
 impl BlockReader {
@@ -45,6 +46,7 @@ impl BlockReader {
             io,
             groups,
             inherited_hashes: Default::default(),
+            image_reads: Default::default(),
         })
     }
 

@@ -124,6 +124,8 @@ pub(crate) struct ReplicaState {
     pub is_unswept_since_start: bool,
     /// The proof since the last reset has started the digests of the regions before this one.
     pub first_undigested_region: u64,
+    /// Of the last reset. See `ImageReads`.
+    pub session_number: Option<u64>,
     pub compaction: CompactionQueue,
     pub punching: PunchState,
     pub last_census: CensusResult,

@@ -62,7 +62,7 @@ impl Store {
                 drop(view);
                 match read_back {
                     ReadBack::NewVersionsAndSample if is_barrier => store.verify_sample(id).await?,
-                    ReadBack::AllVersions { first_region } if !is_barrier => {
+                    ReadBack::AllVersions { first_region, .. } if !is_barrier => {
                         store.convert_overdue_regions(id, regions.start.max(first_region)..regions.end).await?
                     }
                     _ => {}

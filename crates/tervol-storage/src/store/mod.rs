@@ -273,6 +273,7 @@ impl Store {
             state.metadata.coverage = coverage;
             state.reset_count += 1;
             state.first_undigested_region = 0;
+            state.session_number = Some(self.engine.reader.image_reads.start_session());
             state.is_durably_complete = false;
             state.advance_catalog(&previous.catalog);
         });

@@ -10,7 +10,7 @@ use crate::driver::{Driver, Fault};
 use crate::model::*;
 use crate::scenarios::*;
 
-const ALL_VERSIONS: ReadBack = ReadBack::AllVersions { first_region: 0 };
+const ALL_VERSIONS: ReadBack = ReadBack::ALL_VERSIONS;
 
 /// Copies one block of each of 300 regions, and runs until the learner has merged them into its table.
 fn copy_regions(select_fault: fn(&DiskOperation) -> Fault) -> (Driver, Content) {

@@ -60,6 +60,7 @@ impl Simulation {
         let Envelope { source, destination, .. } = envelope;
         if self.is_running(destination) {
             trace!(self, "receive {envelope}");
+            self.observe_delivery(&envelope);
             let gateway_shard = (destination != Address::Controller).then_some(envelope.gateway_shard);
             if self.config.has_cpu_costs && matches!(destination, Address::Server(_)) {
                 let start_time = self.now.max(self.get_process(destination).idle_time);

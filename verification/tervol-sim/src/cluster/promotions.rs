@@ -3,6 +3,7 @@
 //! No proof can exclude damage that follows its read. So detected damage is accepted, but only in a block whose own data or
 //! metadata was hit after the proof had reached it. Earlier damage is accepted only in a backup that rejoins without a restart, and with
 //! `skips_old_blocks` in the versions that a returning member already had. A difference that no checksum detects is never accepted.
+//! A read ahead of the digest, or in an earlier epoch, counts only if the disk has seen it, since the first session of this process.
 //! Whether a replica may skip those versions follows from the injected faults, and not from what it reports.
 
 use std::collections::BTreeSet;
@@ -18,7 +19,7 @@ use tervol_storage::{BlockDependency, FileName};
 
 use super::Simulation;
 use crate::audit::{Audit, Difference};
-use crate::damage_log::DamageLog;
+use crate::damage_log::{DamageLog, PageAccess};
 use crate::{Address, Envelope};
 
 /// What has happened to a replica. A learner has one too, because its acknowledgments stay valid after its promotion.
@@ -35,6 +36,31 @@ pub(super) struct MemberHistory {
     repair_time: Option<Duration>,
     /// The first acknowledgment of each position since the start of its last session: its time, and the start of the process that sent it.
     acknowledgments: Vec<(Position, Duration, Duration)>,
+    reads: ReadHistory,
+}
+
+/// The sessions of one process in all epochs, since the replica last had a vote.
+#[derive(Default)]
+struct ReadHistory {
+    /// When the first `StartRebuild` arrived.
+    start_time: Option<Duration>,
+    /// As in [`ProofHistory`].
+    digests: Vec<(Range<u64>, Duration)>,
+}
+
+impl ReadHistory {
+    /// Returns whether a data page of `block` was damaged after this process had read it, or had written it after a digest.
+    fn is_hit_after_access(&self, damage_log: &DamageLog, block: u64, dependency: &BlockDependency) -> bool {
+        let BlockDependency::Bytes(file, ref bytes) = *dependency else { return false };
+        damage_log.iter_accesses_before_damage(file, bytes.clone()).any(|access| match access {
+            PageAccess::Read(time) => self.start_time.is_some_and(|start_time| time >= start_time),
+            PageAccess::Write(time) => find_first_digest_time(&self.digests, block).is_some_and(|first| time >= first),
+        })
+    }
+}
+
+fn find_first_digest_time(digests: &[(Range<u64>, Duration)], block: u64) -> Option<Duration> {
+    digests.iter().find(|(regions, _)| regions.contains(&(block / BLOCKS_PER_REGION))).map(|(_, time)| *time)
 }
 
 /// The sessions of a learner in this epoch, and since it was last a member.
@@ -57,8 +83,7 @@ pub(super) struct ProofHistory {
 impl ProofHistory {
     /// A later digest of a region may read only its new versions, so the first one counts.
     fn get_proof_time(&self, block: u64) -> Duration {
-        let digest = self.digests.iter().find(|(regions, _)| regions.contains(&(block / BLOCKS_PER_REGION)));
-        digest.map_or(self.first_session_time, |(_, time)| *time)
+        find_first_digest_time(&self.digests, block).unwrap_or(self.first_session_time)
     }
 
     /// Returns whether faults have hit both manifest copies during the last session.
@@ -92,8 +117,20 @@ impl Simulation {
         (history.last_session_time, history.last_start_time) = (self.now, start_time);
         let member = self.checker.member_histories.entry(location.replica_id).or_default();
         history.has_known_damage = member.repair_time > Some(start_time);
-        member.has_started_session = true;
+        if !std::mem::replace(&mut member.has_started_session, true) {
+            member.reads = ReadHistory::default();
+        }
         member.acknowledgments.clear();
+    }
+
+    pub(super) fn observe_delivery(&mut self, envelope: &Envelope) {
+        if let (Message::Primary(fenced), Address::Server(server)) = (&envelope.message, envelope.destination)
+            && matches!(fenced.body, PrimaryMessage::StartRebuild(_))
+            && let Some(member) = self.checker.member_histories.get_mut(&fenced.replica_id)
+            && member.reads.start_time < Some(self.servers[server].start_time)
+        {
+            member.reads = ReadHistory { start_time: Some(self.now), digests: Vec::new() };
+        }
     }
 
     /// Returns whether a process that started before `start_time` has acknowledged `position` to the primary of its epoch.
@@ -232,6 +269,13 @@ impl Simulation {
             && let Some(history) = self.checker.proof_histories.get_mut(&replica_id)
         {
             history.digests.push((regions.clone(), self.now));
+            self.checker
+                .member_histories
+                .entry(replica_id)
+                .or_default()
+                .reads
+                .digests
+                .push((regions.clone(), self.now));
         }
     }
 
@@ -283,7 +327,11 @@ impl Simulation {
                     // That checkpoint may also refer to a damaged version which the session has replaced unread.
                     let is_replaced = is_checkpoint_stale && history.received_blocks.contains(block);
                     let proof_time = if is_trusted || is_replaced { Duration::ZERO } else { proof_time };
-                    let is_hit = |dependency| history.is_hit_after_proof(&disk.damage_log, proof_time, dependency);
+                    let reads = &self.checker.member_histories[&replica_id].reads;
+                    let is_hit = |dependency| {
+                        history.is_hit_after_proof(&disk.damage_log, proof_time, dependency)
+                            || !proof.is_rejoin() && reads.is_hit_after_access(&disk.damage_log, *block, dependency)
+                    };
                     if !dependencies.iter().any(is_hit) {
                         return Err(Difference::Detected(format!(
                             "block={block} is unreadable, but no fault has hit dependencies={dependencies:?} since its proof"

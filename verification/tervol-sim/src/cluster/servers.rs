@@ -473,11 +473,12 @@ impl Simulation {
             let throttle = &mut self.servers[server].throttle;
             let service_time = self
                 .config
-                .disk_limits
+                .find_disk_limits(&request.operation)
                 .map_or(self.now, |limits| throttle.enqueue_operation(self.now, limits, &request.operation));
             let request_id = request.id;
             let mut records = Vec::new();
             let disk = self.servers[server].prepare_disk(shard);
+            disk.damage_log.record_access(self.now, &request.operation);
             disk.submit_request(&mut self.random, request, |replica_id, record| {
                 records.push((replica_id, record.clone()))
             });

@@ -63,6 +63,16 @@ impl Simulation {
         self.servers[server].core.iter().for_each(|process| process.resources.set_disk_quotas(&[quota]));
     }
 
+    /// Limits the reads of blocks on all disks, and no other request.
+    pub fn limit_data_reads(&mut self, bytes_per_second: u64) {
+        self.config.data_read_bytes_per_second = Some(bytes_per_second);
+    }
+
+    /// Counts from the call of [`Self::limit_data_reads`].
+    pub fn get_read_bytes(&self, server: usize) -> u64 {
+        self.servers[server].throttle.reads.byte_count
+    }
+
     pub fn end_slowdown(&mut self, server: usize) {
         self.resume_disk(server);
         self.network.set_impairment(Address::Server(server), Impairment::NONE);

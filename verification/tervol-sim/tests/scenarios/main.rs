@@ -55,6 +55,7 @@ mod restored_controllers;
 mod resumption;
 mod rollbacks;
 mod scrub_restarts;
+mod second_faults;
 mod slow_servers;
 mod small_disks;
 mod snapshot_groups;

@@ -8,7 +8,7 @@ use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
     catch_ups, checksums, conversion, damaged_survivors, elections, fencing, old_disks, proof, read_probes, repairs,
-    restored_controllers, snapshots, stale_sessions, writers, writes,
+    restored_controllers, second_faults, snapshots, stale_sessions, writers, writes,
 };
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
@@ -230,6 +230,18 @@ define_mutation_tests! {
     }
     remove_read_back: SkipReadBack {
         (catch_ups::read_back_received_block_of_trusted_member, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_read_of_read_ahead: SkipReadAhead {
+        (second_faults::repair_damage_that_the_read_ahead_finds, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_reset_of_read_regions: KeepReadRegionsOfMember {
+        (second_faults::read_all_blocks_after_second_eviction, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_second_read_of_damaged_region: KeepDamagedReadRegions {
+        (repairs::read_damaged_region_again_in_resumed_session, ReplicaDiffers { .. });
+    }
+    remove_session_check_of_image_read: ShareEarlierImageRead {
+        (second_faults::read_image_again_in_later_session, ReplicaDiffers { occasion: "at its promotion", .. });
     }
     remove_hold_in_header: SkipHoldInHeader {
         (detection::hold_unreported_region_after_power_loss, CorruptRead { .. });

@@ -326,7 +326,7 @@ fn repair_proved_region_before_promotion(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-fn read_damaged_region_again_in_resumed_session(seed: u64) -> Outcome {
+pub fn read_damaged_region_again_in_resumed_session(seed: u64) -> Outcome {
     let (mut simulation, b, rules) = damage_proved_region_of_learner(seed)?;
     let session = simulation.get_replica(b).coverage.session;
     simulation.wait_until(TIMEOUT, "the session restarts", |simulation| {
@@ -334,8 +334,10 @@ fn read_damaged_region_again_in_resumed_session(seed: u64) -> Outcome {
     })?;
     rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
     simulation.wait_for_promotion(b)?;
-    assert!(simulation.get_server_counters(b).repairs > 0);
-    simulation.finish().map(drop)
+    let repair_count = simulation.get_server_counters(b).repairs;
+    simulation.finish()?;
+    assert!(repair_count > 0);
+    Ok(())
 }
 
 /// B has proved all regions, and then finds one damaged block more than its queue holds. Only a new session finds that again.

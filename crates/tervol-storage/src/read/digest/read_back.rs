@@ -14,8 +14,8 @@ fn get_block((region, version): &(Region, BlockEntry)) -> u64 {
 
 impl View {
     /// The view need not prevent writes in place, so a long digest displaces none. A version that fails may therefore be dead,
-    /// which a new view decides. `versions` ascend by region.
-    pub(super) async fn read_back_versions(&self, mut versions: Vec<(Region, BlockEntry)>) -> Result<(), ReadError> {
+    /// which a new view decides. `versions` ascend by region. Returns false if one of them was dead, or needed a second read.
+    pub(super) async fn read_back_versions(&self, mut versions: Vec<(Region, BlockEntry)>) -> Result<bool, ReadError> {
         let entries: Vec<_> = versions.iter().map(|(_, version)| *version).collect();
         let (blocks, lineage_id) = (self.load_scattered_blocks(&entries, IoClass::Bulk).await, self.lineage_id);
         let remove_intact_versions = move || {
@@ -32,7 +32,7 @@ impl View {
         for versions in failed_versions.chunk_by(|left, right| left.0 == right.0) {
             self.verify_live_versions(versions).await?;
         }
-        Ok(())
+        Ok(failed_versions.is_empty())
     }
 
     /// `versions` lie in one region, and are not empty.
