@@ -109,3 +109,9 @@ The testers' scripts on real processes, once each, with a development build on a
 | The same, on a replacement server | 4,175 MiB | 578 MiB |
 
 The waits include the start of the server. A replacement reads the image twice, because the clones inherit it only after its proof.
+
+## A lost chunk of a backup
+
+`resume_rebuild_after_link_cuts` failed once in four runs, and sent 39 MB again. Its logs show that the backup's connection to the learner closed 50 ms into a session.
+Only the primary's disconnect ended a lane, so the likely cause is a lost chunk: the backup kept sending, and nothing after that chunk counted as copied before the timeout of 5 s.
+A backup now gives up its lane at a disconnect (`take_over_base_lane_after_disconnect_of_backup`).

@@ -116,6 +116,9 @@ impl Follower {
     }
 
     pub fn handle_disconnect(&mut self, local: &LocalState, server_id: ServerId) {
+        if let Some(lane) = &mut self.delegated_lane {
+            lane.handle_disconnect(server_id);
+        }
         if local.config.find_primary_location().is_some_and(|primary| primary.server_id == server_id)
             && !self.is_primary_disconnected
         {

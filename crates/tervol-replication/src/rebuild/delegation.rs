@@ -16,6 +16,8 @@ pub(crate) struct DelegatedLane {
     assignment_time: Timestamp,
     /// The read and the copied region of the last report; `None` if the last assignment is unanswered.
     reported_regions: Option<(u64, u64)>,
+    /// A chunk may be lost. The later ones would not count as copied before the lane's timeout, and would all be sent again.
+    is_disconnected: bool,
 }
 
 impl DelegatedLane {
@@ -40,9 +42,15 @@ impl DelegatedLane {
             return;
         }
         let running = slot.take().filter(|running| running.get_key() == (session, lane_id));
+        let is_disconnected = running.as_ref().is_some_and(|running| running.is_disconnected);
         let mut lane = running.map_or_else(|| BaseLane::new(server, endpoint, image), |running| running.lane);
         ranges.into_iter().for_each(|range| lane.add_range(range));
-        *slot = Some(Self { lane, lane_id, limits, assignment_time: server.now, reported_regions: None });
+        *slot =
+            Some(Self { lane, lane_id, limits, assignment_time: server.now, reported_regions: None, is_disconnected });
+    }
+
+    pub fn handle_disconnect(&mut self, server_id: ServerId) {
+        self.is_disconnected |= server_id == self.lane.endpoint.server_id;
     }
 
     pub fn handle_reply(&mut self, server: &mut ServerState, source: ServerId, message: Fenced<FollowerMessage>) {
@@ -62,7 +70,8 @@ impl DelegatedLane {
         {
             return None;
         }
-        if !self.lane.failed_reads.is_empty()
+        if self.is_disconnected
+            || !self.lane.failed_reads.is_empty()
             || self.lane.is_timed_out(server)
             || !local.can_vote()
             || local.log.is_recovering()

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tervol_api::BaseSource;
 use tervol_controller::SnapshotCommandKind;
 use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, Message, PrimaryMessage, REGION_BYTES};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
@@ -22,6 +23,7 @@ define_tests!(
     keep_read_position_across_elections_and_sessions,
     read_all_blocks_after_second_eviction,
     start_session_with_commit_that_only_the_learner_knows,
+    take_over_base_lane_after_disconnect_of_backup,
     share_image_read_among_clones,
     repair_image_block_for_all_clones,
     read_image_again_in_later_session,
@@ -219,6 +221,21 @@ fn start_session_with_commit_that_only_the_learner_knows(seed: u64) -> Outcome {
     simulation.start_server(a);
     simulation.wait_for_success(Duration::from_secs(1), write)?;
     assert_eq!(simulation.get_count("single_member_sets"), 0);
+    simulation.finish().map(drop)
+}
+
+/// The reset loses B's chunks. A takes over long before the lane's timeout.
+fn take_over_base_lane_after_disconnect_of_backup(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, b, c]) = start_cluster_with_source(SimulationConfig::new(seed), BaseSource::Backup)?;
+    let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::BaseChunk
+    });
+    let learner = simulation.replace_backup(c)?;
+    simulation.wait_for_held_message(rule)?;
+    simulation.reset_connection(Address::Server(b), Address::Server(learner));
+    simulation.run_for(2 * SETTLE_DURATION)?;
+    assert!(simulation.list_members(0).contains(&learner));
+    simulation.disable_rule(rule);
     simulation.finish().map(drop)
 }
 
