@@ -11,8 +11,6 @@ Model testers and model fixers noted these. None has a test.
 - Beside several builds and other clusters, at a load of 130 to 160 on 32 cores, four fault tests failed once each. In `lose_volatile_device_caches_under_load`, servers were silent for
   seconds and an election refused `volume verify`. `resume_rebuild_after_learner_crashes` resent over 5%. The messages of `jump_wall_clocks_in_both_directions` and
   `kill_leader_at_each_step_of_promotion` were not kept; both assert that no election occurs, and each passed five further runs, four of them under CPU contention.
-- Simulator seed 440004445 at commit 2faf380a ends with an unreadable snapshot, and may show a real bug. One write of a table page was lost, and crashes then left that replica as the only member.
-  Its rebuild sessions end with `SourceDamaged`, although evicted replicas remain. Whether one of them has the blocks was not checked. No read returned wrong data.
 - One recorded history at that commit did not become healthy. A wiped disk and another server's power loss 0.2 s later made an election wait, as the manual describes.
 - Simulator seed 60029268 at commit e38897c missed its healing deadline. Its longest copy ran at 99% of the seed's rate limit, 256 KiB/s. The check's extension for that limit omits the time of the balancing moves themselves.
 - A run of 240 servers stopped once with "a volume has two replicas in one rack". That was before racks were separated. The benchmark's check also counts the learner of a balancing move, which may share its source's rack, so it may be a false alarm.

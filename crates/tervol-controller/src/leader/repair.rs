@@ -219,7 +219,9 @@ impl Repair {
         let has_unconfirming_learner = config.learners.iter().any(|learner| is_unconfirming(view, learner));
         if has_usable_learner || retained_servers.len() >= REPLICA_COUNT && !has_unconfirming_learner {
             self.placement_error = None;
-            return build_admission(view, self.choose_learner(view, &retained_learners)?, survivor_count);
+            let learner = self.find_repair_donor(view, &retained_learners, &expired_learners);
+            let learner = learner.or_else(|| self.choose_learner(view, &retained_learners))?;
+            return build_admission(view, learner, survivor_count);
         }
         let Some(server_id) = self.choose_target(view, &retained_servers) else {
             if has_unconfirming_learner {
@@ -302,6 +304,27 @@ impl Repair {
                 )
             })?;
         find_failures(learner).is_none_or(|failures| view.has_passed(failures.retry_at)).then_some(learner)
+    }
+
+    /// Returns an expired former member that has had no session since a retained learner's session found the source
+    /// damaged. It may have the only intact copy, for which it can vouch only after a session has confirmed its log.
+    fn find_repair_donor<'a>(
+        &self,
+        view: &VolumeView,
+        retained_learners: &[&Learner],
+        expired_learners: &[&'a Learner],
+    ) -> Option<&'a Learner> {
+        let find_failures = |learner: &Learner| self.failures.get(&learner.location.replica_id);
+        let damage_times =
+            retained_learners.iter().filter_map(|learner| find_failures(learner)?.last_source_failure_at);
+        let damage_time = damage_times.max()?;
+        let is_due = |learner: &&Learner| {
+            was_member(view, learner)
+                && find_failures(learner).is_none_or(|failures| {
+                    failures.last_failure_at < damage_time && failures.failed_proof_count < MAX_FAILURE_COUNT
+                })
+        };
+        self.choose_learner(view, &Vec::from_iter(expired_learners.iter().copied().filter(is_due)))
     }
 
     /// Former members take turns while the source is damaged, because one that has missed less may not need the damaged data.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
-use tervol_protocol::{BLOCKS_PER_REGION, FollowerMessage, Message, ShardOptions};
+use tervol_protocol::{BLOCKS_PER_REGION, FollowerMessage, Message, PrimaryMessage, ShardOptions};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, SnapshotQuery};
 use tervol_storage::{DiskOperation, FileName};
 
@@ -12,6 +12,7 @@ use crate::support::*;
 define_tests!(
     repair_lost_stamps_of_sole_member_from_learners,
     repair_lost_stamps_of_sole_member_after_unsaved_write,
+    repair_sole_member_from_former_member_whose_disk_was_full,
     keep_silent_member_while_primary_is_damaged,
     apply_saved_writes_before_a_reset,
     resign_only_once_a_successor_has_returned,
@@ -53,6 +54,34 @@ fn repair_lost_stamps_of_sole_member_from_learners(seed: u64) -> Outcome {
 
 /// A commits the pending write alone, so no learner has the current region. B has all that A's lost page held, and C has not.
 pub fn repair_lost_stamps_of_sole_member_after_unsaved_write(seed: u64) -> Outcome {
+    repair_sole_member_from_last_backup(seed, |_, _| Ok(()))
+}
+
+/// B restarts after a session that its full disk has ended, so only another session lets it vouch for its blocks.
+fn repair_sole_member_from_former_member_whose_disk_was_full(seed: u64) -> Outcome {
+    repair_sole_member_from_last_backup(seed, |simulation, b| {
+        let repair_rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Repair);
+        simulation.start_server(b);
+        simulation.wait_for_message(TIMEOUT, move |envelope| {
+            envelope.destination == Address::Server(b)
+                && matches!(&envelope.message, Message::Primary(fenced)
+                    if matches!(&fenced.body, PrimaryMessage::Append(append) if !append.records.is_empty()))
+        })?;
+        // B never learns that this record is committed.
+        let append_rule = simulation.drop_appends_to(b);
+        simulation.set_free_space(b, Some(0));
+        simulation.wait_until(TIMEOUT, "the full disk ends B's session", |simulation| {
+            simulation.get_cluster_state().get_events().iter().any(|event| event.detail.ends_with("LearnerDiskFull"))
+        })?;
+        simulation.crash_server(b, CrashKind::Process);
+        simulation.set_free_space(b, None);
+        [append_rule, repair_rule].into_iter().for_each(|rule| simulation.disable_rule(rule));
+        Ok(())
+    })
+}
+
+/// `prepare_backup` runs while A is the damaged sole member, and must leave B stopped.
+fn repair_sole_member_from_last_backup(seed: u64, prepare_backup: fn(&mut Simulation, usize) -> Outcome) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_with_uncached_tables(seed)?;
     simulation.pause_node(Address::Server(c));
     simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
@@ -78,6 +107,7 @@ pub fn repair_lost_stamps_of_sole_member_after_unsaved_write(seed: u64) -> Outco
     simulation.start_reader(0, 0, "base", vec![SnapshotQuery::Read(INITIAL_BLOCKS[2]..INITIAL_BLOCKS[2] + 1)]);
     simulation.run_for(Duration::from_secs(15))?;
     assert_eq!(simulation.list_members(0), [a]);
+    prepare_backup(&mut simulation, b)?;
     simulation.start_server(b);
     simulation.read_back_snapshots(0)?;
     simulation.wait_for_success(TIMEOUT, write)?;
