@@ -29,6 +29,8 @@ pub(crate) struct Timeouts {
     pub min_absence: Duration,
     /// A member that has just come back counts once its primary has had time to report or evict it.
     pub min_online_duration: Duration,
+    /// How long a replica must stay in sync after a catch-up, before its server's outages stop adding up.
+    pub stable_membership: Duration,
     /// Senders repeat a suspicion while it holds, so an older one was withdrawn.
     pub suspicion: Duration,
     /// Without a peer's suspicion, the fault may be only between the primary and the controller.
@@ -138,6 +140,7 @@ impl Timeouts {
             space_event_interval: period * 30,
             min_absence: failure_timeout * 10,
             min_online_duration: failure_timeout * 2,
+            stable_membership: (failure_timeout * 10).min(replacement_delay),
             suspicion: failure_timeout * 2,
             unconfirmed_silence: failure_timeout * 5,
             detached_election_delay: period / 5,

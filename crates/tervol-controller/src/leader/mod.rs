@@ -211,7 +211,7 @@ impl Leader {
         if let Some(server_id) = applied.registered_server {
             self.witnesses.record_registration(server_id);
             self.record_server_return(now, server_id);
-            self.servers.record_registration(now, server_id, &state.get_servers()[&server_id].registration);
+            self.servers.record_registration(now, state, server_id);
             let Self { timeouts, servers, outbox, .. } = self;
             let context = &mut LeaderContext { now, timeouts, state, servers, outbox };
             self.volumes.record_learner_restarts(context, server_id, &applied.changes);

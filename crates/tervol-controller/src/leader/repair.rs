@@ -1,5 +1,7 @@
 //! Restores three replicas: which learner to admit, when to place another, and when to remove one.
 
+mod absences;
+mod failures;
 mod moves;
 
 use std::collections::BTreeMap;
@@ -12,6 +14,8 @@ use tervol_protocol::{
     Session, SessionEndReason, Timestamp,
 };
 
+use self::absences::Absences;
+use self::failures::{MAX_FAILURE_COUNT, SessionFailures};
 use super::admission_queue::Candidate;
 use super::claims::compute_demand;
 use super::image_wait::ImageWait;
@@ -23,10 +27,6 @@ use super::view::VolumeView;
 use crate::Command;
 use tervol_api::ServerMode;
 
-/// Consecutive sessions without progress before their target may be replaced.
-const MAX_FAILURE_COUNT: u32 = 3;
-/// Restarts among those sessions that show a crash loop, which no delay is expected to end.
-const MAX_RESTART_COUNT: u32 = 2;
 /// Bounds the wait before another replica is placed on a disk whose replicas keep failing their proofs.
 const MAX_MISMATCH_BACKOFF_TIMEOUTS: u32 = 600;
 const MAX_LEARNER_COUNT: usize = 4;
@@ -41,6 +41,9 @@ pub(super) enum RepairStep {
 #[derive(Default)]
 pub(super) struct Repair {
     failures: BTreeMap<ReplicaId, SessionFailures>,
+    absences: Absences,
+    /// The last session that the leader has ended for a reason other than a fault of its learner.
+    paused_session: Option<Session>,
     progress: Option<Box<SessionProgress>>,
     pub placement_error: Option<String>,
     pub image_wait: ImageWait,
@@ -65,31 +68,6 @@ struct Mismatches {
     last_time: Timestamp,
 }
 
-/// A learner's sessions that have ended since it last made progress.
-struct SessionFailures {
-    first_failure_at: Timestamp,
-    last_failure_at: Timestamp,
-    /// Excludes failures of the source.
-    failure_count: u32,
-    last_source_failure_at: Option<Timestamp>,
-    restart_count: u32,
-    failed_proof_count: u32,
-    is_disk_full: bool,
-    backoff: Duration,
-    retry_at: Timestamp,
-}
-
-impl SessionFailures {
-    /// A preemption that fails interrupts another copy for nothing. So a learner that keeps failing waits as long as it
-    /// has failed, which bounds the interruptions by the logarithm of its outage.
-    fn compute_preemption_time(&self, timeouts: &crate::Timeouts) -> Timestamp {
-        if self.failure_count < MAX_FAILURE_COUNT {
-            return self.retry_at;
-        }
-        self.last_failure_at + (self.last_failure_at - self.first_failure_at).max(timeouts.failure)
-    }
-}
-
 impl Repair {
     pub fn record_report(&mut self, now: Timestamp, report: &RebuildReport) -> &SessionProgress {
         self.progress.take_if(|progress| progress.report.session != report.session);
@@ -103,69 +81,16 @@ impl Repair {
     }
 
     /// A primary repeats its report until the session's end commits, so each session counts once.
-    /// A restarted learner is tried at once.
-    pub fn record_restart(&mut self, now: Timestamp, replica_id: ReplicaId) {
-        if let Some(failures) = self.failures.get_mut(&replica_id) {
-            failures.restart_count += 1;
-            failures.retry_at = now;
-        }
-    }
-
     pub fn record_mismatch(&mut self, now: Timestamp, server_id: ServerId, session: Session) {
         let previous = self.mismatches.filter(|mismatches| mismatches.server_id == server_id);
         let count = previous.map_or(1, |previous| previous.count + u32::from(previous.last_session != session));
         self.mismatches = Some(Mismatches { server_id, count, last_session: session, last_time: now });
     }
 
-    pub fn record_session_end(
-        &mut self,
-        now: Timestamp,
-        timeouts: &crate::Timeouts,
-        replica_id: ReplicaId,
-        reason: &SessionEndReason,
-        has_progressed: bool,
-    ) {
-        let is_disk_full = *reason == SessionEndReason::LearnerDiskFull;
-        // These never remove a former member, so they can repeat forever, each time after some copying.
-        let is_repeatable = reason.is_failed_proof() && !matches!(reason, SessionEndReason::DigestMismatch { .. });
-        if has_progressed && !is_disk_full && !is_repeatable {
-            self.failures.remove(&replica_id);
-        }
-        let failures = self.failures.entry(replica_id).or_insert(SessionFailures {
-            first_failure_at: now,
-            last_failure_at: now,
-            failure_count: 0,
-            last_source_failure_at: None,
-            restart_count: 0,
-            failed_proof_count: 0,
-            is_disk_full,
-            backoff: Duration::ZERO,
-            retry_at: now,
-        });
-        match reason {
-            SessionEndReason::SourceDamaged => failures.last_source_failure_at = Some(now),
-            _ => failures.failure_count += 1,
-        }
-        // Each further session would read the whole volume to find the same divergence.
-        let is_divergence = matches!(reason, SessionEndReason::Diverged { .. });
-        failures.failed_proof_count += if is_divergence { MAX_FAILURE_COUNT } else { reason.is_failed_proof().into() };
-        failures.last_failure_at = now;
-        failures.is_disk_full = is_disk_full;
-        failures.backoff = (failures.backoff * 2).clamp(timeouts.min_session_backoff, timeouts.max_session_backoff);
-        failures.retry_at = now + failures.backoff;
-    }
-
-    /// The server's last report may predate its full disk, and a disk that is barely below full would fill again at
-    /// once. So the replica starts with the longest backoff.
-    pub fn record_full_disk_eviction(&mut self, now: Timestamp, timeouts: &crate::Timeouts, replica_id: ReplicaId) {
-        self.record_session_end(now, timeouts, replica_id, &SessionEndReason::LearnerDiskFull, false);
-        let failures = self.failures.get_mut(&replica_id).expect("a failure was just recorded");
-        failures.retry_at = now + timeouts.max_session_backoff;
-    }
-
     pub fn choose_step(&mut self, view: &VolumeView) -> Option<RepairStep> {
         let config = view.config;
         self.failures.retain(|replica_id, _| config.find_learner(*replica_id).is_some());
+        self.absences.update_replicas(view);
         if let Some(step) = abandon_oversized_copy(view)
             .or_else(|| end_orphaned_session(view))
             .or_else(|| self.remove_rejected_learner(view))
@@ -187,7 +112,7 @@ impl Repair {
         }
         let survivor_count = view.count_survivors();
         let delay = if survivor_count < 2 { Duration::ZERO } else { view.timeouts.replacement_delay };
-        let members = config.members.iter().filter(|member| is_member_retained(view, member, survivor_count, delay));
+        let members = config.members.iter().filter(|member| self.is_member_retained(view, member, delay));
         let mut retained_servers: Vec<_> = members.map(|member| member.location.server_id).collect();
         if retained_servers.len() >= REPLICA_COUNT {
             self.placement_error = None;
@@ -274,19 +199,22 @@ impl Repair {
         Some(build_removal(view, learner))
     }
 
+    /// Whether a member still counts toward the three replicas. With two survivors, the primary evicts a failed
+    /// member by itself, and the delay then applies to it as a learner.
+    fn is_member_retained(&self, view: &VolumeView, member: &Member, delay: Duration) -> bool {
+        let is_failed = !member.has_vote || view.is_reported_unreachable(&member.location);
+        let is_expired = is_failed && self.absences.is_outage_expired(view, &member.location, delay);
+        !is_expired && (member.has_vote || view.count_survivors() >= 2)
+    }
+
     /// An expired learner no longer counts toward the three replicas. It stays, in case it recovers first.
     fn is_learner_expired(&self, view: &VolumeView, learner: &Learner, delay: Duration) -> bool {
         let server = view.get_server(&learner.location);
         server.is_online() && !server.space.has_reservation(view.config.volume_id)
             || view.get_mode(&learner.location) == ServerMode::Removed
-            || is_outage_expired(view, &learner.location, delay)
-            || self.failures.get(&learner.location.replica_id).is_some_and(|failures| {
-                failures.is_disk_full
-                    || failures.failed_proof_count >= MAX_FAILURE_COUNT
-                    || (failures.failure_count >= MAX_FAILURE_COUNT
-                        && (failures.restart_count >= MAX_RESTART_COUNT
-                            || view.has_passed(failures.first_failure_at + delay)))
-            })
+            || self.absences.is_outage_expired(view, &learner.location, delay)
+            || view.count_survivors() >= 2 && self.absences.is_flapping(view, &learner.location)
+            || self.failures.get(&learner.location.replica_id).is_some_and(|failures| failures.is_expired(view, delay))
     }
 
     fn choose_learner<'a>(&self, view: &VolumeView, learners: &[&'a Learner]) -> Option<&'a Learner> {
@@ -335,17 +263,21 @@ impl Repair {
 
     /// Returns a former member that has come back and would finish before `active`.
     fn find_preempting_learner<'a>(&self, view: &VolumeView<'a>, active: &Learner) -> Option<&'a Learner> {
+        let progress = self.find_progress(Session { epoch: view.config.epoch, id: active.session_id? });
         if was_member(view, active) {
+            // `active` has at most the read of all blocks left, with which any other session would start.
+            let is_copied = progress.filter(|_| !view.requires_former_member()).is_some_and(|progress| {
+                matches!(progress.report.state.phase, RebuildPhase::Proving | RebuildPhase::Promoting)
+            });
             // Guest I/O waits for a set of one member. Only later evictions preempt, so two learners cannot alternate.
             let later_learners = view.config.learners.iter().rev().take_while(|learner| *learner != active);
             return later_learners
-                .filter(|_| view.config.members.len() == 1)
+                .filter(|_| view.config.members.len() == 1 && !is_copied)
                 .filter(|learner| {
                     self.find_source_failure_time(view, learner) <= self.find_source_failure_time(view, active)
                 })
                 .find(|learner| self.can_preempt(view, learner));
         }
-        let progress = self.find_progress(Session { epoch: view.config.epoch, id: active.session_id? });
         view.config.learners.iter().find(|learner| {
             let outage = view.get_server(&learner.location).last_outage;
             (view.requires_former_member() || progress.is_none_or(|progress| progress.is_catch_up_shorter(outage)))
@@ -353,8 +285,10 @@ impl Repair {
         })
     }
 
+    /// Unless guest I/O waits, a learner does not interrupt the copy that its own expiry has started.
     fn can_preempt(&self, view: &VolumeView, learner: &Learner) -> bool {
         was_member(view, learner)
+            && (view.count_survivors() < 2 || !self.is_learner_expired(view, learner, view.timeouts.replacement_delay))
             && is_learner_usable(view, learner)
             && !is_on_member_host(view, learner)
             && !view.is_slow(&learner.location)
@@ -463,34 +397,6 @@ fn count_partitioned_leaving_members(view: &VolumeView) -> usize {
             && view.get_server(voter).lost_since.is_some_and(is_confirmed)
     };
     view.iter_voters().filter(|voter| !view.get_mode(voter).allows_replicas()).filter(is_partitioned).count()
-}
-
-/// Whether a member still counts toward the three replicas. With two survivors, the primary evicts a failed
-/// member by itself, and the delay then applies to it as a learner.
-fn is_member_retained(view: &VolumeView, member: &Member, survivor_count: usize, delay: Duration) -> bool {
-    let is_failed = !member.has_vote || view.is_reported_unreachable(&member.location);
-    let is_expired = is_failed && is_outage_expired(view, &member.location, delay);
-    !is_expired && (member.has_vote || survivor_count >= 2)
-}
-
-fn is_outage_expired(view: &VolumeView, location: &ReplicaLocation, delay: Duration) -> bool {
-    let Some((lost_since, inherited_outage)) = view.servers.find_outage(location.server_id) else { return false };
-    // The server may have returned during the change of the leader.
-    if view.get_server(location).is_unheard() && !view.has_passed(lost_since + view.timeouts.server_silence) {
-        return false;
-    }
-    let compute_deadline = |delay: Duration| lost_since + delay.saturating_sub(inherited_outage);
-    let extended_deadline = compute_deadline(delay.max(view.timeouts.extended_replacement_delay));
-    let deadline = match (view.get_mode(location), view.servers.mass_outage_at) {
-        (ServerMode::Removed, _) => lost_since,
-        (ServerMode::Maintenance, _) if !delay.is_zero() => extended_deadline,
-        // The servers are likely to return sooner than their data could be copied. Stragglers get a full delay.
-        (_, Some(outage_at)) if outage_at >= lost_since => {
-            extended_deadline.min(outage_at + view.timeouts.replacement_delay.max(view.timeouts.failure))
-        }
-        _ => compute_deadline(delay),
-    };
-    view.has_passed(deadline)
 }
 
 /// Such a learner is admitted only if no other server qualifies. With one survivor the guest waits, so any copy helps.

@@ -110,7 +110,8 @@ impl Leader {
         }
         self.record_space(now, state, server_id, &mut heartbeat);
         self.record_server_return(now, server_id);
-        let has_changed = self.servers.record_heartbeat(now, server_id, heartbeat, fingerprints.0 == fingerprints.1);
+        let has_changed =
+            self.servers.record_heartbeat(now, state, server_id, heartbeat, fingerprints.0 == fingerprints.1);
         if has_changed {
             if is_first_contact
                 && server.mode == ServerMode::Active

@@ -7,7 +7,7 @@ use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tervol_protocol::{
     BootId, ClusterVersion, FULL_LINK_ROUND_TRIP, Heartbeat, NetworkOutput, NodeId, PING_INTERVAL, PeerMonitor,
-    RebuildSettings, Registration, Revision, ServerId, Timestamp, VolumeId, VolumeReport,
+    RebuildSettings, Revision, ServerId, Timestamp, VolumeId, VolumeReport,
 };
 
 use super::image_index::ImageIndex;
@@ -36,6 +36,12 @@ pub(super) enum Resource {
 
 pub(super) type Reservation = (ServerId, Resource);
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct OutageTotal {
+    pub count: u32,
+    pub duration: Duration,
+}
+
 /// A server is online, lost, or neither while a new leader has not heard it yet. Only online servers get new
 /// work, and only lost ones are acted against.
 #[derive(Default)]
@@ -53,6 +59,8 @@ pub(super) struct ServerObservation {
     pub is_suspected: bool,
     pub online_since: Timestamp,
     pub last_outage: Duration,
+    /// Those that this leader has seen end, except during maintenance and mass outages.
+    pub ended_outages: OutageTotal,
     /// The part of the current outage that earlier leaders have recorded.
     inherited_outage: Duration,
     pub is_disk_stalled: bool,
@@ -231,6 +239,18 @@ impl ServerTable {
         Some((server.lost_since.or(is_continued.then_some(self.started_at))?, server.inherited_outage))
     }
 
+    fn record_contact(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId, is_disk_stalled: bool) {
+        if let Some((since, inherited_outage)) = self.find_outage(server_id).filter(|_| !is_disk_stalled)
+            && state.get_servers()[&server_id].mode != ServerMode::Maintenance
+            && self.mass_outage_at < Some(since)
+        {
+            let outages = &mut self.observations[&server_id].ended_outages;
+            outages.count += 1;
+            outages.duration += inherited_outage + (now - since);
+        }
+        self.observations[&server_id].record_contact(now, is_disk_stalled);
+    }
+
     /// Returns a periodic record of the outages of the servers that have replicas. The time of a mass outage does not
     /// count, because stragglers get a full delay after it.
     pub fn collect_outages(&mut self, now: Timestamp, state: &ClusterState) -> Option<Command> {
@@ -261,17 +281,18 @@ impl ServerTable {
             || self.iter_observations().all(|server| server.heard_at.is_some())
     }
 
-    pub fn record_registration(&mut self, now: Timestamp, server_id: ServerId, registration: &Registration) {
+    pub fn record_registration(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId) {
+        let registration = &state.get_servers()[&server_id].registration;
         self.performance.slow_servers.clear_server(server_id);
         // The server may have disconnected while its registration was being committed.
         let is_connected = self.challenges.remove(&server_id).is_some();
         if !self.observations.contains_key(&server_id) {
             self.observations.insert_sorted(server_id, ServerObservation::default());
         }
-        let server = &mut self.observations[&server_id];
         if is_connected {
-            server.record_contact(now, false);
+            self.record_contact(now, state, server_id, false);
         }
+        let server = &mut self.observations[&server_id];
         server.online_since = now;
         server.space.record_registration(registration);
         server.wal_positions = registration.wal_positions.clone();
@@ -296,10 +317,13 @@ impl ServerTable {
     pub fn record_heartbeat(
         &mut self,
         now: Timestamp,
+        state: &ClusterState,
         server_id: ServerId,
         heartbeat: Heartbeat,
         has_all_configs: bool,
     ) -> bool {
+        let was_online = self.get_observation(server_id).is_online();
+        self.record_contact(now, state, server_id, heartbeat.is_disk_stalled);
         let server = &mut self.observations[&server_id];
         if has_all_configs && heartbeat.has_assignments {
             let (revision, unconfirmed_ids) = (heartbeat.holdings.position.revision, &heartbeat.unconfirmed_volumes);
@@ -308,8 +332,6 @@ impl ServerTable {
                 .contains(&unconfirmed_ids.len())
                 .then(|| (revision, unconfirmed_ids.iter().copied().collect()));
         }
-        let was_online = server.is_online();
-        server.record_contact(now, heartbeat.is_disk_stalled);
         server.wal_positions.advance_to(&heartbeat.wal_positions);
         server.reports = heartbeat.volumes.into_iter().map(|report| (report.volume_id, report)).collect();
         was_online != server.is_online()

@@ -149,18 +149,20 @@ impl VolumeReconciler {
 
     /// The state already includes `command`, which has caused `changes`.
     pub fn record_command(&mut self, context: &mut LeaderContext, command: &Command, changes: &[VolumeChange]) {
-        if let Command::EndSession { volume_id, replica_id, reason, has_progressed, .. } = command
+        let cluster = context.observe_cluster();
+        let build_view = |volume_id| cluster.build_view(&cluster.state.get_volumes()[volume_id]);
+        if let Command::EndSession { volume_id, replica_id, session, reason, .. } = command
             && !changes.is_empty()
         {
             let repair = &mut self.trackers.entry(*volume_id).or_default().repair;
-            repair.record_session_end(context.now, context.timeouts, *replica_id, reason, *has_progressed);
+            repair.record_session_end(&build_view(volume_id), *replica_id, Some(*session), reason);
         }
         if let Command::ProposeMembers { proposal, .. } = command
             && !changes.is_empty()
         {
             for eviction in proposal.evictions.iter().filter(|eviction| eviction.cause == EvictionCause::DiskFull) {
                 let repair = &mut self.trackers.entry(proposal.volume_id).or_default().repair;
-                repair.record_full_disk_eviction(context.now, context.timeouts, eviction.replica_id);
+                repair.record_full_disk_eviction(&build_view(&proposal.volume_id), eviction.replica_id);
             }
         }
         if let Command::StartMove { volume_id, replica_id, server_id, cause, .. } = command
@@ -318,6 +320,7 @@ impl VolumeReconciler {
         server_id: ServerId,
         changes: &[VolumeChange],
     ) {
+        let cluster = context.observe_cluster();
         for config in changes.iter().filter_map(|change| change.previous_config.as_ref()) {
             let learner = config.learners.iter().find(|learner| learner.location.server_id == server_id);
             let Some((replica_id, id)) =
@@ -326,15 +329,15 @@ impl VolumeReconciler {
                 continue;
             };
             let repair = &mut self.trackers.entry(config.volume_id).or_default().repair;
-            let progress = repair.find_progress(Session { epoch: config.epoch, id });
-            let has_progressed = progress.is_some_and(|progress| progress.report.state.transferred_bytes > 0);
-            let reason = SessionEndReason::Interrupted;
-            repair.record_session_end(context.now, context.timeouts, replica_id, &reason, has_progressed);
+            let Some(record) = cluster.state.get_volumes().get(&config.volume_id) else { continue };
+            let session = Some(Session { epoch: config.epoch, id });
+            repair.record_session_end(&cluster.build_view(record), replica_id, session, &SessionEndReason::Interrupted);
         }
         for volume_id in &context.state.get_servers()[&server_id].load.volumes {
-            let replica_id = context.state.get_volumes()[volume_id].find_replica(server_id);
+            let view = cluster.build_view(&cluster.state.get_volumes()[volume_id]);
+            let replica_id = view.record.find_replica(server_id);
             if let Some((tracker, replica_id)) = self.trackers.get_mut(volume_id).zip(replica_id) {
-                tracker.repair.record_restart(context.now, replica_id);
+                tracker.repair.record_restart(&view, replica_id);
             }
         }
     }

@@ -9,6 +9,7 @@ mod election;
 mod events;
 mod failover;
 mod fixture;
+mod flapping;
 mod forced_recovery;
 mod grants;
 mod imports;

@@ -16,7 +16,7 @@ pub fn report_progress(fixture: &mut Fixture, completed_bytes: u64, log_lane_byt
     report_proof_progress(fixture, completed_bytes, completed_bytes, log_lane_bytes);
 }
 
-fn report_proof_progress(fixture: &mut Fixture, completed_bytes: u64, proved_bytes: u64, log_lane_bytes: u64) {
+pub fn report_proof_progress(fixture: &mut Fixture, completed_bytes: u64, proved_bytes: u64, log_lane_bytes: u64) {
     let (server_id, session) = fixture.find_session().unwrap();
     let report = RebuildReport {
         replica_id: fixture.get_replica(server_id),
@@ -100,12 +100,14 @@ fn switch_back_to_returning_replica_only_if_it_finishes_sooner() {
 
 #[test]
 fn replace_target_that_keeps_failing_but_not_one_that_progresses() {
-    for has_progress in [false, true] {
+    // The bytes that the session with each index proves.
+    let cases: [fn(u64) -> u64; 4] = [|_| 0, |_| 1, |index| 1 + index % 2, |index| 1 + index];
+    for (compute_proved_bytes, has_progress) in cases.into_iter().zip([false, false, false, true]) {
         let (mut fixture, [primary, backup, learner]) = Fixture::with_volume(4);
         fixture.propose_members(&[primary, backup]);
-        for _ in 0..30 {
+        for index in 0..30 {
             if fixture.find_session().unwrap().0 == learner {
-                report_progress(&mut fixture, u64::from(has_progress), 0);
+                report_progress(&mut fixture, compute_proved_bytes(index), 0);
                 fixture.end_session(SessionEndReason::Interrupted);
                 assert!(fixture.find_session().is_none_or(|(server_id, _)| server_id != learner), "expected a backoff");
                 fixture.run_for(TIMEOUT * 5);
@@ -363,5 +365,21 @@ fn spread_the_peers_of_servers_whose_loads_differ_slightly() {
         let shared_counts =
             Vec::from_iter(loads[..index].iter().map(|other| volumes.iter().filter(|id| other.contains(id)).count()));
         assert!(shared_counts.iter().all(|count| (25..=55).contains(count)), "shared_counts={shared_counts:?}");
+    }
+}
+
+/// The sessions of the first evicted replica keep finding the source damaged.
+#[test]
+fn admit_expired_former_member_after_each_session_that_finds_the_source_damaged() {
+    let (mut fixture, [primary, last_evicted, first_evicted]) = Fixture::with_volume(3);
+    fixture.propose_members(&[primary, last_evicted]);
+    fixture.propose_members(&[primary]);
+    for _ in 0..3 {
+        fixture.run_for(TIMEOUT * 10);
+        assert_eq!(fixture.find_session().unwrap().0, last_evicted);
+        fixture.end_session(SessionEndReason::LearnerDiskFull);
+        fixture.run_for(TIMEOUT * 10);
+        assert_eq!(fixture.find_session().unwrap().0, first_evicted);
+        fixture.end_session(SessionEndReason::SourceDamaged);
     }
 }

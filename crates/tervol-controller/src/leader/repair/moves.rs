@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaId, ReplicaLocation, ServerId, SessionEndReason, VolumeConfig};
+use tervol_protocol::{
+    Learner, REPLICA_COUNT, ReplicaId, ReplicaLocation, ServerId, Session, SessionEndReason, VolumeConfig,
+};
 
 use super::{
     MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, build_session_end,
@@ -59,7 +61,7 @@ impl Repair {
             None => match find_member_to_move(view).filter(|_| view.record.is_settled() && !is_move_postponed(view)) {
                 Some((member, cause)) => self.start_move(view, member, cause),
                 None => {
-                    *self = Self::default();
+                    *self = Self { absences: std::mem::take(&mut self.absences), ..Self::default() };
                     crate::leader::racks::separate_racks(view).or_else(|| {
                         let (member, server_id) = choose_spreading_move(view)?;
                         let command = build_move(view, member, server_id, MoveCause::Crowded);
@@ -122,6 +124,7 @@ impl Repair {
             return Some(build_removal(view, learner));
         }
         if has_replica_in_maintenance(view) {
+            self.paused_session = Some(Session { epoch: config.epoch, id: learner.session_id? });
             return build_session_end(view, learner, SessionEndReason::Interrupted);
         }
         if is_flagged(view, &learner.location) {
