@@ -30,14 +30,18 @@ fn count_prompt_members(view: &VolumeView) -> usize {
 
 impl SlowReplicaPolicy {
     /// A handover would pause writes until the slow primary has sent its backlog, so this is a plain election.
+    /// With one backup, writes still wait for the slow server, but the rebuild no longer passes through it.
     pub fn find_election_cause(&mut self, view: &VolumeView) -> Option<ElectionCause> {
         let primary = view.config.find_primary_location()?;
         let cause = view.servers.performance.slow_servers.find_cause(primary.server_id)?;
-        if count_prompt_members(view) < 2 || !view.has_passed(self.next_election_at) {
+        if !view.has_passed(self.next_election_at) {
             return None;
         }
         let is_as_busy = |server_id| view.servers.performance.has_delays_as_long(server_id, primary.server_id);
-        if iter_candidates(view).all(|backup| view.is_slow(backup) || is_as_busy(backup.server_id)) {
+        let is_faster = |backup: &ReplicaLocation| {
+            view.is_responsive(backup) && !view.is_slow(backup) && !is_as_busy(backup.server_id)
+        };
+        if !iter_candidates(view).any(is_faster) {
             view.has_passed(view.now + view.timeouts.retry_interval);
             return None;
         }

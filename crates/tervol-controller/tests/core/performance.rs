@@ -319,3 +319,13 @@ fn require_a_link_test_for_a_queue_but_not_for_loss() {
         assert_eq!((get_details(&fixture, backup).status.is_slow, is_tested), (is_blamed, !is_blamed));
     }
 }
+
+#[test]
+fn move_the_slow_primary_of_a_degraded_volume() {
+    let (mut fixture, members @ [primary, backup, _]) = Fixture::with_volume(4);
+    report_burst(&mut fixture);
+    remove_backup(&mut fixture, members);
+    report_slow_servers(&mut fixture, 3, &[primary]);
+    assert_eq!(fixture.find_primary(), Some(backup));
+    assert!(fixture.find_session().is_some());
+}
