@@ -9,26 +9,66 @@ const AVERAGING_SECONDS: f64 = 3.0;
 /// A younger session's rates depend on its start and on single digests.
 const STABLE_SESSION_AGE: Duration = Duration::from_secs(10);
 
+/// The bounds of the time between the samples of a [`CounterRate`], which is otherwise a quarter of the session's age.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+struct Sample {
+    time: Timestamp,
+    byte_count: u64,
+}
+
+/// The mean rate of a counter that advances in steps. Its window always includes a step, because a moving average
+/// decays toward zero between two of them.
+struct CounterRate {
+    window_start: Sample,
+    next_window_start: Sample,
+    latest: Sample,
+}
+
+impl CounterRate {
+    fn new(time: Timestamp, byte_count: u64) -> Self {
+        let sample = Sample { time, byte_count };
+        Self { window_start: sample, next_window_start: sample, latest: sample }
+    }
+
+    fn record_sample(&mut self, time: Timestamp, byte_count: u64, session_age: Duration) {
+        self.latest = Sample { time, byte_count };
+        let interval = (session_age / 4).clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+        if time - self.next_window_start.time >= interval && byte_count > self.next_window_start.byte_count {
+            self.window_start = std::mem::replace(&mut self.next_window_start, self.latest);
+        }
+    }
+
+    /// In bytes per second.
+    fn compute_rate(&self) -> f64 {
+        let seconds = (self.latest.time - self.window_start.time).as_secs_f64();
+        let byte_count = self.latest.byte_count.saturating_sub(self.window_start.byte_count);
+        if seconds > 0.0 { byte_count as f64 / seconds } else { 0.0 }
+    }
+}
+
 pub(super) struct SessionProgress {
     pub report: RebuildReport,
     first_reported_at: Timestamp,
     reported_at: Timestamp,
     /// Bytes per second.
     pub transfer_rate: f64,
-    pub completion_rate: f64,
-    proof_rate: f64,
     log_rate: f64,
+    completion: CounterRate,
+    proof: CounterRate,
 }
 
 impl SessionProgress {
     pub fn new(now: Timestamp, report: RebuildReport) -> Self {
         Self {
+            completion: CounterRate::new(now, report.state.completed_bytes),
+            proof: CounterRate::new(now, report.state.proved_bytes),
             report,
             first_reported_at: now,
             reported_at: now,
             transfer_rate: 0.0,
-            completion_rate: 0.0,
-            proof_rate: 0.0,
             log_rate: 0.0,
         }
     }
@@ -41,12 +81,18 @@ impl SessionProgress {
                 *rate += weight * (current_bytes.saturating_sub(previous_bytes) as f64 / interval - *rate);
             };
             update(&mut self.transfer_rate, report.state.transferred_bytes, self.report.state.transferred_bytes);
-            update(&mut self.completion_rate, report.state.completed_bytes, self.report.state.completed_bytes);
-            update(&mut self.proof_rate, report.state.proved_bytes, self.report.state.proved_bytes);
             update(&mut self.log_rate, report.state.log_lane_bytes, self.report.state.log_lane_bytes);
         }
+        let session_age = now - self.first_reported_at;
+        self.completion.record_sample(now, report.state.completed_bytes, session_age);
+        self.proof.record_sample(now, report.state.proved_bytes, session_age);
         self.reported_at = now;
         self.report = report;
+    }
+
+    /// In bytes per second. Returns `None` until the copy has advanced.
+    pub fn find_completion_rate(&self) -> Option<f64> {
+        Some(self.completion.compute_rate()).filter(|rate| *rate >= 1.0)
     }
 
     pub fn get_remaining_bytes(&self) -> u64 {
@@ -63,10 +109,10 @@ impl SessionProgress {
         let lag_bytes = completed_bytes.saturating_sub(proved_bytes) as f64;
         // A proof that is slower than the copy falls behind in proportion to the copied data.
         let (final_lag_bytes, rate) = match self.has_stable_rates() && proved_bytes > 0 {
-            true => (lag_bytes * total_bytes as f64 / completed_bytes.max(1) as f64, self.proof_rate),
+            true => (lag_bytes * total_bytes as f64 / completed_bytes.max(1) as f64, self.proof.compute_rate()),
             // Most of a young session's lag is what one sender is ahead of another.
             false if completed_bytes < total_bytes => return Some(0.0),
-            false => (lag_bytes, self.proof_rate.max(self.completion_rate)),
+            false => (lag_bytes, self.proof.compute_rate().max(self.completion.compute_rate())),
         };
         (rate >= 1.0).then(|| final_lag_bytes / rate)
     }
@@ -75,7 +121,7 @@ impl SessionProgress {
     pub fn estimate_remaining_seconds(&self, max_copy_seconds: Option<u64>) -> Option<u64> {
         let copy_seconds = match self.get_remaining_bytes() {
             0 => 0.0,
-            byte_count => (self.completion_rate >= 1.0).then(|| byte_count as f64 / self.completion_rate)?,
+            byte_count => byte_count as f64 / self.find_completion_rate()?,
         };
         let copy_seconds = max_copy_seconds.map_or(copy_seconds, |max_seconds| copy_seconds.min(max_seconds as f64));
         Some((copy_seconds + self.estimate_proof_seconds()?).round() as u64)

@@ -90,7 +90,7 @@ impl<'a> StatusReader<'a> {
             sessions.push(progress);
             target.stable_session_count += u32::from(progress.has_stable_rates());
             target.remaining_bytes += progress.get_remaining_bytes();
-            target.completion_rates.extend(Some(progress.completion_rate).filter(|rate| *rate >= 1.0));
+            target.completion_rates.extend(progress.find_completion_rate());
         }
         let data_fraction = if measured_size > 0.0 { measured_bytes / measured_size } else { 1.0 };
         summary.remaining_bytes += (unmeasured_size * data_fraction) as u64;

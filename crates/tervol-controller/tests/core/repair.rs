@@ -383,3 +383,19 @@ fn admit_expired_former_member_after_each_session_that_finds_the_source_damaged(
         fixture.end_session(SessionEndReason::SourceDamaged);
     }
 }
+
+/// The copy is complete, and a digest of 128 MiB matches every 30 s.
+#[test]
+fn estimate_remaining_time_between_two_digests() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(3);
+    fixture.propose_members(&[primary, backup]);
+    for step in 0..420 {
+        report_proof_progress(&mut fixture, VOLUME_BYTES, step / 60 * (128 << 20), 0);
+        if step >= 60 {
+            let estimated_seconds = fixture.get_status().rebuilds[0].remaining_seconds.unwrap();
+            let expected_seconds = (480 - step) / 2;
+            let expected = expected_seconds / 2..=expected_seconds * 4;
+            assert!(expected.contains(&estimated_seconds), "step={step} estimated_seconds={estimated_seconds}");
+        }
+    }
+}
