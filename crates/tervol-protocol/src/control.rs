@@ -552,6 +552,10 @@ pub struct RebuildReport {
     pub session: Session,
     #[n(2)]
     pub state: RebuildState,
+    /// A hint: the primary has computed the oldest pending digest, and the learner has its record but has not answered.
+    #[n(3)]
+    #[cbor(default)]
+    pub is_waiting_for_learner_digest: bool,
 }
 
 /// The phase and the counters of one session.

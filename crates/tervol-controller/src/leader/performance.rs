@@ -50,6 +50,7 @@ impl PerformanceTable {
     }
 
     /// Compares `report` with those of the servers that hold the other replicas of its busiest volumes.
+    /// `proof_read_rate` is a high estimate of the bytes per second that the server's learners read, which `report` omits.
     pub fn record_report(
         &mut self,
         now: Timestamp,
@@ -57,6 +58,7 @@ impl PerformanceTable {
         server_id: ServerId,
         report: &PerformanceReport,
         is_guest_throttled: bool,
+        proof_read_rate: u64,
     ) {
         let server = self.servers.entry(server_id).or_default();
         server.measurements.record_report(report.clone());
@@ -106,7 +108,8 @@ impl PerformanceTable {
         let needs_link_test =
             delay.cause == DelayCause::Link || delay.cause == DelayCause::PacketLoss && is_guest_throttled;
         let is_conclusive = !needs_link_test || self.link_tests.has_passed(server_id);
-        let slow_report = SlowReport { server_id, delay, is_follower, is_conclusive };
+        let is_explained_by_proofs = !measurements.is_slow_beside_proofs(&peers, delay, proof_read_rate);
+        let slow_report = SlowReport { server_id, delay, is_follower, is_conclusive, is_explained_by_proofs };
         self.slow_servers.record_slow_report(now, slow_report, state.get_servers().len());
         if needs_link_test
             && self.slow_servers.is_in_doubt(server_id)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{RebuildReport, RebuildState, Timestamp};
+use tervol_protocol::{RebuildPhase, RebuildReport, RebuildState, Timestamp};
 
 /// Time constant of the moving averages.
 const AVERAGING_SECONDS: f64 = 3.0;
@@ -12,11 +12,27 @@ const STABLE_SESSION_AGE: Duration = Duration::from_secs(10);
 /// The bounds of the time between the samples of a [`CounterRate`], which is otherwise a quarter of the session's age.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
+/// The least time for which a proof must wait for its learner before that counts as slow.
+const MIN_PROOF_WAIT: Duration = Duration::from_secs(15);
+/// More than the digests that a learner computes at once, so a proof at the copy's rate has reported progress by then.
+const MAX_PENDING_PROOF_BYTES: u64 = 4 << 30;
+/// The regions of one full digest.
+const DIGEST_BYTES: u64 = 256 << 20;
+/// A slow proof must be expected to take this many times as long as a new copy.
+const SLOW_PROOF_FACTOR: f64 = 2.0;
 
 #[derive(Clone, Copy)]
 struct Sample {
     time: Timestamp,
     byte_count: u64,
+}
+
+impl Sample {
+    /// In bytes per second.
+    fn compute_rate_since(self, start: Self) -> f64 {
+        let seconds = (self.time - start.time).as_secs_f64();
+        if seconds > 0.0 { self.byte_count.saturating_sub(start.byte_count) as f64 / seconds } else { 0.0 }
+    }
 }
 
 /// The mean rate of a counter that advances in steps. Its window always includes a step, because a moving average
@@ -43,9 +59,7 @@ impl CounterRate {
 
     /// In bytes per second.
     fn compute_rate(&self) -> f64 {
-        let seconds = (self.latest.time - self.window_start.time).as_secs_f64();
-        let byte_count = self.latest.byte_count.saturating_sub(self.window_start.byte_count);
-        if seconds > 0.0 { byte_count as f64 / seconds } else { 0.0 }
+        self.latest.compute_rate_since(self.window_start)
     }
 }
 
@@ -58,6 +72,11 @@ pub(super) struct SessionProgress {
     log_rate: f64,
     completion: CounterRate,
     proof: CounterRate,
+    /// `transferred_bytes` at the first report, and at the first one after the copy.
+    copy_start: Sample,
+    copy_end: Option<Sample>,
+    /// `proved_bytes` when the copy had ended and the proof began to wait only for the learner.
+    learner_wait_start: Option<Sample>,
 }
 
 impl SessionProgress {
@@ -65,6 +84,9 @@ impl SessionProgress {
         Self {
             completion: CounterRate::new(now, report.state.completed_bytes),
             proof: CounterRate::new(now, report.state.proved_bytes),
+            copy_start: Sample { time: now, byte_count: report.state.transferred_bytes },
+            copy_end: None,
+            learner_wait_start: None,
             report,
             first_reported_at: now,
             reported_at: now,
@@ -86,6 +108,12 @@ impl SessionProgress {
         let session_age = now - self.first_reported_at;
         self.completion.record_sample(now, report.state.completed_bytes, session_age);
         self.proof.record_sample(now, report.state.proved_bytes, session_age);
+        let is_proving = report.state.phase == RebuildPhase::Proving;
+        if is_proving {
+            self.copy_end.get_or_insert(Sample { time: now, byte_count: report.state.transferred_bytes });
+        }
+        self.learner_wait_start = (is_proving && report.is_waiting_for_learner_digest)
+            .then(|| self.learner_wait_start.unwrap_or(self.proof.latest));
         self.reported_at = now;
         self.report = report;
     }
@@ -125,6 +153,28 @@ impl SessionProgress {
         };
         let copy_seconds = max_copy_seconds.map_or(copy_seconds, |max_seconds| copy_seconds.min(max_seconds as f64));
         Some((copy_seconds + self.estimate_proof_seconds()?).round() as u64)
+    }
+
+    fn get_unproved_bytes(&self) -> u64 {
+        self.report.state.total_bytes.saturating_sub(self.report.state.proved_bytes)
+    }
+
+    /// Returns whether the learner reads so slowly that a new copy at this session's rate would end much sooner.
+    pub fn is_learner_proof_slow(&self) -> bool {
+        let Some((copy_end, wait_start)) = self.copy_end.zip(self.learner_wait_start) else { return false };
+        let copy_rate = copy_end.compute_rate_since(self.copy_start);
+        let proof_rate = self.proof.latest.compute_rate_since(wait_start);
+        let (wait, total_bytes) = (self.reported_at - wait_start.time, self.report.state.total_bytes);
+        wait >= MIN_PROOF_WAIT
+            && copy_rate * wait.as_secs_f64() >= total_bytes.min(MAX_PENDING_PROOF_BYTES) as f64
+            && self.get_unproved_bytes() as f64 * copy_rate > SLOW_PROOF_FACTOR * total_bytes as f64 * proof_rate
+    }
+
+    /// Returns a high estimate of the bytes per second that the learner reads for the proof. It includes one pending digest.
+    pub fn estimate_proof_read_rate(&self) -> u64 {
+        let Sample { time, byte_count } = self.proof.latest;
+        let byte_count = byte_count + self.get_unproved_bytes().min(DIGEST_BYTES);
+        Sample { time, byte_count }.compute_rate_since(self.proof.window_start) as u64
     }
 
     /// Whether a replica that missed the guest's writes for `outage` has less to copy than this session has left.

@@ -51,6 +51,8 @@ pub(super) struct Repair {
     placement_retry_at: Timestamp,
     /// The next target may be as slow, so only one learner is replaced until the volume has settled.
     slow_learner: Option<ReplicaId>,
+    /// A learner that has been found to read its blocks too slowly, which no report of its server shows.
+    slow_reader: Option<ReplicaId>,
     mismatches: Option<Mismatches>,
     /// The targets of the moves that have failed. They are tried again once no other server qualifies.
     failed_targets: Vec<ServerId>,
@@ -73,6 +75,9 @@ impl Repair {
         self.progress.take_if(|progress| progress.report.session != report.session);
         let progress = self.progress.get_or_insert_with(|| Box::new(SessionProgress::new(now, report.clone())));
         progress.record_report(now, report.clone());
+        if progress.is_learner_proof_slow() {
+            self.slow_reader.get_or_insert(report.replica_id);
+        }
         progress
     }
 
@@ -226,7 +231,7 @@ impl Repair {
                 let failure_count = find_failures(learner).map_or(0, |failures| failures.failure_count);
                 (
                     failure_count / MAX_FAILURE_COUNT,
-                    moves::is_flagged(view, &learner.location),
+                    self.is_learner_slow(view, learner),
                     !was_member(view, learner),
                     self.find_source_failure_time(view, learner),
                 )
@@ -292,6 +297,7 @@ impl Repair {
             && is_learner_usable(view, learner)
             && !is_on_member_host(view, learner)
             && !view.is_slow(&learner.location)
+            && !self.is_learner_slow(view, learner)
             && self.failures.get(&learner.location.replica_id).is_none_or(|failures| {
                 !failures.is_disk_full
                     && failures.failed_proof_count < MAX_FAILURE_COUNT

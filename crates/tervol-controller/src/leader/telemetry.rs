@@ -1,6 +1,6 @@
 //! The event log's queries, and what the servers report for operators.
 
-use tervol_protocol::{GuestLatency, MAX_STALE_SESSION_REPORTS, ServerId, Telemetry, Timestamp, VolumeReport};
+use tervol_protocol::{GuestLatency, MAX_STALE_SESSION_REPORTS, ServerId, Session, Telemetry, Timestamp, VolumeReport};
 
 use super::{Leader, StatusReader};
 use crate::{ClusterState, Command};
@@ -27,13 +27,25 @@ impl Leader {
                 self.servers.get_observation(primary_id).reports.get(&volume_id)?.throttle
             };
             let is_throttled = report.busiest_volumes.iter().any(|volume| find_throttle(volume.volume_id).is_some());
-            self.servers.performance.record_report(now, state, server_id, report, is_throttled);
+            let proof_read_rate = self.sum_proof_read_rates(state, server_id);
+            self.servers.performance.record_report(now, state, server_id, report, is_throttled, proof_read_rate);
         }
         for report in telemetry.stale_sessions.iter().take(MAX_STALE_SESSION_REPORTS) {
             if state.is_refusal_new(server_id, report) {
                 self.outbox.propose(Command::LogRefusal { server_id, report: *report });
             }
         }
+    }
+
+    fn sum_proof_read_rates(&self, state: &ClusterState, server_id: ServerId) -> u64 {
+        let find_rate = |volume_id| {
+            let config = &state.get_volumes().get(&volume_id)?.config;
+            let learner = config.learners.iter().find(|learner| learner.location.server_id == server_id)?;
+            let session = Session { epoch: config.epoch, id: learner.session_id? };
+            Some(self.volumes.find_tracker(volume_id)?.repair.find_progress(session)?.estimate_proof_read_rate())
+        };
+        let volume_ids = self.servers.get_observation(server_id).space.iter_arriving_volumes();
+        volume_ids.filter_map(find_rate).fold(0, u64::saturating_add)
     }
 
     pub(super) fn apply_slowness_changes(&mut self, state: &ClusterState) {

@@ -7,6 +7,7 @@ use tervol_protocol::*;
 
 use crate::fixture::*;
 use crate::operations::{complete_work, get_details, set_mode};
+use crate::repair::report_proof_progress;
 
 const RATE: u64 = 10 << 20;
 
@@ -328,4 +329,45 @@ fn move_the_slow_primary_of_a_degraded_volume() {
     report_slow_servers(&mut fixture, 3, &[primary]);
     assert_eq!(fixture.find_primary(), Some(backup));
     assert!(fixture.find_session().is_some());
+}
+
+/// The copy takes 8 s. No server reports a delay, because no guest reads from a learner.
+#[test]
+fn replace_a_learner_that_is_slow_only_in_its_proof() {
+    for (is_waiting_for_learner, proof_rate, is_replaced) in
+        [(true, 2 << 20, true), (false, 2 << 20, false), (true, 40 << 20, false)]
+    {
+        let (mut fixture, members @ [primary, ..]) = Fixture::with_volume(5);
+        remove_backup(&mut fixture, members);
+        let (first_target, _) = fixture.find_session().unwrap();
+        (0..=16).for_each(|step| report_proof_progress(&mut fixture, step * VOLUME_BYTES / 16, 0, 0));
+        for step in 0..40 {
+            let report = &mut fixture.get_server(primary).reports[0].rebuilds[0];
+            report.is_waiting_for_learner_digest = is_waiting_for_learner;
+            report.state.phase = RebuildPhase::Proving;
+            report.state.proved_bytes = step * proof_rate / 2;
+            fixture.run_for(TIMEOUT / 2);
+        }
+        assert_eq!(fixture.find_session().unwrap().0 != first_target, is_replaced, "proof_rate={proof_rate}");
+    }
+}
+
+/// The disks have carried 20 MiB/s. A proof at 8 MiB/s can saturate one, and a proof that does not advance cannot.
+#[test]
+fn flag_no_server_for_a_delay_that_its_catch_up_may_cause() {
+    for (proof_rate, expected_flag_count) in [(8 << 20, 0), (0, 1)] {
+        let (mut fixture, [primary, backup, learner]) = Fixture::with_volume(4);
+        report_burst(&mut fixture);
+        send_reports(&mut fixture, 1, |_| Measurement { rate: 2 * RATE, ..NORMAL });
+        fixture.propose_members(&[primary, backup]);
+        report_proof_progress(&mut fixture, VOLUME_BYTES, 0, 0);
+        for second in 0..300 {
+            let state = &mut fixture.get_server(primary).reports[0].rebuilds[0].state;
+            (state.total_bytes, state.proved_bytes) = (1 << 40, second * proof_rate);
+            report_slow_servers(&mut fixture, 1, &[learner]);
+            assert!(second > 45 || fixture.count_events(EventKind::ServerSlow) == 0);
+        }
+        assert!(get_details(&fixture, learner).status.is_slow);
+        assert_eq!(fixture.count_events(EventKind::ServerSlow), expected_flag_count);
+    }
 }

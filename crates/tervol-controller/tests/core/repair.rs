@@ -21,6 +21,7 @@ pub fn report_proof_progress(fixture: &mut Fixture, completed_bytes: u64, proved
     let report = RebuildReport {
         replica_id: fixture.get_replica(server_id),
         session,
+        is_waiting_for_learner_digest: false,
         state: RebuildState {
             phase: RebuildPhase::Copying,
             base_lsn: Lsn(5),

@@ -234,6 +234,13 @@ impl Prover {
         self.comparisons.iter().any(|comparison| comparison.lsn == lsn)
     }
 
+    /// Returns whether only the primary has answered the oldest comparison, although all replicas have its record.
+    pub fn is_waiting_for_followers(&self) -> bool {
+        self.comparisons.front().is_some_and(|first| {
+            first.lsn <= self.delivered_lsn && matches!(first.answers[..], [(id, _)] if id == self.replicas[0])
+        })
+    }
+
     pub fn record_answer(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>, blocks: &[BlockDigest]) {
         if let Some(comparison) = self.comparisons.iter_mut().find(|comparison| comparison.lsn == lsn)
             && self.replicas.contains(&replica_id)

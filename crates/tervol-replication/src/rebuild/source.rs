@@ -446,6 +446,7 @@ impl Rebuild {
         Some(RebuildReport {
             replica_id: link.endpoint.replica_id,
             session: link.endpoint.session,
+            is_waiting_for_learner_digest: self.proof.prover.is_waiting_for_followers(),
             state: RebuildState {
                 phase,
                 base_lsn: self.base_lsn,

@@ -82,13 +82,14 @@ impl Measurements {
         let comparisons = self.report.delays.into_iter().filter_map(|(cause, delay)| {
             Some(SlowDelay { cause, delay: delay?.mean, peer_delay: peer_delays[cause]? })
         });
-        let is_slow = |&SlowDelay { cause, delay, peer_delay }: &SlowDelay| {
+        let is_slow = |&slow: &SlowDelay| {
+            let SlowDelay { cause, delay, peer_delay } = slow;
             let excess = delay.saturating_sub(peer_delay);
             let sample_count = self.report.delays[cause].map_or(0, |delay| delay.sample_count);
             (excess > min_excess || cause == DelayCause::PacketLoss && excess > MAX_TOLERATED_LOSS_DELAY)
                 && excess.saturating_mul(sample_count) > MIN_TOTAL_EXCESS_DELAY
                 && delay / SLOWNESS_FACTOR > peer_delay
-                && self.find_attainable_delay(peers, cause).is_some_and(|min_delay| delay / SLOWNESS_FACTOR > min_delay)
+                && self.is_far_above_attainable(peers, slow, self.report.load)
         };
         // A late process lengthens every other delay, and a loss lengthens the round trip.
         comparisons.filter(is_slow).max_by_key(|slow| {
@@ -114,9 +115,20 @@ impl Measurements {
             && peer.report.delays[slow.cause].is_some_and(|delay| delay.mean / 2 <= slow.peer_delay)
     }
 
-    /// Returns the least delay at which this server or a peer has carried about the current load, or more.
-    fn find_attainable_delay(&self, peers: &[&Self], cause: DelayCause) -> Option<Duration> {
-        let min_level = compute_load_level(self.report.load, cause, BASE_LANE_WEIGHT).saturating_sub(1);
+    /// Returns whether `slow` is still slow if the server's proofs read `proof_read_rate` bytes per second.
+    pub fn is_slow_beside_proofs(&self, peers: &[&Self], slow: SlowDelay, proof_read_rate: u64) -> bool {
+        let base_lane_rate = self.report.load.base_lane_rate.max(proof_read_rate);
+        !is_disk_cause(slow.cause)
+            || self.is_far_above_attainable(peers, slow, TrafficLoad { base_lane_rate, ..self.report.load })
+    }
+
+    fn is_far_above_attainable(&self, peers: &[&Self], slow: SlowDelay, load: TrafficLoad) -> bool {
+        self.find_attainable_delay(peers, slow.cause, load).is_some_and(|delay| slow.delay / SLOWNESS_FACTOR > delay)
+    }
+
+    /// Returns the least delay at which this server or a peer has carried about `load`, or more.
+    fn find_attainable_delay(&self, peers: &[&Self], cause: DelayCause, load: TrafficLoad) -> Option<Duration> {
+        let min_level = compute_load_level(load, cause, BASE_LANE_WEIGHT).saturating_sub(1);
         let servers = peers.iter().copied().chain([self]);
         let min_delay =
             servers.flat_map(|server| server.min_delays[cause].range(min_level..)).map(|(_, delay)| *delay).min()?;

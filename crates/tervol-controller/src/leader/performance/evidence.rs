@@ -28,8 +28,10 @@ struct Score {
 
 struct Suspicion {
     delay: SlowDelay,
-    follower_report_count: u32,
-    first_follower_report_at: Timestamp,
+    is_follower: bool,
+    /// The reports that count toward a flag, and the time of the first.
+    flag_report_count: u32,
+    first_flag_report_at: Timestamp,
 }
 
 struct Flag {
@@ -56,6 +58,8 @@ pub(super) struct SlowReport {
     pub is_follower: bool,
     /// False while the cause awaits a link test. The report then counts, but starts no suspicion.
     pub is_conclusive: bool,
+    /// The server's own rebuilds may cause the delay. Guests avoid it all the same, but moves would only add to the load.
+    pub is_explained_by_proofs: bool,
 }
 
 impl SlowServers {
@@ -87,7 +91,7 @@ impl SlowServers {
     }
 
     pub fn is_suspected_as_follower(&self, server_id: ServerId) -> bool {
-        self.suspicions.get(&server_id).is_some_and(|suspicion| suspicion.follower_report_count > 0)
+        self.suspicions.get(&server_id).is_some_and(|suspicion| suspicion.is_follower)
     }
 
     /// Returns whether the server is at least halfway to a suspicion that has not started.
@@ -125,12 +129,18 @@ impl SlowServers {
     /// A learner that is too slow to start its session gets no traffic and sends no report, so the stall stands for one.
     pub fn record_stalled_session(&mut self, now: Timestamp, server_id: ServerId, server_count: usize) {
         let Some(suspicion) = self.suspicions.get(&server_id) else { return };
-        let report = SlowReport { server_id, delay: suspicion.delay, is_follower: true, is_conclusive: true };
+        let report = SlowReport {
+            server_id,
+            delay: suspicion.delay,
+            is_follower: true,
+            is_conclusive: true,
+            is_explained_by_proofs: false,
+        };
         self.record_slow_report(now, report, server_count);
     }
 
     pub(super) fn record_slow_report(&mut self, now: Timestamp, report: SlowReport, server_count: usize) {
-        let SlowReport { server_id, delay, is_follower, is_conclusive } = report;
+        let SlowReport { server_id, delay, is_follower, is_conclusive, is_explained_by_proofs } = report;
         let max_flag_count = (server_count / FLAGGED_SHARE_DIVISOR).max(1);
         let score = self.scores.entry(server_id).or_insert(Score { value: 0, slow_at: now });
         *score = Score { value: (score.value + 1).min(MAX_SCORE), slow_at: now };
@@ -139,22 +149,29 @@ impl SlowServers {
             && !self.is_suspected(server_id)
             && self.suspicions.len() < 2 * max_flag_count
         {
-            self.suspicions
-                .insert(server_id, Suspicion { delay, follower_report_count: 0, first_follower_report_at: now });
+            self.suspicions.insert(
+                server_id,
+                Suspicion { delay, is_follower: false, flag_report_count: 0, first_flag_report_at: now },
+            );
             self.changed_servers.push(server_id);
         }
         let Some(suspicion) = self.suspicions.get_mut(&server_id) else { return };
         self.suspicion_times.insert(server_id, now);
         suspicion.delay = delay;
-        suspicion.follower_report_count += u32::from(is_follower);
-        if is_follower && suspicion.follower_report_count == 1 {
-            suspicion.first_follower_report_at = now;
+        if is_follower && !suspicion.is_follower {
+            suspicion.is_follower = true;
             self.changed_servers.push(server_id);
         }
+        if is_explained_by_proofs {
+            return;
+        }
+        if suspicion.flag_report_count == 0 {
+            suspicion.first_flag_report_at = now;
+        }
+        suspicion.flag_report_count += u32::from(is_follower);
         if let Some(flag) = self.flags.get_mut(&server_id) {
             flag.prompt_report_count = 0;
-        } else if suspicion.follower_report_count >= FLAG_REPORT_COUNT
-            && now - suspicion.first_follower_report_at >= FLAG_DELAY
+        } else if suspicion.flag_report_count >= FLAG_REPORT_COUNT && now - suspicion.first_flag_report_at >= FLAG_DELAY
         {
             self.flag_server(server_id, delay, max_flag_count);
         }

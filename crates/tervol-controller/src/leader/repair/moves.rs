@@ -94,7 +94,7 @@ impl Repair {
         let shares_host =
             |voter: &ReplicaLocation| is_same_host(view.state, view.servers, voter.server_id, location.server_id);
         view.get_mode(location).allows_replicas()
-            && !is_flagged(view, location)
+            && !self.is_learner_slow(view, learner)
             && !is_kept_for_operator(view, learner)
             && !self.is_learner_expired(view, learner, view.timeouts.replacement_delay)
             && !view.iter_voters().filter(|voter| *voter != member).any(shares_host)
@@ -127,11 +127,12 @@ impl Repair {
             self.paused_session = Some(Session { epoch: config.epoch, id: learner.session_id? });
             return build_session_end(view, learner, SessionEndReason::Interrupted);
         }
-        if is_flagged(view, &learner.location) {
+        if self.is_learner_slow(view, learner) {
             let voters = view.iter_voters().filter(|voter| Some(voter.replica_id) != config.retiring_member);
             let retained_servers: Vec<_> = voters.map(|voter| voter.server_id).collect();
             let target = self.choose_successor(view, learner, &retained_servers);
             if target.is_some() {
+                self.failed_targets.push(learner.location.server_id);
                 return Some(build_removal(view, learner));
             }
         }
@@ -156,7 +157,7 @@ impl Repair {
         let config = view.config;
         let usable_learners = config.learners.iter().filter(|learner| is_learner_usable(view, learner));
         let (slow_learners, other_learners): (Vec<_>, Vec<_>) =
-            usable_learners.partition(|learner| is_flagged(view, &learner.location));
+            usable_learners.partition(|learner| self.is_learner_slow(view, learner));
         let slow_learner = *slow_learners.first()?;
         if !other_learners.is_empty() {
             let is_preempted = slow_learner.session_id.is_some()
@@ -172,6 +173,10 @@ impl Repair {
         let command =
             Command::PlaceLearner { volume_id: config.volume_id, config_version: config.config_version, server_id };
         Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
+    }
+
+    pub(super) fn is_learner_slow(&self, view: &VolumeView, learner: &Learner) -> bool {
+        is_flagged(view, &learner.location) || self.slow_reader == Some(learner.location.replica_id)
     }
 
     fn choose_successor(
@@ -202,7 +207,7 @@ impl Repair {
     }
 }
 
-pub(super) fn is_flagged(view: &VolumeView, location: &ReplicaLocation) -> bool {
+fn is_flagged(view: &VolumeView, location: &ReplicaLocation) -> bool {
     view.servers.performance.slow_servers.is_flagged(location.server_id)
 }
 
