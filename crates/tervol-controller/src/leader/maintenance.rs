@@ -66,8 +66,11 @@ pub(super) fn find_move_blocker(view: &VolumeView, mode: ServerMode) -> Option<S
     Some(format!("the {kind} {:?} has no {cause}, so its replicas cannot move: {remedy}", view.config.name))
 }
 
-/// Names the offline server that delays the volume's moves, which start only with `REPLICA_COUNT` in-sync replicas.
+/// Says what delays the volume's moves, which start only with `REPLICA_COUNT` in-sync replicas.
 pub(super) fn describe_move_wait(view: &VolumeView) -> Option<String> {
+    if view.is_move_behind_repairs() && view.record.find_moving_member().is_none() {
+        return Some(format!("the move of volume {:?} waits for the rebuilds of degraded volumes", view.config.name));
+    }
     let is_rebuilding = view.config.learners.iter().any(|learner| learner.session_id.is_some());
     if is_rebuilding || !(2..REPLICA_COUNT).contains(&view.count_in_sync()) {
         return None;

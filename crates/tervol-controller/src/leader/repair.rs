@@ -58,6 +58,8 @@ pub(super) struct Repair {
     failed_targets: Vec<ServerId>,
     /// A learner that has copied a sole member which requires a former member. It needs no further session meanwhile.
     unpromoted_learner: Option<ReplicaId>,
+    /// The retiring member of the current move has been flagged as slow, and had no other reason to leave.
+    is_move_due_to_flag: bool,
     planned_move: Option<Box<moves::PlannedMove>>,
 }
 

@@ -86,6 +86,8 @@ pub(super) struct ServerObservation {
     /// The committed fingerprints that the server may yet report, each with the time at which a command replaced it. Oldest first.
     superseded_fingerprints: VecDeque<(u64, Timestamp)>,
     reserved_counts: [u64; 4],
+    /// The degraded volumes whose running or queued session has this server as its target or as a member.
+    pub repair_count: u32,
 }
 
 impl ServerObservation {
@@ -530,6 +532,10 @@ impl ServerTable {
             true => (!positions.is_empty()).then_some(Command::RecordWalPositions(positions)),
             false => Some(Command::RecordPartialWalRevisions { positions, revisions }),
         }
+    }
+
+    pub fn get_repair_count_mut(&mut self, server_id: ServerId) -> &mut u32 {
+        &mut self.observations[&server_id].repair_count
     }
 
     pub fn reserve(&mut self, reservations: &[Reservation]) {

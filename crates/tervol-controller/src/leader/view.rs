@@ -161,6 +161,13 @@ impl<'a> VolumeView<'a> {
         full_count > 0 && self.count_in_sync() - full_count < 2
     }
 
+    /// Returns whether the volume's move must wait for the rebuild of a degraded volume on one of its servers.
+    pub fn is_move_behind_repairs(&self) -> bool {
+        self.config.retiring_member.is_some()
+            && !self.config.has_rebuild_priority
+            && self.config.iter_locations().any(|location| self.get_server(location).repair_count > 0)
+    }
+
     pub fn is_primary_online(&self) -> bool {
         self.config.find_primary_location().is_some_and(|location| self.get_server(location).is_online())
     }

@@ -7,6 +7,7 @@ mod admission;
 mod conditions;
 mod image_copies;
 mod image_sessions;
+mod precedence;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -62,6 +63,8 @@ pub(super) struct VolumeTracker {
     slow_replicas: SlowReplicaPolicy,
     pub repair: Repair,
     claims: VolumeClaims,
+    /// The servers whose `repair_count` includes this volume.
+    repair_server_ids: Vec<ServerId>,
 }
 
 /// A proposed command. Until it is applied or presumed lost, its owner proposes no other.
@@ -210,12 +213,17 @@ impl VolumeReconciler {
             self.update_claims(context, volume_id);
             let candidate = self.reconcile_volume(context, volume_id);
             self.admission_queue.set_candidate(volume_id, candidate);
+            self.update_repair_counts(context, volume_id, candidate);
         }
     }
 
     /// Returns the volume's learner if it waits for a session.
     fn reconcile_volume(&mut self, context: &mut LeaderContext, volume_id: VolumeId) -> Option<Candidate> {
         let record = context.state.get_volumes().get(&volume_id);
+        // A move must not wait for the repair that it continues.
+        if record.is_none_or(|record| record.config.retiring_member.is_some()) {
+            self.update_repair_counts(context, volume_id, None);
+        }
         let tracker = self.trackers.entry(volume_id).or_default();
         if let Some(pending) = tracker.pending.take_if(|pending| pending.deadline <= context.now || record.is_none()) {
             self.pending_count -= 1;

@@ -154,3 +154,32 @@ fn pause_move_during_maintenance_of_another_member() {
     fixture.run_for(TIMEOUT);
     assert_eq!((fixture.find_session().unwrap().0, fixture.count_events(EventKind::LearnerPlaced)), (target, 1));
 }
+
+/// The drained server has only the volume "db", and its other servers are those of the volume "other".
+#[test]
+fn pause_move_while_one_of_its_servers_rebuilds_a_degraded_volume() {
+    let (mut fixture, [_, drained, _]) = Fixture::with_volume(4);
+    set_mode(&mut fixture, drained, ServerMode::Draining).unwrap();
+    fixture.create_volume("other").unwrap();
+    let get_other = |fixture: &Fixture| fixture.core.get_state().find_volume("other").unwrap().config.clone();
+    let propose_members = |fixture: &mut Fixture, members, proof| {
+        let config @ VolumeConfig { volume_id, epoch, config_version, .. } = get_other(fixture);
+        let proposal = MembershipProposal { evictions: Vec::new(), volume_id, epoch, config_version, members, proof };
+        fixture.send(config.find_primary_location().unwrap().server_id, ControlRequest::ProposeMembers(proposal));
+    };
+    for _ in 0..5 {
+        assert!(fixture.find_session().is_some());
+        let config = get_other(&fixture);
+        let mut member_ids = Vec::from_iter(config.iter_locations().map(|location| location.replica_id));
+        member_ids.sort_by_key(|replica_id| *replica_id != config.primary.unwrap().replica_id);
+        propose_members(&mut fixture, member_ids[..2].to_vec(), None);
+        fixture.run_for(REPLACEMENT_DELAY);
+        assert_eq!(fixture.find_session(), None);
+        assert!(get_details(&fixture, drained).stop_blocker.unwrap().contains("waits for the rebuilds"));
+        let session = Session { epoch: config.epoch, id: get_other(&fixture).learners[0].session_id.unwrap() };
+        let (replica_id, digest) = (member_ids[2], Digest([0; 32]));
+        let proof = Proof { replica_id, session, base_lsn: Lsn(1), target_lsn: Lsn(2), digest };
+        propose_members(&mut fixture, member_ids, Some(proof));
+    }
+    assert_eq!(fixture.count_events(EventKind::MoveStarted), 1);
+}

@@ -371,3 +371,23 @@ fn flag_no_server_for_a_delay_that_its_catch_up_may_cause() {
         assert_eq!(fixture.count_events(EventKind::ServerSlow), expected_flag_count);
     }
 }
+
+#[test]
+fn end_a_move_with_the_flag_that_started_it() {
+    for (is_leader_replaced, is_drained) in [(false, false), (true, false), (false, true)] {
+        let (mut fixture, [_, backup, _]) = Fixture::with_volume(4);
+        report_burst(&mut fixture);
+        report_slow_servers(&mut fixture, 35, &[backup]);
+        assert!(fixture.find_session().is_some());
+        if is_leader_replaced {
+            fixture.replace_leader();
+        }
+        if is_drained {
+            set_mode(&mut fixture, backup, ServerMode::Draining).unwrap();
+        }
+        report_slow_servers(&mut fixture, 65, &[]);
+        assert_eq!(fixture.count_events(EventKind::SlowFlagCleared), 1);
+        assert_eq!(fixture.get_config().learners.len(), usize::from(is_drained));
+        assert_eq!(fixture.count_events(EventKind::MoveStarted), 1);
+    }
+}

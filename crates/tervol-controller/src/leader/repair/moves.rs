@@ -38,6 +38,7 @@ impl Repair {
         target_id: ServerId,
         cause: MoveCause,
     ) {
+        self.is_move_due_to_flag = cause == MoveCause::SlowServer;
         self.planned_move = matches!(cause, MoveCause::Rebalance | MoveCause::Filling | MoveCause::SharedRack)
             .then(|| Box::new(PlannedMove { member_ids: collect_member_ids(config), retiring_id, target_id, cause }));
     }
@@ -111,7 +112,8 @@ impl Repair {
         Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
     }
 
-    /// Removing the learner cancels the move. If its cause remains, another one starts. Maintenance of another member only pauses it.
+    /// Removing the learner cancels the move. If its cause remains, another one starts. Maintenance of another member, and
+    /// the repair of another volume, only pause it.
     fn advance_move(&mut self, view: &VolumeView, learner: &Learner) -> Option<RepairStep> {
         let config = view.config;
         let is_expired = self.is_learner_expired(view, learner, view.timeouts.replacement_delay);
@@ -120,10 +122,15 @@ impl Repair {
         }
         let mut stopping_voters = view.iter_voters().filter(|voter| view.get_mode(voter) == ServerMode::Maintenance);
         let is_source_stopping = stopping_voters.any(|voter| Some(voter.replica_id) == config.retiring_member);
-        if view.get_mode(&learner.location) != ServerMode::Active || is_source_stopping || is_expired {
+        let retiring_member = view.iter_voters().find(|voter| Some(voter.replica_id) == config.retiring_member);
+        let cause = retiring_member.and_then(|member| find_move_cause(view, member));
+        // A new leader does not know why the move has started.
+        self.is_move_due_to_flag |= cause == Some(MoveCause::SlowServer);
+        let is_obsolete = self.is_move_due_to_flag && cause.is_none();
+        if view.get_mode(&learner.location) != ServerMode::Active || is_source_stopping || is_expired || is_obsolete {
             return Some(build_removal(view, learner));
         }
-        if has_replica_in_maintenance(view) {
+        if has_replica_in_maintenance(view) || view.is_move_behind_repairs() {
             self.paused_session = Some(Session { epoch: config.epoch, id: learner.session_id? });
             return build_session_end(view, learner, SessionEndReason::Interrupted);
         }
@@ -194,6 +201,14 @@ impl Repair {
         Some(server_id)
     }
 
+    /// Returns whether the moves on the volume's servers wait for the session of `learner`. Sessions that keep failing
+    /// would block them without end.
+    pub fn has_precedence(&self, learner: &Learner) -> bool {
+        let failures = self.failures.get(&learner.location.replica_id);
+        !self.has_failed_repeatedly(learner)
+            && failures.is_none_or(|failures| failures.last_source_failure_at.is_none())
+    }
+
     fn has_failed_repeatedly(&self, learner: &Learner) -> bool {
         let failures = self.failures.get(&learner.location.replica_id);
         failures.is_some_and(|failures| failures.is_disk_full || failures.failure_count >= MAX_FAILURE_COUNT)
@@ -224,15 +239,20 @@ fn is_move_postponed(view: &VolumeView) -> bool {
     has_replica_in_maintenance(view) || find_required_target(view).is_some()
 }
 
-/// Backups go first. A primary goes once it has become a backup, or if no member can take its role.
+fn find_move_cause(view: &VolumeView, member: &ReplicaLocation) -> Option<MoveCause> {
+    if !view.get_mode(member).allows_replicas() {
+        Some(MoveCause::Drain)
+    } else if view.has_voter_on_host(member) {
+        Some(MoveCause::SharedHost)
+    } else {
+        is_flagged(view, member).then_some(MoveCause::SlowServer)
+    }
+}
+
+/// Backups go first. A primary goes once it has become a backup, or if it is drained and no member can take its role.
 fn find_member_to_move<'a>(view: &VolumeView<'a>) -> Option<(&'a ReplicaLocation, MoveCause)> {
-    let drained = view.iter_voters().filter(|voter| !view.get_mode(voter).allows_replicas());
-    let drained = drained.min_by_key(|voter| view.record.is_primary(voter.replica_id));
-    drained.map(|member| (member, MoveCause::Drain)).or_else(|| {
-        let iter_backups = || view.iter_voters().filter(|voter| !view.record.is_primary(voter.replica_id));
-        if let Some(backup) = iter_backups().find(|backup| view.has_voter_on_host(backup)) {
-            return Some((backup, MoveCause::SharedHost));
-        }
-        Some((iter_backups().find(|backup| is_flagged(view, backup))?, MoveCause::SlowServer))
-    })
+    let is_primary = |member: &ReplicaLocation| view.record.is_primary(member.replica_id);
+    let moves = view.iter_voters().filter_map(|member| Some((member, find_move_cause(view, member)?)));
+    (moves.filter(|(member, cause)| *cause == MoveCause::Drain || !is_primary(member)))
+        .min_by_key(|(member, cause)| (*cause != MoveCause::Drain, *cause == MoveCause::SlowServer, is_primary(member)))
 }
