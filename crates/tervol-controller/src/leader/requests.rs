@@ -70,6 +70,8 @@ impl Leader {
         };
         let fingerprints = (heartbeat.config_fingerprint, server.load.config_fingerprint);
         let has_missed_update = self.servers.poll_missed_update(now, server_id, fingerprints);
+        let has_all_configs = fingerprints.0 == fingerprints.1;
+        self.volumes.mark_volumes_dirty(self.servers.take_reported_elections(server_id, has_all_configs));
         if has_missed_update || !heartbeat.has_assignments {
             self.resend_assignments(now, state, server_id);
         }
@@ -110,8 +112,7 @@ impl Leader {
         }
         self.record_space(now, state, server_id, &mut heartbeat);
         self.record_server_return(now, server_id);
-        let has_changed =
-            self.servers.record_heartbeat(now, state, server_id, heartbeat, fingerprints.0 == fingerprints.1);
+        let has_changed = self.servers.record_heartbeat(now, state, server_id, heartbeat, has_all_configs);
         if has_changed {
             if is_first_contact
                 && server.mode == ServerMode::Active

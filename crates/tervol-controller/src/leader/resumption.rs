@@ -32,7 +32,7 @@ impl<'a> StatusReader<'a> {
                     && (self.leader.is_locked() || view.get_server(location).lost_since.is_none())
             };
             let has_primary = record.config.find_primary_location().is_some_and(|primary| is_present(&primary));
-            let has_primary = has_primary && !self.leader.is_locked();
+            let has_primary = (has_primary || view.has_primary_behind_backup()) && !self.leader.is_locked();
             let absent_voters = view.iter_expected_voters().filter(|voter| !has_primary && !is_present(voter));
             let mut absent_ids = view.find_locking_servers().unwrap_or_default();
             absent_ids.retain(|server_id| !self.leader.is_locked() || !connected_ids.contains(server_id));
@@ -40,9 +40,7 @@ impl<'a> StatusReader<'a> {
             let has_quorum =
                 has_primary || view.iter_voters().filter(is_present).count() >= compute_seal_quorum(view.config);
             let lacks_target = match Vec::from_iter(view.iter_voters().filter(is_present))[..] {
-                [survivor] => {
-                    !view.has_backup_behind_primary() && !self.can_copy_replica(&view, survivor, &connected_ids)
-                }
+                [survivor] => !view.has_serving_pair() && !self.can_copy_replica(&view, survivor, &connected_ids),
                 _ => false,
             };
             let is_blocked = !absent_ids.is_empty() || !has_quorum || lacks_target;

@@ -72,6 +72,10 @@ pub(super) struct ServerObservation {
     /// The same for all volumes but these, while their members are unconfirmed.
     partial_wal_revision: Option<(Revision, BTreeSet<VolumeId>)>,
     pub reports: BTreeMap<VolumeId, VolumeReport>,
+    /// When the server became the primary of each volume, until it sends a heartbeat that knows this.
+    pub unreported_elections: BTreeMap<VolumeId, Timestamp>,
+    /// The volumes that another member has kept writing during the server's current outage.
+    pub written_volumes: BTreeSet<VolumeId>,
     /// From the last heartbeat of a boot that has its assignments. Until then, all of the server's volumes.
     pub unconfirmed_volumes: BTreeSet<VolumeId>,
     sent_settings: Option<((RebuildSettings, ClusterVersion), Timestamp)>,
@@ -124,6 +128,7 @@ impl ServerObservation {
             self.lost_since.get_or_insert(now);
         } else if let Some(lost_since) = self.lost_since.take() {
             self.last_outage = now - lost_since;
+            self.written_volumes.clear();
         }
     }
 
@@ -309,6 +314,33 @@ impl ServerTable {
         let server = &mut self.observations[&server_id];
         let previous_ids = std::mem::replace(&mut server.unconfirmed_volumes, volume_ids);
         previous_ids.symmetric_difference(&server.unconfirmed_volumes).copied().collect()
+    }
+
+    pub fn record_election(&mut self, now: Timestamp, server_id: ServerId, volume_id: VolumeId) {
+        self.observations[&server_id].unreported_elections.insert(volume_id, now);
+    }
+
+    /// Returns the volumes whose elections the current heartbeat is the first to know. Must follow [`Self::poll_missed_update`].
+    pub fn take_reported_elections(&mut self, server_id: ServerId, has_all_configs: bool) -> Vec<VolumeId> {
+        let ServerObservation { unreported_elections, synchronized_at, .. } = &mut self.observations[&server_id];
+        let elections = unreported_elections.extract_if(.., |_, time| has_all_configs || time < synchronized_at);
+        elections.map(|(volume_id, _)| volume_id).collect()
+    }
+
+    /// Records that `writer_id` has written to the volume. Returns whether that is the first evidence that it still
+    /// reaches the lost server `peer_id`: a busy replica reports a silent peer within `min_online_duration`.
+    pub fn record_write(
+        &mut self,
+        now: Timestamp,
+        volume_id: VolumeId,
+        writer_id: ServerId,
+        peer_id: ServerId,
+    ) -> bool {
+        let Some(lost_since) = self.get_observation(peer_id).lost_since else { return false };
+        let writer = self.get_observation(writer_id);
+        writer.is_online()
+            && now - lost_since.max(writer.online_since) >= self.timeouts.min_online_duration
+            && self.observations[&peer_id].written_volumes.insert(volume_id)
     }
 
     pub fn confirm_member(&mut self, server_id: ServerId, volume_id: VolumeId) {

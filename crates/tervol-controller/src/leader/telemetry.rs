@@ -16,6 +16,7 @@ impl Leader {
     ) {
         self.guest_latency.add_samples(&telemetry.latency);
         self.activity.record_replica_delays(now, state, server_id, &telemetry.replica_delays);
+        self.record_writes(now, state, server_id, telemetry);
         for report in telemetry.repairs.iter().take(tervol_protocol::MAX_REPAIR_REPORTS) {
             if state.is_repair_new(server_id, report) {
                 self.outbox.propose(Command::LogRepair { server_id, report: *report });
@@ -33,6 +34,19 @@ impl Leader {
         for report in telemetry.stale_sessions.iter().take(MAX_STALE_SESSION_REPORTS) {
             if state.is_refusal_new(server_id, report) {
                 self.outbox.propose(Command::LogRefusal { server_id, report: *report });
+            }
+        }
+    }
+
+    /// A member's writes show that it reaches the members which the controllers have lost.
+    fn record_writes(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId, telemetry: &Telemetry) {
+        let delays = telemetry.replica_delays.iter().take(tervol_protocol::MAX_ACTIVE_VOLUME_COUNT);
+        for &(volume_id, _) in delays.filter(|(_, delays)| delays.disk_write.sample_count > 0) {
+            let members = state.get_volumes().get(&volume_id).map_or(&[][..], |record| &record.config.members);
+            let member_ids = members.iter().map(|member| member.location.server_id);
+            for peer_id in member_ids.clone().filter(|_| member_ids.clone().any(|id| id == server_id)) {
+                let is_new_evidence = self.servers.record_write(now, volume_id, server_id, peer_id);
+                self.volumes.mark_volumes_dirty(is_new_evidence.then_some(volume_id));
             }
         }
     }

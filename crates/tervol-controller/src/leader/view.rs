@@ -177,25 +177,52 @@ impl<'a> VolumeView<'a> {
         self.iter_voters().any(|voter| self.get_server(voter).unconfirmed_volumes.contains(&self.config.volume_id))
     }
 
-    /// Returns whether the primary still reaches a backup that has lost its link to the controllers. Even an idle primary
-    /// reports a silent backup within `unconfirmed_silence`, and its report has as long again to arrive.
+    /// Returns whether the controllers have lost `peer`, and `observer` would by now have reported it as silent too.
+    /// Even an idle replica notices that within `unconfirmed_silence`, and its report has as long again to arrive.
+    fn is_reached_by(&self, peer: &ReplicaLocation, observer: &ReplicaLocation) -> bool {
+        let (peer, observer) = (self.get_server(peer), self.get_server(observer));
+        let Some(lost_since) = peer.lost_since.filter(|_| observer.is_online()) else { return false };
+        peer.written_volumes.contains(&self.config.volume_id)
+            || self.has_passed(lost_since.max(observer.online_since) + self.timeouts.unconfirmed_silence * 2)
+    }
+
+    /// Returns whether the primary still reaches a backup that has lost its link to the controllers.
     pub fn has_backup_behind_primary(&self) -> bool {
-        let is_reached = |voter: &ReplicaLocation| {
-            let lost_since = self.get_server(voter).lost_since.filter(|_| !self.is_reported_unreachable(voter));
-            lost_since.is_some_and(|since| self.has_passed(since + self.timeouts.unconfirmed_silence * 2))
-        };
-        let primary = self.config.find_primary_location().map(|location| self.get_server(location));
-        primary.is_some_and(|server| server.is_online() && !server.is_disk_stalled)
+        let Some(primary) = self.config.find_primary_location() else { return false };
+        // A primary omits a normal report, and also one of an epoch that it does not know yet.
+        !self.get_server(primary).unreported_elections.contains_key(&self.config.volume_id)
             && self.find_report().is_none_or(|report| report.is_serving)
-            && self.iter_voters().any(is_reached)
+            && self
+                .iter_voters()
+                .any(|voter| !self.is_reported_unreachable(voter) && self.is_reached_by(voter, primary))
+    }
+
+    /// Returns whether a backup still follows a primary that has lost its link to the controllers. Otherwise that backup's
+    /// suspicion starts an election.
+    pub fn has_primary_behind_backup(&self) -> bool {
+        let Some(primary) = self.config.find_primary_location() else { return false };
+        let is_following = |member: &Member| {
+            self.is_in_sync(member)
+                && !self.get_server(&member.location).unconfirmed_volumes.contains(&self.config.volume_id)
+                && self.is_reached_by(primary, &member.location)
+        };
+        self.get_server(primary).is_unreachable
+            && self.state.find_volume_lock(self.config.volume_id).is_none()
+            && self.config.members.iter().any(is_following)
+    }
+
+    /// Returns whether the primary and a backup reach each other, as far as the controllers can tell.
+    pub fn has_serving_pair(&self) -> bool {
+        match self.is_primary_online() {
+            true => self.count_in_sync() >= 2 || self.has_backup_behind_primary(),
+            false => self.has_primary_behind_backup(),
+        }
     }
 
     pub fn compute_health(&self) -> Health {
-        let in_sync_count = self.count_in_sync();
-        let lacks_backup = in_sync_count < 2 && !self.has_backup_behind_primary();
-        if !self.is_primary_online() || lacks_backup || self.find_report().is_some_and(|report| !report.is_serving) {
+        if !self.has_serving_pair() || self.find_report().is_some_and(|report| !report.is_serving) {
             Health::Unavailable
-        } else if in_sync_count < REPLICA_COUNT
+        } else if self.count_in_sync() < REPLICA_COUNT
             || self.has_unconfirmed_voter()
             || self.is_out_of_space()
             || self.has_shared_host()

@@ -179,6 +179,9 @@ impl VolumeReconciler {
         {
             self.trackers.entry(winner.volume_id).or_default().elected_at = Some(context.now);
             self.handover_slots.release_slot(winner.volume_id);
+            if let Some(server_id) = context.state.get_volumes()[&winner.volume_id].find_primary_server() {
+                context.servers.record_election(context.now, server_id, winner.volume_id);
+            }
         }
         if let Some(volume_id) = find_reconciled_volume(command)
             && let Some(tracker) = self.trackers.get_mut(&volume_id)
@@ -247,7 +250,7 @@ impl VolumeReconciler {
             tracker.is_first_election_overdue(&view);
         }
         // This too sets a timer that refreshes the condition.
-        view.has_backup_behind_primary();
+        view.has_serving_pair();
         let mut waiting_candidate = None;
         let proposal = if record.config.primary.is_none() {
             tracker.election.choose_command(&view, &tracker.detector)

@@ -16,6 +16,7 @@ mod imports;
 mod membership;
 mod observation;
 mod operations;
+mod partitions;
 mod performance;
 mod registration;
 mod repair;
