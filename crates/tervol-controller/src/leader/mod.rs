@@ -9,6 +9,7 @@ mod balancer;
 mod claims;
 mod conditions;
 mod context;
+mod creation_shares;
 mod delivery;
 mod election;
 mod ended_access;

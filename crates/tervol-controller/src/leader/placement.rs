@@ -54,6 +54,8 @@ impl<'a> PlacementRequest<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
     penalties: Penalties,
+    /// For a new volume without an image: see `CreationShares::compute_excess`.
+    share_excess: u64,
     /// The data that the server has yet to receive, in replicas of this size. It includes uncommitted learners.
     queued_count: u64,
     guest_contention: u64,
@@ -172,6 +174,7 @@ fn compute_cost(
         // A new volume copies nothing. A batch of them must not skip a server that is busy or slow for a moment.
         (learner_count, 0)
     };
+    let is_creation = !request.is_replacement && request.image.is_none();
     let hash = mix_bits(server_id.0 ^ request.seed);
     // Loads are rarely equal. Without this, consecutive volumes would get the same three servers in each round, and two
     // of them would be the only sources after the third has failed.
@@ -179,6 +182,7 @@ fn compute_cost(
         if request.is_replacement { 0 } else { mix_bits(hash ^ hash >> 32) % servers.get_free_bytes_per_replica() };
     Ok(Cost {
         penalties,
+        share_excess: if is_creation { servers.creation_shares.compute_excess(server_id) } else { 0 },
         queued_count,
         guest_contention,
         load: compute_load(compute_weight(servers, record, server) + jitter_bytes, server),

@@ -152,6 +152,9 @@ pub(super) struct ServerTable {
     observations: IndexMap<ServerId, ServerObservation, FxBuildHasher>,
     pub performance: PerformanceTable,
     pub images: ImageIndex,
+    pub creation_shares: super::creation_shares::CreationShares,
+    /// Of the online servers in the active mode, at the last sweep.
+    usable_capacity_bytes: u64,
     pub settled_racks: super::racks::SettledRacks,
     /// The value at the last sweep.
     free_bytes_per_replica: u64,
@@ -182,6 +185,8 @@ impl ServerTable {
             observations,
             performance: PerformanceTable::new(now, state),
             images: ImageIndex::new(now, state),
+            creation_shares: Default::default(),
+            usable_capacity_bytes: 0,
             settled_racks: Default::default(),
             free_bytes_per_replica: 0,
             mass_outage_at: None,
@@ -485,6 +490,9 @@ impl ServerTable {
         }
         self.next_sweep_at = now + self.timeouts.sweep_interval;
         self.free_bytes_per_replica = self.compute_free_bytes_per_replica();
+        self.usable_capacity_bytes = (state.get_servers().values().zip(self.iter_observations()))
+            .filter(|(record, server)| record.mode == ServerMode::Active && server.is_online())
+            .fold(0, |sum, (_, server)| sum.saturating_add(server.space.get_report().capacity_bytes));
         self.performance.expire_reports(now, self.observations.len());
         super::hosts::update_hosts(state, self.observations.values_mut());
         if now < self.grace_deadline {
@@ -568,6 +576,14 @@ impl ServerTable {
 
     pub fn get_repair_count_mut(&mut self, server_id: ServerId) -> &mut u32 {
         &mut self.observations[&server_id].repair_count
+    }
+
+    pub fn record_creation(&mut self, server_ids: &[ServerId]) {
+        let get_capacity_bytes =
+            |server_id: &ServerId| self.observations[server_id].space.get_report().capacity_bytes.max(1);
+        let shares =
+            server_ids.iter().map(|id| (*id, get_capacity_bytes(id) as f64 / self.usable_capacity_bytes as f64));
+        self.creation_shares.record_creation(shares);
     }
 
     pub fn reserve(&mut self, reservations: &[Reservation]) {

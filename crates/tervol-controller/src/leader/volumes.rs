@@ -319,6 +319,9 @@ impl VolumeReconciler {
         reservations: Vec<Reservation>,
     ) -> PendingCommand {
         context.servers.reserve(&reservations);
+        if let Command::CreateVolume { servers, .. } = &command {
+            context.servers.record_creation(servers);
+        }
         context.outbox.propose_after_witnesses(context.state, command.clone());
         let timeout = context.timeouts.failure * (1 + self.pending_count / MIN_COMMITS_PER_TIMEOUT);
         PendingCommand { command, deadline: context.now + timeout, reservations }

@@ -18,6 +18,7 @@ mod observation;
 mod operations;
 mod partitions;
 mod performance;
+mod placement;
 mod registration;
 mod repair;
 mod replay;
