@@ -8,6 +8,7 @@ mod conditions;
 mod image_copies;
 mod image_sessions;
 mod precedence;
+mod targets;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -40,6 +41,8 @@ pub(super) struct VolumeReconciler {
     /// The trackers that have a pending command.
     pending_count: u32,
     timers: BTreeSet<(Timestamp, VolumeId)>,
+    /// The volumes whose pending `PlaceLearner` is not in the outbox yet. Empty outside `reconcile_due_volumes`.
+    unproposed_placements: Vec<VolumeId>,
     admission_queue: AdmissionQueue,
     image_sessions: image_sessions::ImageSessions,
     handover_slots: HandoverSlots,
@@ -209,6 +212,7 @@ impl VolumeReconciler {
             self.dirty_volumes.insert(volume_id);
         }
         while !context.outbox.has_full_batch()
+            && self.unproposed_placements.len() < targets::MAX_BATCH_SIZE
             && let Some(volume_id) =
                 self.dirty_volumes.pop_first().or_else(|| self.handover_slots.pop_waiting_volume(context.now))
         {
@@ -218,6 +222,7 @@ impl VolumeReconciler {
             self.admission_queue.set_candidate(volume_id, candidate);
             self.update_repair_counts(context, volume_id, candidate);
         }
+        self.propose_placements(context);
     }
 
     /// Returns the volume's learner if it waits for a session.
@@ -282,6 +287,11 @@ impl VolumeReconciler {
             waiting_candidate = waiting_candidate.filter(|_| !is_waiting);
         }
         match proposal {
+            Some((command @ Command::PlaceLearner { .. }, reservations)) => {
+                self.set_pending(volume_id, self.build_pending(context, command, reservations));
+                self.update_claims(context, volume_id);
+                self.unproposed_placements.push(volume_id);
+            }
             Some((command, reservations)) => {
                 self.propose_for_volume(context, volume_id, command, reservations);
                 self.update_claims(context, volume_id);
@@ -307,7 +317,10 @@ impl VolumeReconciler {
         command: Command,
         reservations: Vec<Reservation>,
     ) {
-        let pending = self.propose_pending(context, command, reservations);
+        self.set_pending(volume_id, self.propose_pending(context, command, reservations));
+    }
+
+    fn set_pending(&mut self, volume_id: VolumeId, pending: PendingCommand) {
         self.set_timer(volume_id, Some(pending.deadline));
         self.pending_count += u32::from(self.trackers.entry(volume_id).or_default().pending.replace(pending).is_none());
     }
@@ -318,11 +331,20 @@ impl VolumeReconciler {
         command: Command,
         reservations: Vec<Reservation>,
     ) -> PendingCommand {
-        context.servers.reserve(&reservations);
         if let Command::CreateVolume { servers, .. } = &command {
             context.servers.record_creation(servers);
         }
         context.outbox.propose_after_witnesses(context.state, command.clone());
+        self.build_pending(context, command, reservations)
+    }
+
+    fn build_pending(
+        &self,
+        context: &mut LeaderContext,
+        command: Command,
+        reservations: Vec<Reservation>,
+    ) -> PendingCommand {
+        context.servers.reserve(&reservations);
         let timeout = context.timeouts.failure * (1 + self.pending_count / MIN_COMMITS_PER_TIMEOUT);
         PendingCommand { command, deadline: context.now + timeout, reservations }
     }
