@@ -2,7 +2,7 @@
 //!
 //! | Trigger | What moves |
 //! |---|---|
-//! | A server is filling | Its replicas |
+//! | A server is filling, or has a room claim | Its replicas |
 //! | A failover, or the return of a server | Primaries, until their counts are even |
 //! | The replacement of a replica, or the return of a replaced server | Replicas until the loads are even, then primaries |
 //! | `tervol rebalance` | The same, one round per request |
@@ -134,8 +134,12 @@ impl Balancer {
         self.plan_round(fleet, BalanceScope::Replicas, Duration::ZERO)
     }
 
+    pub fn is_round_due(&self, now: Timestamp) -> bool {
+        now >= self.next_round_at
+    }
+
     pub fn plan_due_round(&mut self, fleet: &Fleet) -> Round {
-        if fleet.now < self.next_round_at {
+        if !self.is_round_due(fleet.now) {
             return Round::default();
         }
         self.next_round_at = fleet.now + fleet.timeouts.balancing_interval;

@@ -38,6 +38,7 @@ mod resend_budget;
 mod resizes;
 mod resumption;
 mod retention;
+mod room_claims;
 mod server_gate;
 mod servers;
 mod slow_replicas;
@@ -315,11 +316,7 @@ impl Leader {
     }
 
     fn propose_purges(&mut self, now: Timestamp, state: &ClusterState) {
-        let is_blocked = |id: &&VolumeId| {
-            self.volumes.find_tracker(**id).is_some_and(|tracker| tracker.repair.placement_error.is_some())
-        };
-        let blocked_volumes =
-            state.get_unsettled_volumes().iter().filter(is_blocked).map(|id| &state.get_volumes()[id]);
+        let blocked_volumes = self.volumes.iter_blocked_volumes(state);
         let cluster = view::ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
         for command in self.purger.plan_due_round(cluster, blocked_volumes, self.operations.is_any_waiting_for_purge())
         {

@@ -69,6 +69,7 @@ pub(super) struct Penalties {
     pub is_avoided: bool,
     pub is_flagged: bool,
     pub rack_peer_count: usize,
+    pub has_room_claim: bool,
     /// The level that the server would have with the new replica.
     pub space_level: SpaceLevel,
     pub is_overcommitted: bool,
@@ -231,6 +232,7 @@ pub(super) fn check_server(
     Ok(Penalties {
         is_avoided: request.avoided_server == Some(server_id),
         rack_peer_count: count_rack_peers(state, request.retained_servers, server_id),
+        has_room_claim: servers.room_claims.get_claimed_bytes(server_id) > 0,
         space_level: server.space.project_level(demand.copy_bytes, 0),
         is_overcommitted,
         is_flagged: servers.performance.slow_servers.is_flagged(server_id),

@@ -19,6 +19,11 @@ impl Leader {
         state: &ClusterState,
         plan_round: fn(&mut Balancer, &Fleet) -> Round,
     ) -> RebalanceStatus {
+        if self.balancer.is_round_due(now) {
+            let cluster = self.observe_cluster(now, state);
+            let views = self.volumes.iter_blocked_volumes(state).map(|record| cluster.build_view(record));
+            self.servers.room_claims = self.servers.room_claims.plan_claims(views);
+        }
         let verified_volumes = LazyCell::new(|| BTreeSet::from_iter(self.verifications.iter_running_volumes()));
         let is_volume_busy = &|volume_id| self.volumes.is_busy(volume_id) || verified_volumes.contains(&volume_id);
         let fleet = Fleet {

@@ -322,8 +322,10 @@ impl Repair {
             true => "",
             false => "; its retained replicas occupy space until `tervol volume discard-replicas`",
         };
-        self.placement_error =
-            result.as_ref().err().map(|causes| format!("it has {copy_size} of data, and {causes}{remedy}"));
+        self.placement_error = result.as_ref().err().map(|causes| {
+            let claim = view.servers.room_claims.describe_claim(view).unwrap_or_default();
+            format!("it has {copy_size} of data, and {causes}{claim}{remedy}")
+        });
         if result.is_err() {
             let timeout_count = view.state.get_servers().len().div_ceil(RESCANNED_SERVERS_PER_TIMEOUT);
             self.placement_retry_at = view.now + view.timeouts.retry_interval * timeout_count as u32;

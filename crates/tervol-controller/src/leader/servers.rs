@@ -155,6 +155,7 @@ pub(super) struct ServerTable {
     pub creation_shares: super::creation_shares::CreationShares,
     /// Of the online servers in the active mode, at the last sweep.
     usable_capacity_bytes: u64,
+    pub room_claims: super::room_claims::RoomClaims,
     pub settled_racks: super::racks::SettledRacks,
     /// The value at the last sweep.
     free_bytes_per_replica: u64,
@@ -187,6 +188,7 @@ impl ServerTable {
             images: ImageIndex::new(now, state),
             creation_shares: Default::default(),
             usable_capacity_bytes: 0,
+            room_claims: Default::default(),
             settled_racks: Default::default(),
             free_bytes_per_replica: 0,
             mass_outage_at: None,

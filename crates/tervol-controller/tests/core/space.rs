@@ -237,3 +237,31 @@ fn rebalance_data_among_servers_with_equal_replica_counts() {
     }
     assert!(get_details(&fixture, heavy_id).status.usage.live_bytes <= 64 * PERCENT_BYTES);
 }
+
+/// A replica of "db" takes 30% of a disk, and every other one 4%. All data fills 78% or 90% of seven servers.
+#[test]
+fn make_room_for_a_replica_that_fits_on_no_server() {
+    for (small_count, is_possible) in [(38, true), (45, false)] {
+        let mut fixture = start_cluster(8);
+        let sizes =
+            [("db".to_owned(), 30)].into_iter().chain((0..small_count).map(|index| (format!("small-{index}"), 4)));
+        for (name, percentage) in sizes {
+            fixture.execute(build_creation(&name, 100 * PERCENT_BYTES)).unwrap();
+            let volume_id = fixture.core.get_state().find_volume(&name).unwrap().config.volume_id;
+            fixture.data_bytes.insert(volume_id, percentage * PERCENT_BYTES);
+            fixture.run_for(TIMEOUT);
+        }
+        let mut member_ids = Vec::from_iter(fixture.get_config().iter_locations().map(|location| location.server_id));
+        member_ids.sort_by_key(|server_id| Some(*server_id) != fixture.find_primary());
+        evict_dead_server(&mut fixture, member_ids[2]);
+        set_mode(&mut fixture, member_ids[2], ServerMode::Removed).unwrap();
+        fixture.run_for(TIMEOUT * 4);
+        let error = fixture.get_status().placement_error.unwrap();
+        assert!(error.contains("5 have too little free space") && error.contains("to make room"), "{error}");
+        complete_work_for(&mut fixture, 60);
+        let status = fixture.get_status();
+        assert_eq!(status.health == Health::Healthy, is_possible, "{:?}", status.placement_error);
+        assert_eq!(status.placement_error.is_some_and(|error| error.contains("no replica can move off")), !is_possible);
+        assert!(list_servers(&fixture).iter().all(|server| server.space_level < SpaceLevel::Low));
+    }
+}

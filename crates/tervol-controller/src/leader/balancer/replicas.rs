@@ -31,7 +31,8 @@ struct Projection<'a> {
     is_evened: bool,
     is_slow: bool,
     weight: u64,
-    /// The data and the sizes of the replicas that this round adds.
+    has_room_claim: bool,
+    /// The data and the sizes of the replicas that this round adds. The data includes the server's room claim.
     added_bytes: u64,
     added_size_bytes: u64,
     removed_bytes: u64,
@@ -46,6 +47,7 @@ impl<'a> Projection<'a> {
         server: &'a ServerObservation,
         is_evened: bool,
     ) -> Self {
+        let claimed_bytes = fleet.servers.room_claims.get_claimed_bytes(server_id);
         let mut projection = Self {
             server_id,
             record,
@@ -53,7 +55,8 @@ impl<'a> Projection<'a> {
             is_evened,
             is_slow: fleet.servers.performance.is_slow(server_id),
             weight: compute_weight(fleet.servers, record, server),
-            added_bytes: 0,
+            has_room_claim: claimed_bytes > 0,
+            added_bytes: claimed_bytes,
             added_size_bytes: 0,
             removed_bytes: server.space.count_departed_bytes(),
             move_count: server.space.iter_arriving_volumes().len(),
@@ -98,7 +101,10 @@ impl<'a> Projection<'a> {
     }
 
     fn can_receive(&self) -> bool {
-        self.move_count < MAX_MOVES_PER_SERVER && self.record.mode == ServerMode::Active && !self.is_slow
+        self.move_count < MAX_MOVES_PER_SERVER
+            && self.record.mode == ServerMode::Active
+            && !self.is_slow
+            && !self.has_room_claim
     }
 
     /// Returns why some replica should move from this server to `target`.
@@ -117,7 +123,10 @@ impl<'a> Projection<'a> {
 /// Relieves the filling servers. With `min_uptime`, also evens out the loads of those that have been online so long.
 pub(super) fn plan_moves(fleet: &Fleet, min_uptime: Option<Duration>) -> Vec<Move> {
     let is_filling = |server: &ServerObservation| server.space.project_level(0, 0) > SpaceLevel::Normal;
-    if min_uptime.is_none() && !fleet.servers.iter_observations().any(is_filling) {
+    if min_uptime.is_none()
+        && fleet.servers.room_claims.is_empty()
+        && !fleet.servers.iter_observations().any(is_filling)
+    {
         return Vec::new();
     }
     let is_evened =
@@ -216,6 +225,8 @@ fn build_move(
         let has_data = space.find_replica(volume_id).is_some_and(|replica| replica.get_copy_bytes() > 0);
         (source.get_exclusive_bytes(volume_id) > 0 || has_data && space.is_full())
             && penalties.space_level < source.get_level()
+            // A claim must not take the room of other rebuilds.
+            && (!source.has_room_claim || penalties.space_level < SpaceLevel::Low)
     } else {
         let target_weight = target.weight + copy_bytes + view.servers.get_free_bytes_per_replica();
         // Evenness is not worth a second copy of blocks that are shared with clones.
