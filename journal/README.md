@@ -24,6 +24,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [No authority for restored controllers](controller-authority.md)
 - [Rejoining from the log](rejoin.md)
 - [A second fault during a catch-up or a rebuild](second-faults.md)
+- [Which learner, and when to give up on one](repair-policy.md)
 - [Stalls in handovers and failovers](handover-stalls.md)
 - [Resuming after an outage](outages.md)
 - [The CPU cost of a busy volume](cpu-cost.md)
