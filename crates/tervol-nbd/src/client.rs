@@ -1,6 +1,8 @@
 //! A blocking, pipelined NBD client for the command line, tests and benchmarks.
 
 mod allocation;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz_target;
 mod handshake;
 mod socket;
 mod structured;

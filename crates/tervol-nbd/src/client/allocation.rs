@@ -22,14 +22,14 @@ pub struct AllocationClient {
 
 /// What one reply says.
 #[derive(Debug, Default, PartialEq)]
-struct Status {
-    range: Range<u64>,
+pub(super) struct Status {
+    pub range: Range<u64>,
     /// Ascending, and within `range`.
-    data_ranges: Vec<Range<u64>>,
+    pub data_ranges: Vec<Range<u64>>,
 }
 
 /// Describes a non-empty prefix of `range`. `is_to_end` says that the query had `FLAG_TO_END`.
-fn parse_status(
+pub(super) fn parse_status(
     payload: &[u8],
     range: Range<u64>,
     is_to_end: bool,
@@ -128,29 +128,5 @@ impl AllocationClient {
         self.client.sender.write_header(CMD_READ, 0, offset, offset, length)?;
         self.client.sender.flush_requests()?;
         read_data_reply(&mut self.client.receiver.reader, offset, offset..offset + u64::from(length))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::prelude::*;
-
-    use super::*;
-
-    #[test]
-    fn parse_random_replies_to_ascending_ranges_within_the_query() {
-        let mut random = SmallRng::seed_from_u64(1);
-        for _ in 0..20_000 {
-            let generate_byte = |random: &mut SmallRng| if random.random() { 0 } else { random.random::<u8>() };
-            let payload = Vec::from_iter((0..random.random_range(0..60)).map(|_| generate_byte(&mut random)));
-            let start = random.random::<u64>() >> random.random_range(1..64);
-            let range = start..start + 1 + (random.random::<u64>() >> random.random_range(1..64));
-            let Ok(status) = parse_status(&payload, range.clone(), random.random(), |state| state & 1 != 0) else {
-                continue;
-            };
-            let bounds = status.data_ranges.iter().flat_map(|data| [data.start, data.end]);
-            assert!([start].into_iter().chain(bounds).chain([status.range.end, range.end]).is_sorted());
-            assert!(status.range.start == start && !status.range.is_empty());
-        }
     }
 }
