@@ -36,7 +36,7 @@ pub struct ImportCommand {
     name: String,
     /// A raw image, a block device, an NBD URI, a pipe, or - for the standard input
     input: PathBuf,
-    /// The volume's size [default: that of the image, rounded up to 4 KiB]. A pipe needs exactly that size
+    /// The volume's size [default: that of the image, rounded up to 4 KiB]. For a pipe, the image's exact size
     #[arg(long, value_parser = super::volume::parse_volume_size)]
     size: Option<ByteSize>,
     /// Copy the file as it is even if it has the header of another format, such as qcow2
@@ -85,7 +85,8 @@ impl ImportCommand {
         let input = self.input.display();
         let start_time = Instant::now();
         let (copy_image, image_bytes) = self.open_source().with_context(|| format!("cannot import {input}"))?;
-        let size_bytes = self.size.map_or(image_bytes.next_multiple_of(BLOCK_BYTES), |size| size.0);
+        let size = self.size.filter(|size| size.0 != image_bytes);
+        let size_bytes = size.map_or(image_bytes.next_multiple_of(BLOCK_BYTES), |size| size.0);
         ensure!(size_bytes >= image_bytes, "size_bytes={size_bytes} is less than image_bytes={image_bytes} of {input}");
         let import = Import::new(client, name, self.gateway.as_deref())?;
         import.create_volume(size_bytes).await?;

@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use tervol_nbd::client::AllocationClient;
-use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE};
+use tervol_protocol::BLOCK_SIZE;
 
 use super::format::check_signatures;
 use super::transfer::{CHUNK_BYTES, DataMap, split_range, write_chunks};
@@ -63,7 +63,7 @@ impl SequentialInput {
                     let (start, data) = check_format(Ok((range.start, data)))?;
                     let input_bytes = start + data.len() as u64;
                     ensure!(
-                        input_bytes == range.end || input_bytes.next_multiple_of(BLOCK_BYTES) == image_bytes,
+                        input_bytes == range.end,
                         "the input has ended after input_bytes={input_bytes}, but --size is {image_bytes}"
                     );
                     Ok((start, data))
