@@ -21,7 +21,9 @@ A catalog keeps 16 versions instead of 64, because 40,000 catalogs hold that man
 ## Names
 
 `restore BACKUP` has only a name. One object per name, created with `If-None-Match`, could not be deleted safely: a paused prune would delete the claim of a later backup of that name.
-So an entry's object name contains the backup's ID, and a command writes its entry before it lists the others. A miss falls back to all catalogs, so the index can hide no backup, and a mistyped name is slow.
+So an entry's object name contains the backup's ID, and a command writes its entry before it lists the others. A miss first fell back to all catalogs, so that the index could hide no backup, but a mistyped name then took 67 s at 700,000 backups.
+Trusting the index would make a backup with a lost entry unrestorable from a read-only repository. So the fallback stays for up to 100 volumes, which one bounded listing shows.
+With more, the error comes after two requests, says only that the index lacks the name, and names `--scan-catalogs`.
 
 ## Migration
 
@@ -31,6 +33,18 @@ So an entry's object name contains the backup's ID, and a command writes its ent
 - Deleting the old versions would let a paused client recreate one and believe it. Clients check for 64 later versions, so the commit is written again 64 versions later.
 - A store that fills up during the migration could not be pruned, so `--abort` competes with the commit for one version.
 - `init` cannot know whether a rollback will follow unless it asks a cluster. Refusing backups of an unfinalized cluster instead would stop a shared repository, so without an answer it writes format 1.
+
+## Damage
+
+The single catalog was rewritten every night, which repaired it, and its last version held only the last change. Format 2 at first had neither property.
+
+| Find | Correction |
+|---|---|
+| The frozen version of a merged partition was the only record of the merge. After its loss, or the manual's remedy of deleting a damaged version, the volume had two catalogs, and a prune deleted the objects of listed backups | An entry in `names/` records the merge too, for one more listing per catalog read. A second frozen version would not survive the loss of the directory |
+| The root and each migrated partition had one version, so that remedy lost all their backups | Both are written twice |
+| Nothing rewrote the root, or a deleted volume's partition, so damage to an object and to its copy could accumulate for years | A prune repairs them |
+| After a lost entry or a kill before `claim_name`, two backups had one name, and a prune removed an arbitrary one | An ambiguous name is refused, and `NAME@ID` selects one |
+| A migration that filled a bucket could be neither finished nor aborted, and blocked every prune | The abort deletes the copies of earlier versions. Deleting the new partitions would race with another process's commit |
 
 ## Measurements
 
@@ -43,7 +57,7 @@ from a dev build on tmpfs. The machine had two to three runnable threads per cor
 | MinIO: empty; fleet | 140; 134 | 46.8; 47.5 | 122; 126 | 370; 381 |
 
 - The ratios are 0.95 to 1.17. The slowest rounds took 48 to 531 ms in the fleet, and 79 to 556 ms in the empty repository.
-- Listing all 700,000 took 67 s in the directory and 190 s in MinIO, with 16 catalogs in flight and six requests for each. A mistyped backup name costs that too.
+- Listing all 700,000 took 67 s in the directory and 190 s in MinIO, with 16 catalogs in flight and six requests for each.
 - Migrating a full catalog of 187,000 backups took 40 s in a directory.
 
 **Tests.** A seeded scheduler interleaves the requests of up to five clients, and crashes them; 24 seeds passed. In ten repositories, three loops of 0.3.1's `create` and `prune` ran beside 35 killed migrations and some aborts.

@@ -91,6 +91,8 @@ pub struct Repository {
     uploaded_bytes: AtomicU64,
     /// Set once the repository is known to have format 2, which is final.
     partitioning: OnceLock<Partitioning>,
+    /// See `enable_catalog_scan`.
+    is_scan_enabled: bool,
 }
 
 /// An unwritable stderr is no reason to fail.
@@ -105,7 +107,7 @@ fn flatten_error(error: object_store::Error) -> anyhow::Error {
 
 impl Repository {
     fn new(store: Box<dyn ObjectStore>, directory: Option<Directory>, key: Key) -> Self {
-        Self { store, directory, key, uploaded_bytes: 0.into(), partitioning: OnceLock::new() }
+        Self { store, directory, key, uploaded_bytes: 0.into(), partitioning: OnceLock::new(), is_scan_enabled: false }
     }
 
     /// Calls `load_key` only if `location` is empty, so that no new key file is mistaken for that of an existing repository.
@@ -133,6 +135,9 @@ impl Repository {
         let root = Catalog { repository_id: rand::random(), manifest, ..Catalog::default() };
         ensure!(self.append_version(&root)?, "a repository already exists");
         self.ensure_version_copy(&root)?;
+        if manifest.is_some() {
+            self.repeat_version(&root)?;
+        }
         self.load_layout().map(drop)
     }
 

@@ -12,6 +12,8 @@ use crate::repository::{Metadata, Repository};
 
 /// Of a start whose name a concurrent backup of another partition takes too.
 const MAX_NAME_ATTEMPT_COUNT: u64 = 20;
+/// Precedes the ID in a qualified name. No backup's own name contains it.
+pub(super) const ID_SEPARATOR: char = '@';
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub struct Catalog {
@@ -172,6 +174,16 @@ impl VolumeBackup {
 pub(crate) type Series = BTreeSet<(u64, u64, String)>;
 
 impl Backup {
+    /// Returns a name that no other backup has.
+    pub(super) fn format_qualified_name(&self) -> String {
+        format!("{}{ID_SEPARATOR}{}", self.name, self.id)
+    }
+
+    /// Accepts `self.name` and the result of `format_qualified_name`.
+    pub(super) fn has_name(&self, name: &str) -> bool {
+        name.strip_prefix(&self.name).is_some_and(|suffix| suffix.is_empty() || name == self.format_qualified_name())
+    }
+
     pub(crate) fn build_series(&self) -> Series {
         self.volumes.iter().map(|volume| (volume.cluster_id, volume.volume_id, volume.name.clone())).collect()
     }

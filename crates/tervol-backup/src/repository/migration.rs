@@ -6,6 +6,7 @@
 //! | `first_version` | A manifest with `is_migrating`. It ends all updates, because earlier releases cannot open it |
 //! | `first_version + 1` | After all partitions and name entries exist, the commit. An abort writes the catalog here again |
 //! | `ROOT_KEPT_COUNT` later | The commit again. A paused client that recreates a deleted version then notices that |
+//! | The next | The commit a third time: see `repeat_version` |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,7 @@ use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
 
 use crate::repository::catalog::{Backup, Catalog, Manifest, VolumeKey};
-use crate::repository::error::SupersededVersion;
+use crate::repository::error::{SupersededVersion, WriteRefusal};
 use crate::repository::partitions::{Layout, Partitioning};
 use crate::repository::versions::ROOT_KEPT_COUNT;
 use crate::repository::{Metadata, Repository};
@@ -83,6 +84,10 @@ impl Repository {
                     self.create_version(&Catalog { version: root.version + ROOT_KEPT_COUNT, ..root })?;
                     continue;
                 }
+                Some(Manifest { first_version, .. }) if root.version == first_version + 1 + ROOT_KEPT_COUNT => {
+                    self.repeat_version(&root)?;
+                    continue;
+                }
                 Some(_) => return self.delete_old_versions(&root).map(|()| has_migrated),
             };
             match self.append_version(&Catalog {
@@ -106,10 +111,16 @@ impl Repository {
         run_store_workers(catalogs.iter(), |catalog| {
             ensure!(self.create_version(catalog)?, "partition={} has unexpected content", catalog.list_keys()[0]);
             self.store_version_copy(catalog)?;
+            // A migration that follows an abort starts above that version too.
+            if !catalog.backups.is_empty() {
+                self.repeat_version(catalog)?;
+            }
             bar.inc(count_bytes(catalog));
             Ok(())
         })?;
-        self.store_name_entries(backups, &self.list_all_name_entries()?)
+        let stored_entries = self.list_all_name_entries()?;
+        self.store_merge_entries(&catalogs, &stored_entries)?;
+        self.store_name_entries(backups, &stored_entries)
     }
 
     /// Returns a repository to format 1, unless its migration is committed. Returns false if none had started.
@@ -119,8 +130,16 @@ impl Repository {
                 let Layout::SingleCatalog { catalog, is_frozen } = self.load_layout()? else {
                     bail!("the repository has format 2, and cannot return to format 1");
                 };
-                if !is_frozen || self.append_version(&Catalog { version: catalog.version + 2, ..catalog })? {
-                    return Ok(is_frozen);
+                if !is_frozen {
+                    return Ok(false);
+                }
+                match self.append_version(&Catalog { version: catalog.version + 2, ..catalog.clone() }) {
+                    Ok(true) => return Ok(true),
+                    // No prune can free space now, and the partitions must stay, because another process may commit them.
+                    Err(error)
+                        if matches!(error.downcast_ref(), Some(WriteRefusal::Full(_)))
+                            && self.delete_earlier_copies(&catalog)? => {}
+                    result => drop(result?),
                 }
             }
             bail!("other commands have changed the catalog during each of {MAX_STEP_COUNT} attempts")

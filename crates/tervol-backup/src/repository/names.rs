@@ -2,18 +2,22 @@
 //!
 //! An entry only says where to look: the partition decides whether the backup exists. A backup's entry is written after
 //! its partition lists it, and contains its ID, so an entry whose backup is not listed can be deleted at any later time.
+//! A merged volume has an entry that names a successor of its partition, which likewise decides whether the merge has happened.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use object_store::path::Path;
 
-use crate::repository::catalog::{Backup, VolumeKey};
+use crate::repository::catalog::{Backup, Catalog, ID_SEPARATOR, VolumeKey};
 use crate::repository::index::BackupId;
 use crate::repository::partitions::CatalogSet;
 use crate::repository::{Repository, block_on, flatten_error};
 use crate::workers::run_store_workers;
+
+/// In a repository with more partitions, a name without an entry is an error unless `enable_catalog_scan` was called.
+const MAX_SCANNED_PARTITION_COUNT: usize = 100;
 
 /// Is stored as `names/PREFIX/HASH.VOLUME_KEY`, with `.BACKUP_ID` for the name of a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +64,10 @@ impl Repository {
         self.key.compute_hash(format!("volume name {name}").as_bytes())
     }
 
+    fn hash_merged_key(&self, key: VolumeKey) -> u128 {
+        self.key.compute_hash(format!("merged volume {key}").as_bytes())
+    }
+
     fn build_backup_entry(&self, backup: &Backup) -> NameEntry {
         let key = backup.volumes[0].get_key();
         NameEntry { name_hash: self.hash_backup_name(&backup.name), key, backup_id: Some(backup.id) }
@@ -99,8 +107,33 @@ impl Repository {
         backups: impl IntoIterator<Item = &'a Backup>,
         stored_entries: &BTreeSet<NameEntry>,
     ) -> Result<()> {
-        let entries = self.build_name_entries(backups);
-        run_store_workers(entries.difference(stored_entries), |entry| self.put_object(&entry.format_name(), Vec::new()))
+        self.store_entries(self.build_name_entries(backups).difference(stored_entries))
+    }
+
+    fn store_entries<'a>(&self, entries: impl Iterator<Item = &'a NameEntry> + Send) -> Result<()> {
+        run_store_workers(entries, |entry| self.put_object(&entry.format_name(), Vec::new()))
+    }
+
+    /// Writes an entry for each volume of `catalogs` that is merged into another partition, except `stored_entries`.
+    pub(super) fn store_merge_entries<'a>(
+        &self,
+        catalogs: impl IntoIterator<Item = &'a Catalog>,
+        stored_entries: &BTreeSet<NameEntry>,
+    ) -> Result<()> {
+        let mut entries = BTreeSet::new();
+        for partition in catalogs.into_iter().flat_map(|catalog| &catalog.partition) {
+            let key = partition.successor.unwrap_or(partition.key);
+            let name_hashes =
+                partition.volumes.iter().filter(|other| **other != key).map(|key| self.hash_merged_key(*key));
+            entries.extend(name_hashes.map(|name_hash| NameEntry { name_hash, key, backup_id: None }));
+        }
+        self.store_entries(entries.difference(stored_entries))
+    }
+
+    /// Returns the partitions that the volume `key` may have been merged into. Each is lower than `key`.
+    pub(super) fn list_successor_keys(&self, key: VolumeKey) -> Result<Vec<VolumeKey>> {
+        let keys = self.list_name_entries(self.hash_merged_key(key))?.into_iter().map(|entry| entry.key);
+        Ok(keys.filter(|successor_key| *successor_key < key).collect())
     }
 
     pub(super) fn delete_name_entries(&self, backups: &[Backup]) -> Result<()> {
@@ -114,6 +147,7 @@ impl Repository {
         let is_stale = |entry: &&NameEntry| entry.backup_id.is_some_and(|id| !listed_ids.contains(&id));
         let stale_entries = stored_entries.iter().filter(is_stale).filter(|_| set.damage.is_none());
         self.delete_objects(stale_entries.map(|entry| Path::from(entry.format_name())).collect())?;
+        self.store_merge_entries(&set.catalogs, stored_entries)?;
         self.store_name_entries(set.iter_backups().filter(|backup| backup.is_complete), stored_entries)
     }
 
@@ -136,26 +170,83 @@ impl Repository {
         })
     }
 
-    /// Returns a backup called `name` whose ID is not `excluded_id`. Misses one without an entry.
-    pub(crate) fn find_backup(&self, name: &str, excluded_id: Option<BackupId>) -> Result<Option<Backup>> {
+    /// Returns the catalogs that the entries of the backup name `name` point to, except the entry of `excluded_id`.
+    fn load_indexed_catalogs(&self, name: &str, excluded_id: Option<BackupId>) -> Result<CatalogSet> {
         let set = self.load_catalogs(|| {
             let entries = self.list_name_entries(self.hash_backup_name(name))?.into_iter();
             Ok(entries.filter(|entry| entry.backup_id != excluded_id).map(|entry| entry.key).collect())
         })?;
-        Ok(select_backup(&set.require_intact()?, name, excluded_id))
+        set.require_intact()
     }
 
-    /// Returns the backup called `name`. If the index has none, this reads all catalogs, so a lost entry hides no backup.
-    pub fn get_backup(&self, name: &str) -> Result<Backup> {
-        if let Some(backup) = self.find_backup(name, None)? {
-            return Ok(backup);
+    /// Returns a backup called `name` whose ID is not `excluded_id`. Misses one without an entry.
+    pub(crate) fn find_backup(&self, name: &str, excluded_id: Option<BackupId>) -> Result<Option<Backup>> {
+        let set = self.load_indexed_catalogs(name, excluded_id)?;
+        let backups = set.iter_backups().filter(|backup| backup.name == name && Some(backup.id) != excluded_id);
+        // An incomplete backup can have the name of another one until its `claim_name`.
+        Ok(backups.max_by_key(|backup| backup.is_complete).cloned())
+    }
+
+    /// Lets the search for a name without an entry read all catalogs, at any number of them.
+    pub fn enable_catalog_scan(self) -> Self {
+        Self { is_scan_enabled: true, ..self }
+    }
+
+    /// Returns whether a search may read all catalogs. The time of this call has a bound.
+    fn can_scan_catalogs(&self) -> Result<bool> {
+        if self.is_scan_enabled || self.partitioning.get().is_none() {
+            return Ok(true);
+        }
+        let count_partitions = async {
+            let (mut objects, mut keys) = (self.store.list(Some(&"volumes".into())), BTreeSet::new());
+            while keys.len() <= MAX_SCANNED_PARTITION_COUNT
+                && let Some(object) = objects.try_next().await?
+            {
+                keys.extend(object.location.parts().nth(1).and_then(|part| VolumeKey::parse_name(part.as_ref())));
+            }
+            Ok(keys.len())
+        };
+        let partition_count =
+            block_on(count_partitions).map_err(flatten_error).context("cannot list prefix=volumes")?;
+        Ok(partition_count <= MAX_SCANNED_PARTITION_COUNT)
+    }
+
+    /// Returns at least one backup that `Backup::has_name` accepts. If the index has none, or with `prefers_scan`, this reads
+    /// all catalogs where `can_scan_catalogs` allows that.
+    fn list_named_backups(&self, name: &str, prefers_scan: bool) -> Result<Vec<Backup>> {
+        let select_backups =
+            |set: &CatalogSet| Vec::from_iter(set.iter_backups().filter(|backup| backup.has_name(name)).cloned());
+        let plain_name = name.split_once(ID_SEPARATOR).map_or(name, |(plain_name, _)| plain_name);
+        let backups = select_backups(&self.load_indexed_catalogs(plain_name, None)?);
+        if !backups.is_empty() && !prefers_scan || !self.can_scan_catalogs()? {
+            ensure!(
+                !backups.is_empty(),
+                "the index of names has no backup {name:?}: see `tervol backup list --volumes VOLUME`. If the index has \
+                 lost objects, pass --scan-catalogs, which reads every catalog"
+            );
+            return Ok(backups);
         }
         let set = self.load_all_catalogs()?;
-        match (select_backup(&set, name, None), set.damage) {
-            (Some(backup), _) => Ok(backup),
-            (None, Some(error)) => Err(error.context(format!("no readable catalog lists backup {name:?}"))),
-            (None, None) => anyhow::bail!("backup {name:?} does not exist: see `tervol backup list`"),
+        match (select_backups(&set), set.damage) {
+            (backups, _) if !backups.is_empty() => Ok(backups),
+            (_, Some(error)) => Err(error.context(format!("no readable catalog lists backup {name:?}"))),
+            (_, None) => bail!("backup {name:?} does not exist: see `tervol backup list`"),
         }
+    }
+
+    /// Returns the backup that `name` selects, and a complete one rather than an incomplete one.
+    pub fn get_backup(&self, name: &str) -> Result<Backup> {
+        let mut backups = self.list_named_backups(name, false)?;
+        if backups.iter().any(|backup| backup.is_complete) {
+            backups.retain(|backup| backup.is_complete);
+        }
+        require_one_backup(name, backups)
+    }
+
+    /// Like `get_backup`, but prefers none. With `is_forced`, the user may mean an incomplete backup that has no entry,
+    /// because its command has ended before its `claim_name`.
+    pub(super) fn get_backup_for_removal(&self, name: &str, is_forced: bool) -> Result<Backup> {
+        require_one_backup(name, self.list_named_backups(name, is_forced)?)
     }
 
     pub fn get_complete_backup(&self, name: &str) -> Result<Backup> {
@@ -175,8 +266,18 @@ impl Repository {
     }
 }
 
-/// An incomplete backup can have the name of another one until its `claim_name`.
-fn select_backup(set: &CatalogSet, name: &str, excluded_id: Option<BackupId>) -> Option<Backup> {
-    let backups = set.iter_backups().filter(|backup| backup.name == name && Some(backup.id) != excluded_id);
-    backups.max_by_key(|backup| backup.is_complete).cloned()
+/// Two complete backups can have one name if the first had lost its entry when the second was created.
+fn require_one_backup(name: &str, backups: Vec<Backup>) -> Result<Backup> {
+    let describe_backup = |backup: &Backup| {
+        let state = if backup.is_complete { "complete" } else { "incomplete" };
+        let (volumes, cluster_id) = (backup.list_volume_names(), backup.get_cluster_id());
+        format!("{} ({state}, volumes={volumes:?}, cluster_id={cluster_id})", backup.format_qualified_name())
+    };
+    match <[Backup; 1]>::try_from(backups) {
+        Ok([backup]) => Ok(backup),
+        Err(backups) => {
+            let descriptions = Vec::from_iter(backups.iter().map(describe_backup));
+            bail!("several backups are called {name:?}: pass {}", descriptions.join(" or "))
+        }
+    }
 }

@@ -4,7 +4,8 @@
 //! catalog of its own, a *partition*. A backup of several volumes first merges their partitions, so that every change of a
 //! backup remains one atomic update. A merge freezes one partition by naming its `successor`, and then adds its content to
 //! that. Until then the frozen version is current, and the next writer finishes the merge. A successor has a lower key, so
-//! there is no cycle.
+//! there is no cycle. The index of names records each merge too, so the loss of the frozen version gives no volume a second
+//! catalog, whose prune would delete the objects of the first.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -88,7 +89,7 @@ impl Partitioning {
 }
 
 fn get_partition(catalog: &Catalog) -> &Partition {
-    catalog.partition.as_ref().expect("`resolve_partition` has checked the catalog")
+    catalog.partition.as_ref().expect("`read_partition` has checked the catalog")
 }
 
 impl Repository {
@@ -120,13 +121,31 @@ impl Repository {
 
     /// Returns the current catalog of the volume `key`. It has a `successor` only if its merge is unfinished.
     fn resolve_partition(&self, partitioning: Partitioning, key: VolumeKey) -> Result<Catalog> {
+        let result = match self.read_partition(partitioning, key) {
+            Err(error) if !is_object_failure(&error) => return Err(error),
+            result => result,
+        };
+        let successor_keys = match result.as_ref().ok().and_then(|catalog| get_partition(catalog).successor) {
+            Some(successor_key) => vec![successor_key],
+            None => self.list_successor_keys(key)?,
+        };
+        for successor_key in successor_keys {
+            let successor = self.resolve_partition(partitioning, successor_key)?;
+            if get_partition(&successor).volumes.contains(&key) {
+                return Ok(successor);
+            }
+        }
+        result
+    }
+
+    /// Returns the last version of the partition `key`, even if that was merged into another.
+    fn read_partition(&self, partitioning: Partitioning, key: VolumeKey) -> Result<Catalog> {
         let catalog = self.read_last_version(&VersionLog::locate_partition(key, partitioning.first_version))?;
         let catalog = catalog.unwrap_or_else(|| partitioning.build_empty_catalog(key));
-        let partition = catalog.partition.as_ref().filter(|partition| partition.key == key);
-        let build_damage = || DamagedObject { name: format!("volumes/{key}"), cause: "it is no partition".into() };
-        let Some(successor_key) = partition.ok_or_else(build_damage)?.successor else { return Ok(catalog) };
-        let successor = self.resolve_partition(partitioning, successor_key)?;
-        Ok(if get_partition(&successor).volumes.contains(&key) { successor } else { catalog })
+        if catalog.partition.as_ref().is_none_or(|partition| partition.key != key) {
+            bail!(DamagedObject { name: format!("volumes/{key}"), cause: "it is no partition".into() });
+        }
+        Ok(catalog)
     }
 
     /// Returns the catalog that lists the backups of `keys[0]`. Without `keys`, the repository must have format 1.
@@ -275,6 +294,7 @@ impl Repository {
     fn finish_merge(&self, frozen: &Catalog) -> Result<()> {
         // Otherwise the loss of one object would give the volumes two current catalogs.
         self.ensure_version_copy(frozen)?;
+        self.store_merge_entries([frozen], &BTreeSet::new())?;
         let frozen_partition = get_partition(frozen);
         self.update_catalog_dynamically(frozen_partition.successor.as_slice(), &mut |catalog| {
             let partition = catalog.partition.as_mut().expect("the repository has format 2");

@@ -56,6 +56,10 @@ impl PruneRequest {
             && (volume_names.is_empty() || BTreeSet::from_iter(backup.list_volume_names()) == volume_names)
     }
 
+    fn is_named(&self, backup: &Backup) -> bool {
+        self.backup_names.iter().any(|name| backup.has_name(name))
+    }
+
     fn concerns_all_volumes(&self) -> bool {
         self.volume_names.is_empty() && (self.backup_names.is_empty() || self.policy != RetentionPolicy::default())
     }
@@ -81,9 +85,9 @@ impl PruneRequest {
 
     /// Fails if one of `backups` is in `backup_names` and must stay.
     fn check_named_backups<'a>(&self, backups: impl Iterator<Item = &'a Backup>) -> Result<()> {
-        for Backup { name, is_complete, restore_tokens, .. } in backups {
+        for backup @ Backup { name, is_complete, restore_tokens, .. } in backups {
             ensure!(
-                !self.backup_names.contains(name) || self.is_forced || *is_complete && restore_tokens.is_empty(),
+                !self.is_named(backup) || self.is_forced || *is_complete && restore_tokens.is_empty(),
                 "backup {name:?} is being created or restored: pass --force if that command will not be resumed"
             );
         }
@@ -92,9 +96,8 @@ impl PruneRequest {
 
     /// Returns the volumes whose objects the request may free in `catalog`, or `None` for all.
     fn select_keys(&self, catalog: &Catalog) -> Option<BTreeSet<VolumeKey>> {
-        let is_concerned = |backup: &&Backup| {
-            self.backup_names.contains(&backup.name) || !self.volume_names.is_empty() && self.is_selected(backup)
-        };
+        let is_concerned =
+            |backup: &&Backup| self.is_named(backup) || !self.volume_names.is_empty() && self.is_selected(backup);
         let keys = catalog.backups.iter().filter(is_concerned).flat_map(Backup::list_keys);
         (!self.concerns_all_volumes()).then(|| keys.collect())
     }
@@ -103,7 +106,7 @@ impl PruneRequest {
     /// the backups that are kept in place of expired ones.
     fn list_expired_ids(&self, catalog: &Catalog, is_restorable: &mut Predicate) -> Result<BTreeSet<BackupId>> {
         let mut backups = Vec::from_iter(catalog.backups.iter().filter(|backup| self.is_selected(backup)));
-        backups.retain(|backup| backup.is_complete && !self.backup_names.contains(&backup.name));
+        backups.retain(|backup| backup.is_complete && !self.is_named(backup));
         loop {
             let expired_ids = self.policy.list_expired(backups.iter().copied());
             let (expired, kept): (Vec<&Backup>, _) =
@@ -127,7 +130,7 @@ impl PruneRequest {
         let mut summary = PruneSummary::default();
         catalog.backups.retain(|backup| {
             let is_expired = expired_ids.contains(&backup.id);
-            let is_removed = self.backup_names.contains(&backup.name) || is_expired && backup.restore_tokens.is_empty();
+            let is_removed = self.is_named(backup) || is_expired && backup.restore_tokens.is_empty();
             if is_removed {
                 summary.removed_names.push(backup.name.clone());
             } else if is_expired {
@@ -147,7 +150,7 @@ impl PruneRequest {
         is_restorable: &mut Predicate,
     ) -> Result<PruneSummary> {
         let emptied_backups = catalog.backups.iter().filter(|backup| emptied_ids.contains(&backup.id));
-        let emptied_names = Vec::from_iter(emptied_backups.map(|backup| backup.name.clone()));
+        let emptied_names = Vec::from_iter(emptied_backups.map(Backup::format_qualified_name));
         for backup in catalog.backups.iter_mut().filter(|backup| emptied_ids.contains(&backup.id)) {
             backup.restore_tokens.clear();
         }
@@ -167,24 +170,36 @@ impl Repository {
         // It fails in a full store, and a later prune repeats it.
         _ = name_entries.map(|entries| self.repair_name_entries(&entries, &set));
         let total = Mutex::new(PruneSummary { damage: set.damage.take(), ..PruneSummary::default() });
+        // Two workers report the same backups if their catalogs are merged meanwhile.
+        let remaining_ids = Mutex::new(BTreeSet::new());
         let prune_catalogs = || {
             run_store_workers(set.catalogs.iter(), |catalog| {
-                let summary = self.prune_catalog(request, catalog, bar)?;
+                let (summary, remaining) = self.prune_catalog(request, catalog, bar)?;
+                remaining_ids
+                    .lock()
+                    .expect("no worker panicked")
+                    .extend(remaining.backups.iter().map(|backup| backup.id));
                 let mut total = total.lock().expect("no worker panicked");
                 total.removed_names.extend(summary.removed_names);
                 total.restoring_names.extend(summary.restoring_names);
-                total.remaining_count += summary.remaining_count;
                 total.deleted_bytes += summary.deleted_bytes;
                 total.damage = summary.damage.or(total.damage.take());
                 Ok(())
             })
         };
         let result = if request.is_dry_run { prune_catalogs() } else { self.release_reserve_during(prune_catalogs) };
+        // No update replaces the root of format 2. The repair fails in a full store, and a later prune repeats it.
+        if has_name_index && !request.is_dry_run {
+            _ = self.read_root().and_then(|root| self.repair_version(&root));
+        }
         let mut total = total.into_inner().expect("no worker panicked");
         let backups = set.list_backups();
         let positions = BTreeMap::from_iter(backups.iter().map(|backup| &backup.name).zip(0..));
-        total.removed_names.sort_by_key(|name| positions.get(name).copied().unwrap_or(usize::MAX));
-        total.restoring_names.sort_by_key(|name| positions.get(name).copied().unwrap_or(usize::MAX));
+        for names in [&mut total.removed_names, &mut total.restoring_names] {
+            names.sort_by_cached_key(|name| (positions.get(name).copied().unwrap_or(usize::MAX), name.clone()));
+            names.dedup();
+        }
+        total.remaining_count = remaining_ids.into_inner().expect("no worker panicked").len();
         match result {
             Err(error) if !total.removed_names.is_empty() && !request.is_dry_run => {
                 Err(error.context(format!("the prune has stopped after removing backups={:?}", total.removed_names)))
@@ -193,9 +208,13 @@ impl Repository {
         }
     }
 
-    /// Fails if one of `request.backup_names` does not exist.
+    /// Fails if one of `request.backup_names` does not select exactly one backup.
     fn load_pruned_catalogs(&self, request: &PruneRequest) -> Result<CatalogSet> {
-        let backups = request.backup_names.iter().map(|name| self.get_backup(name)).collect::<Result<Vec<_>>>()?;
+        let backups = request
+            .backup_names
+            .iter()
+            .map(|name| self.get_backup_for_removal(name, request.is_forced))
+            .collect::<Result<Vec<_>>>()?;
         if request.concerns_all_volumes() {
             return self.load_all_catalogs();
         }
@@ -203,7 +222,13 @@ impl Repository {
         self.load_volume_catalogs(&request.volume_names, request.cluster_id, keys)?.require_intact()
     }
 
-    fn prune_catalog(&self, request: &PruneRequest, listed: &Catalog, bar: &ProgressBar) -> Result<PruneSummary> {
+    /// Also returns the catalog without the removed backups.
+    fn prune_catalog(
+        &self,
+        request: &PruneRequest,
+        listed: &Catalog,
+        bar: &ProgressBar,
+    ) -> Result<(PruneSummary, Catalog)> {
         let (keys, selected_keys) = (listed.list_keys(), request.select_keys(listed));
         let mut results = BTreeMap::new();
         let mut is_restorable = |backup: &Backup| match results.entry(backup.id) {
@@ -211,13 +236,14 @@ impl Repository {
             Entry::Vacant(entry) => Ok(*entry.insert(self.has_all_objects(backup)?)),
         };
         // This also fills `results`, which keeps the update of the catalog short.
-        let plan = request.remove_backups(&mut listed.clone(), &mut is_restorable)?;
+        let mut planned = listed.clone();
+        let plan = request.remove_backups(&mut planned, &mut is_restorable)?;
         if request.is_dry_run {
-            return Ok(plan);
+            return Ok((plan, planned));
         }
         let (mut retry_count, mut early_bytes, mut emptied_ids) = (0, 0, BTreeSet::new());
         let (summary, catalog) = if plan.removed_names.is_empty() {
-            (plan, listed.clone())
+            (plan, planned)
         } else {
             loop {
                 match self.update_catalog(&keys, |catalog| {
@@ -240,7 +266,11 @@ impl Repository {
         let (deleted_bytes, damage) = self.delete_garbage(&catalog, selected_keys.as_ref(), bar).with_context(|| {
             format!("backups={:?} were removed, but some of their objects remain: run `tervol backup prune` without arguments", summary.removed_names)
         })?;
-        Ok(PruneSummary { deleted_bytes: early_bytes + deleted_bytes, damage, ..summary })
+        // The partition of a deleted volume gets no update either.
+        if catalog.partition.is_some() && summary.removed_names.is_empty() {
+            _ = self.repair_version(&catalog);
+        }
+        Ok((PruneSummary { deleted_bytes: early_bytes + deleted_bytes, damage, ..summary }, catalog))
     }
 
     /// For a store that is too full for a new catalog: deletes the objects of the backups that `request` removes while the
@@ -255,18 +285,19 @@ impl Repository {
     ) -> Result<u64> {
         let listed = self.load_catalog(keys)?;
         let mut catalog = listed.clone();
-        let removed_names = request.remove_with_emptied(&mut catalog, emptied_ids, is_restorable)?.removed_names;
+        request.remove_with_emptied(&mut catalog, emptied_ids, is_restorable)?;
+        let kept_ids = BTreeSet::from_iter(catalog.backups.iter().map(|backup| backup.id));
         let has_successor = |volume: &VolumeBackup| {
             let volumes = listed.backups.iter().filter(|backup| backup.is_complete).flat_map(|backup| &backup.volumes);
             let mut later_volumes = volumes.filter(|other| other.snapshot.snapshot_id > volume.snapshot.snapshot_id);
             later_volumes.any(|other| other.get_prefix() == volume.get_prefix())
         };
-        let removed_backups = listed.backups.iter().filter(|backup| removed_names.contains(&backup.name));
+        let removed_backups = listed.backups.iter().filter(|backup| !kept_ids.contains(&backup.id));
         catalog.backups.extend(
             removed_backups.filter(|backup| backup.is_complete && !backup.volumes.iter().all(has_successor)).cloned(),
         );
         let is_emptied = |backup: &&Backup, catalog: &Catalog| catalog.backups.iter().all(|kept| kept.id != backup.id);
-        let is_forced = |backup: &Backup| request.is_forced && request.backup_names.contains(&backup.name);
+        let is_forced = |backup: &Backup| request.is_forced && request.is_named(backup);
         let mut protectable = Vec::from_iter(listed.backups.iter().filter(|backup| is_emptied(backup, &catalog)));
         protectable.retain(|backup| backup.is_complete && !is_forced(backup) && !emptied_ids.contains(&backup.id));
         let restoring_backups = self.delete_roots_unless_restoring(&protectable, &catalog)?;

@@ -1,8 +1,9 @@
 //! Concurrent clients whose requests a seeded scheduler interleaves, and the requests that one volume's commands cost.
 
+mod full_store;
 mod store;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
@@ -116,6 +117,8 @@ enum Command {
 #[derive(Default)]
 struct History {
     confirmed_backups: Vec<Backup>,
+    /// Those whose upload has begun, which includes every backup that was ever complete.
+    uploaded_backups: BTreeMap<BackupId, Backup>,
     /// The names that a prune has been given.
     pruned_names: BTreeSet<String>,
     protected_ids: BTreeSet<BackupId>,
@@ -146,14 +149,16 @@ impl Command {
     }
 
     fn run_command(self, repository: &Repository, history: &Mutex<History>) -> Result<()> {
-        let confirm_backup = |backup| history.lock().unwrap().confirmed_backups.push(backup);
+        let complete_backup = |backup: Backup| {
+            history.lock().unwrap().uploaded_backups.insert(backup.id, backup.clone());
+            upload_backup(repository, &backup).map(|backup| history.lock().unwrap().confirmed_backups.push(backup))
+        };
         repository.load_layout()?;
         match self {
             Self::Create { name, volume_ids, snapshot_id } => {
-                let backup = start_backup(repository, name.as_deref(), &volume_ids, snapshot_id)?;
-                confirm_backup(upload_backup(repository, &backup)?);
+                complete_backup(start_backup(repository, name.as_deref(), &volume_ids, snapshot_id)?)?;
             }
-            Self::Resume(backup) => confirm_backup(upload_backup(repository, &backup)?),
+            Self::Resume(backup) => complete_backup(backup)?,
             Self::Restore(backup) => {
                 repository.set_restoring(&backup, 1, true)?;
                 history.lock().unwrap().protected_ids.insert(backup.id);
@@ -195,8 +200,11 @@ fn check_invariants(repository: &Repository, history: &Mutex<History>) -> Result
         // A later backup may itself have been removed by its name, and its command may have crashed before it returned.
         let is_later =
             |other: &&Backup| other.build_series() == backup.build_series() && other.unix_seconds > backup.unix_seconds;
-        let later_count = backups.iter().filter(is_later).filter(|other| other.is_complete).count();
-        let is_excused = history.pruned_names.contains(&backup.name) || later_count + history.pruned_names.len() >= 2;
+        let later_backups = history.uploaded_backups.values().filter(is_later);
+        let can_displace = |other: &&Backup| {
+            history.pruned_names.contains(&other.name) || complete_backups.iter().any(|listed| listed.id == other.id)
+        };
+        let is_excused = history.pruned_names.contains(&backup.name) || later_backups.filter(can_displace).count() >= 2;
         let is_listed = complete_backups.iter().any(|other| other.id == backup.id);
         assert!(is_listed || is_excused, "the confirmed backup={} is lost", backup.name);
     }
@@ -245,7 +253,7 @@ fn run_scenario(seed: u64) -> Result<()> {
         BTreeSet::from_iter(check_invariants(&observer, &history)?.iter().map(|backup| backup.id)),
         expected.iter().map(|backup| backup.id).collect()
     );
-    let backup_names = expected.into_iter().map(|backup| backup.name).collect();
+    let backup_names = expected.iter().map(Backup::format_qualified_name).collect();
     let policy = RetentionPolicy { last_count: 1, ..Default::default() };
     let request = PruneRequest { policy, backup_names, is_forced: true, ..Default::default() };
     observer.prune_backups(&request, &ProgressBar::hidden())?;
@@ -299,6 +307,25 @@ fn measure_traffic(other_count: u64) -> Result<Vec<[u64; 2]>> {
         Ok([&store.traffic.request_count, &store.traffic.byte_count].map(|count| count.load(Ordering::Relaxed)))
     };
     commands.into_iter().map(measure_command).collect()
+}
+
+#[test]
+fn refuse_an_unknown_name_without_reading_the_catalogs_of_many_volumes() -> Result<()> {
+    let store = ObservedStore::default();
+    let repository = open_client(&store);
+    repository.create_root(RepositoryFormat::Partitioned)?;
+    let backups = (0..=100).map(|volume_id| start_backup(&repository, None, &[volume_id], 1));
+    let backups = backups.collect::<Result<Vec<_>>>()?;
+    repository.delete_name_entries(&backups[..1])?;
+    for name in ["mistyped", &backups[0].name] {
+        store.traffic.request_count.store(0, Ordering::Relaxed);
+        assert!(repository.get_backup(name).unwrap_err().to_string().contains("--scan-catalogs"));
+        assert_eq!(store.traffic.request_count.load(Ordering::Relaxed), 2);
+    }
+    let repository = repository.enable_catalog_scan();
+    assert_eq!(repository.get_backup(&backups[0].name)?, backups[0]);
+    assert!(repository.get_backup("mistyped").unwrap_err().to_string().contains("does not exist"));
+    Ok(())
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The numbered versions of one catalog. Only one process can create a version, and the highest one is current.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
@@ -129,6 +129,32 @@ impl Repository {
             Ok(copy) if copy == *catalog => Ok(()),
             _ => self.store_version_copy(catalog),
         }
+    }
+
+    /// Stores `catalog` again as its next version, so that the deletion of a damaged last version leaves its content.
+    pub(super) fn repeat_version(&self, catalog: &Catalog) -> Result<()> {
+        let repeated = Catalog { version: catalog.version + 1, ..catalog.clone() };
+        ensure!(self.create_version(&repeated)?, "catalog_version={} has unexpected content", repeated.version);
+        self.store_version_copy(&repeated)
+    }
+
+    /// Rewrites each damaged or missing object of `catalog`, which must have been read from the store.
+    pub(super) fn repair_version(&self, catalog: &Catalog) -> Result<()> {
+        let name = VersionLog::locate_catalog(catalog).format_name(catalog.version);
+        if self.read_metadata::<Catalog>(&name).is_err() {
+            self.put_object(&name, self.seal_metadata(&name, catalog)?)?;
+        }
+        self.ensure_version_copy(catalog)
+    }
+
+    /// Frees the space of the copies of the versions before `current`. Returns whether any existed.
+    pub(super) fn delete_earlier_copies(&self, current: &Catalog) -> Result<bool> {
+        let log = VersionLog::locate_catalog(current);
+        let mut versions = self.list_versions(&log)?;
+        versions
+            .retain(|(version, path)| *version < current.version && path.as_ref() == log.format_copy_name(*version));
+        let has_copies = !versions.is_empty();
+        self.delete_objects(versions.into_iter().map(|(_, path)| path).collect()).map(|()| has_copies)
     }
 
     pub(super) fn delete_old_versions(&self, current: &Catalog) -> Result<()> {

@@ -26,6 +26,10 @@ impl Fixture {
         self.repository.finish_backup(&backup, &backup.volumes.iter().map(upload_volume).collect::<Result<Vec<_>>>()?)
     }
 
+    fn reopen_repository(&self) -> Result<Repository> {
+        Repository::open(&self.directory.path().to_string_lossy(), Key::from_secret([1; 32]))
+    }
+
     fn list_backup_entries(&self) -> Vec<PathBuf> {
         let mut paths = list_files(&self.directory.path().join("names"));
         paths.retain(|path| path.file_name().unwrap().to_str().unwrap().split('.').count() == 3);
@@ -145,4 +149,89 @@ fn return_to_format_1_after_a_failed_migration() -> Result<()> {
     fixture.repository.migrate_catalog(&ProgressBar::hidden())?;
     assert_eq!(fixture.list_backups()?, [], "a partition of the aborted migration counts");
     Ok(())
+}
+
+/// Returns the object and the copy of the last version of the catalog in `directory`.
+pub(crate) fn list_last_version_paths(directory: &Path) -> [PathBuf; 2] {
+    ["catalog", "catalog-copy"].map(|prefix| {
+        let paths = list_files(&directory.join(prefix)).into_iter().filter(|path| !path.ends_with("reserve"));
+        paths.max().unwrap()
+    })
+}
+
+/// The manual's remedy for a version whose two objects are damaged.
+fn delete_last_version(directory: &Path) -> std::io::Result<()> {
+    list_last_version_paths(directory).iter().try_for_each(fs::remove_file)
+}
+
+#[test]
+fn keep_group_backups_after_the_loss_of_a_merged_partition() -> Result<()> {
+    let truncate_objects = |path: &Path| list_files(path).iter().try_for_each(|path| fs::write(path, ""));
+    for damage_partition in [delete_last_version, truncate_objects, |path: &Path| fs::remove_dir_all(path)] {
+        for (format, is_index_repaired) in FORMATS.into_iter().flat_map(|format| [(format, false), (format, true)]) {
+            let fixture = Fixture::create_in_format(format)?;
+            let single = fixture.create_group_backup("single", &[2], &build_content(0..10))?;
+            let group = fixture.create_group_backup("group", &[1, 2], &build_content(10..20))?;
+            fixture.repository.migrate_catalog(&ProgressBar::hidden())?;
+            if is_index_repaired {
+                fs::remove_dir_all(fixture.directory.path().join("names"))?;
+                fixture.prune_backups(0, &[])?;
+            }
+            damage_partition(&fixture.directory.path().join(format!("volumes/{}", single.volumes[0].get_key())))?;
+            let later = fixture.create_group_backup("later", &[2], &build_content(20..30))?;
+            assert!(fixture.prune_backups(9, &[])?.damage.is_none());
+            let expected = [single, group, later];
+            assert_eq!(fixture.repository.verify_backups(&expected, &ProgressBar::hidden())?.damage, [].into());
+            assert_eq!(fixture.list_backups()?, expected);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn lose_no_backup_with_the_last_version_of_the_root_or_of_a_migrated_partition() -> Result<()> {
+    for format in FORMATS {
+        let fixture = Fixture::create_in_format(format)?;
+        let backup = fixture.create_group_backup("first", &[1], &Content::new())?;
+        if fixture.repository.migrate_catalog(&ProgressBar::hidden())? {
+            delete_last_version(&fixture.directory.path().join(format!("volumes/{}", backup.volumes[0].get_key())))?;
+        }
+        delete_last_version(fixture.directory.path())?;
+        assert_eq!(fixture.reopen_repository()?.load_all_catalogs()?.list_backups(), [backup]);
+    }
+    Ok(())
+}
+
+/// No update replaces the root of format 2, or the partition of a deleted volume.
+#[test]
+fn repair_a_damaged_catalog_object_in_a_prune() -> Result<()> {
+    let fixture = Fixture::create()?;
+    let backup = fixture.create_group_backup("first", &[1], &Content::new())?;
+    let root_directory = fixture.directory.path().to_owned();
+    for directory in [root_directory.join(format!("volumes/{}", backup.volumes[0].get_key())), root_directory] {
+        for path in list_last_version_paths(&directory).iter().cycle().take(3) {
+            fs::write(path, "")?;
+            assert_eq!(fixture.reopen_repository()?.get_backup("first")?, backup);
+            fixture.prune_backups(0, &[])?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn refuse_a_name_that_two_backups_have() -> Result<()> {
+    let fixture = Fixture::create()?;
+    let first = fixture.create_group_backup("monday", &[1], &build_content(0..1))?;
+    fs::remove_file(&fixture.list_backup_entries()[0])?;
+    let second = fixture.create_group_backup("monday", &[2], &build_content(1..2))?;
+    let qualified_name = format!("monday@{}", first.id);
+    assert!(fixture.prune_backups(0, std::slice::from_ref(&first)).unwrap_err().to_string().contains(&qualified_name));
+    fixture.prune_backups(0, &[])?;
+    assert!(fixture.repository.get_backup("monday").unwrap_err().to_string().contains(&qualified_name));
+    assert_eq!(fixture.repository.get_backup(&qualified_name)?, first);
+
+    let group = fixture.create_group_backup("group", &[1, 2], &Content::new())?;
+    fixture.prune_backups(0, &[Backup { name: qualified_name, ..first }])?;
+    assert_eq!(fixture.list_backups()?, [second, group]);
+    fixture.check_all_backups()
 }

@@ -33,51 +33,59 @@ impl Fixture {
 
 #[test]
 fn order_overlapping_backups_by_their_snapshots() -> Result<()> {
-    let fixture = Fixture::create()?;
-    let newer = fixture.start_entry("newer", [1, 1], 2)?;
-    fixture.add_entry("older", [1, 1], 1)?;
-    fixture.finish_entry(&newer)?;
-    assert_eq!(fixture.list_expired_names(PruneRequest::default())?, ["older"]);
-    assert_eq!(fixture.start_entry("next", [1, 1], 3)?.volumes[0].base.as_ref().unwrap().backup_id, newer.id);
-    Ok(())
+    FORMATS.into_iter().try_for_each(|format| {
+        let fixture = Fixture::create_in_format(format)?;
+        let newer = fixture.start_entry("newer", [1, 1], 2)?;
+        fixture.add_entry("older", [1, 1], 1)?;
+        fixture.finish_entry(&newer)?;
+        assert_eq!(fixture.list_expired_names(PruneRequest::default())?, ["older"]);
+        assert_eq!(fixture.start_entry("next", [1, 1], 3)?.volumes[0].base.as_ref().unwrap().backup_id, newer.id);
+        Ok(())
+    })
 }
 
 #[test]
 fn prune_volume_names_only_in_one_cluster() -> Result<()> {
-    let fixture = Fixture::create()?;
-    for (index, (name, cluster_id)) in [("a1", 1), ("a2", 1), ("b1", 2), ("b2", 2)].into_iter().enumerate() {
-        fixture.add_entry(name, [cluster_id, 1], index)?;
-    }
-    let request = PruneRequest { volume_names: vec!["db".into()], ..Default::default() };
-    assert!(fixture.list_expired_names(request.clone()).unwrap_err().to_string().contains("--cluster"));
-    assert_eq!(fixture.list_expired_names(PruneRequest { cluster_id: Some(2), ..request })?, ["b1"]);
-    Ok(())
+    FORMATS.into_iter().try_for_each(|format| {
+        let fixture = Fixture::create_in_format(format)?;
+        for (index, (name, cluster_id)) in [("a1", 1), ("a2", 1), ("b1", 2), ("b2", 2)].into_iter().enumerate() {
+            fixture.add_entry(name, [cluster_id, 1], index)?;
+        }
+        let request = PruneRequest { volume_names: vec!["db".into()], ..Default::default() };
+        assert!(fixture.list_expired_names(request.clone()).unwrap_err().to_string().contains("--cluster"));
+        assert_eq!(fixture.list_expired_names(PruneRequest { cluster_id: Some(2), ..request })?, ["b1"]);
+        Ok(())
+    })
 }
 
 #[test]
 fn count_neither_a_later_volume_of_the_same_name_nor_a_removed_backup() -> Result<()> {
-    let fixture = Fixture::create()?;
-    for (index, (name, volume_id)) in [("deleted", 1), ("first", 2), ("second", 2)].into_iter().enumerate() {
-        fixture.add_entry(name, [1, volume_id], index)?;
-    }
-    assert_eq!(fixture.list_expired_names(PruneRequest::default())?, ["first"]);
-    let request = PruneRequest { backup_names: vec!["second".into()], ..Default::default() };
-    assert_eq!(fixture.list_expired_names(request)?, ["second"]);
-    Ok(())
+    FORMATS.into_iter().try_for_each(|format| {
+        let fixture = Fixture::create_in_format(format)?;
+        for (index, (name, volume_id)) in [("deleted", 1), ("first", 2), ("second", 2)].into_iter().enumerate() {
+            fixture.add_entry(name, [1, volume_id], index)?;
+        }
+        assert_eq!(fixture.list_expired_names(PruneRequest::default())?, ["first"]);
+        let request = PruneRequest { backup_names: vec!["second".into()], ..Default::default() };
+        assert_eq!(fixture.list_expired_names(request)?, ["second"]);
+        Ok(())
+    })
 }
 
 #[test]
 fn count_no_backup_with_a_missing_object() -> Result<()> {
-    for extension in ["root", "index", "pack"] {
-        let fixture = Fixture::create()?;
-        let backups = (0..3).map(|index| fixture.create_backup(&build_content(index..index + 1)));
-        let backups = backups.collect::<Result<Vec<_>>>()?;
-        let is_lost = |path: &PathBuf| {
-            path.extension().unwrap() == extension && path.to_string_lossy().contains(&backups[2].id.to_string())
-        };
-        fixture.list_data_files().into_iter().filter(is_lost).try_for_each(fs::remove_file)?;
-        assert_eq!(fixture.prune_backups(1, &[])?.removed_names, [backups[0].name.clone()]);
-        fixture.check_restore(&backups[1], &Target::default())?;
-    }
-    Ok(())
+    FORMATS.into_iter().try_for_each(|format| {
+        for extension in ["root", "index", "pack"] {
+            let fixture = Fixture::create_in_format(format)?;
+            let backups = (0..3).map(|index| fixture.create_backup(&build_content(index..index + 1)));
+            let backups = backups.collect::<Result<Vec<_>>>()?;
+            let is_lost = |path: &PathBuf| {
+                path.extension().unwrap() == extension && path.to_string_lossy().contains(&backups[2].id.to_string())
+            };
+            fixture.list_data_files().into_iter().filter(is_lost).try_for_each(fs::remove_file)?;
+            assert_eq!(fixture.prune_backups(1, &[])?.removed_names, [backups[0].name.clone()]);
+            fixture.check_restore(&backups[1], &Target::default())?;
+        }
+        Ok(())
+    })
 }

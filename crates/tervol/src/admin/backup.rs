@@ -28,6 +28,9 @@ pub struct BackupCommand {
     /// Required: the repository's key. No backup can be restored without it
     #[arg(long, global = true, env = "TERVOL_BACKUP_KEY_FILE", value_name = "FILE")]
     key_file: Option<PathBuf>,
+    /// Read every catalog to find a backup that the index of names has lost [default: with up to 100 volumes]
+    #[arg(long, global = true)]
+    scan_catalogs: bool,
     #[command(subcommand)]
     action: BackupAction,
 }
@@ -88,7 +91,8 @@ impl BackupCommand {
         };
         let repository = async {
             let (location, key_path) = get_paths()?;
-            open_repository(location, key_path).await
+            let repository = open_repository(location, key_path).await?;
+            anyhow::Ok(if self.scan_catalogs { repository.enable_catalog_scan() } else { repository })
         };
         match self.action {
             BackupAction::Init(command) => {

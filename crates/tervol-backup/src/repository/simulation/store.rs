@@ -22,6 +22,8 @@ pub struct Traffic {
 pub struct ObservedStore {
     pub objects: Arc<InMemory>,
     pub traffic: Arc<Traffic>,
+    /// A write fails if the objects would then exceed this size.
+    pub capacity_bytes: Option<u64>,
     /// Each request needs one message before it takes effect, and one before it returns. Without a sender, it fails.
     pub permits: Option<Arc<Mutex<Receiver<()>>>>,
 }
@@ -33,6 +35,11 @@ impl std::fmt::Display for ObservedStore {
 }
 
 impl ObservedStore {
+    pub fn count_stored_bytes(&self) -> u64 {
+        let objects = self.objects.list(None).try_collect::<Vec<_>>().now_or_never().expect("`InMemory` never waits");
+        objects.expect("`InMemory` never fails").iter().map(|object| object.size).sum()
+    }
+
     fn run_request<T>(&self, request: impl Future<Output = Result<T>>, count_bytes: impl Fn(&T) -> u64) -> Result<T> {
         let permits = self.permits.as_ref().map(|permits| permits.lock().unwrap());
         let wait_for_permit = || {
@@ -56,6 +63,9 @@ fn count_name_bytes<'a>(paths: impl Iterator<Item = &'a Path>) -> u64 {
 impl ObjectStore for ObservedStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let byte_count = payload.content_length() as u64;
+        if self.capacity_bytes.is_some_and(|capacity_bytes| self.count_stored_bytes() + byte_count > capacity_bytes) {
+            return Err(Error::Generic { store: "ObservedStore", source: "QuotaExceeded".into() });
+        }
         self.run_request(self.objects.put_opts(path, payload, options), |_| byte_count)
     }
 
