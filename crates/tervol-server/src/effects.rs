@@ -141,7 +141,11 @@ impl ReplicaIo for ReplicaEffects<'_> {
                 self.spawn_job(tag, store.read_allocation(id, blocks), JobOutput::Allocation)
             }
             Job::ReadVersions { blocks, stamps } => {
-                let read = store.read_version_prefix(id, blocks, stamps, tervol_protocol::BLOCKS_PER_REGION as usize);
+                // A second read would repeat the table page, and split the home and the slots. A base lane divides the result
+                // into chunks, so its one read can also cover the versions of a snapshot.
+                let region_block_count = tervol_protocol::BLOCKS_PER_REGION as usize;
+                let extra_block_count = if matches!(tag, JobTag::BaseRead { .. }) { region_block_count / 4 } else { 0 };
+                let read = store.read_version_prefix(id, blocks, stamps, region_block_count + extra_block_count);
                 self.spawn_job(tag, read, create_versions_output)
             }
             Job::ReadVersionsForPeer(blocks) => {
