@@ -16,7 +16,10 @@ overwrites now writes exactly those blocks, instead of 11 times as many.
 Packing costs each replica about the reads of one rebuild, so from 6 to 32 runs it waits until the replica has had no record for 2 s. **A volume that is never idle keeps up to 32 runs per region.**
 The first version counted a region's displaced blocks by their addresses. Once packed they were one run, too few to move back, and the whole region was rewritten after all.
 
-On real processes, the reads of the sources fell from 33.3 to 11.5 per MiB, and their busy time from 15.9 to 7.4 s. The target is 8.
+On real processes, the reads of the sources fell from 33.3 to 11.5 per MiB, and their busy time from 15.9 to 7.4 s. A region with a snapshot's versions still took two reads of the base lane.
+One that covers a quarter more gave 8.9 and 5.6 s. The target is 8, and three would be enough; the others are not explained.
+
+Three such deletions wrote 273 MB on three replicas, or 2.3 times the overwritten data, against 511 MB. **They took 14,400 write requests instead of 2,000,** and 6,200 reads instead of 22,500.
 
 ## Scattered volumes
 

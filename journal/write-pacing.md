@@ -52,4 +52,4 @@ A write that waited for the WAL was no foreground request. After 0.1 s the store
 Such writes now count as guests. Holding all bulk reads whenever a round limits writes was rejected on paper, because a saturating guest would stop rebuilds. They are held only
 after 10 ms without a batch, and only while the checkpoint has a transfer in flight, so neither can wait for the other.
 
-After a restart of the switch under eight volumes on disks of 12 MB/s, three guests of 0.3.1 stalled for 15 s. With this change alone, one run had no stall, and another had two of 7 s. Evictions of the last backup cause such stalls too.
+After a restart of the switch under eight volumes on disks of 12 MB/s, three guests of 0.3.1 stalled for 15 s. With this change alone, three runs had no stall, one of 2.4 s, and several of up to 7 s. Evictions of the last backup cause such stalls too.
