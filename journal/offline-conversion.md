@@ -36,6 +36,18 @@ It applies no record, because it cannot know which are committed, and leaves `Ch
 The tests crash two fixtures at every disk operation, kill the program after growing delays, and start a cluster on each converted fixture. One gives each server another wrong block with
 the right CRC32C. The converter gives all three valid checksums, the read fails, and the region is held.
 
+### Speed
+
+A server of 5c46859 was killed under load with 1.1 GiB of data, a third of it from random writes of 4 KiB. These are `dev` builds on a shared disk at a load of 90, run alternately, so only the ratio counts.
+
+| Converter | Three runs, s |
+|---|---|
+| One region at a time, like a running server | 7.1, 10.7, 12.2 |
+| 32 regions at a time | 3.2, 3.4, 6.3 |
+
+A sequential read of that much would have taken 0.4 to 0.8 s. The first version was hardly faster than the 64 MiB/s of a running server, because each region waited for its reads, its hashes and its table page in turn.
+The rest has not been profiled. The table merges of a replica are still serial, and a batch waits for its slowest region. A cluster that started on the result of the first version, after four kills of one conversion, read both checked images back.
+
 ## Step 2: no I/O before the comparison
 
 The converter stores a new phase `Uncompared` in each replica that had `Migrated`, `Converting` or `Comparing`. It is part of the digested state, so it must be the same at every LSN on all members:

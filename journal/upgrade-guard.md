@@ -35,7 +35,7 @@ histories with a new kind of command or a new pair of kinds were kept. They cove
 ## The check with two builds
 
 A release build of 5d5b333d without LTO and at optimization level 1 takes 19 minutes of CPU time. `scripts/test` starts it first, at the lowest priority, and needs it last. The check
-runs alone after the other tests, and took 74 s on a machine with a load of 100. A `dev` build was rejected, because a debug assertion of a released commit cannot be fixed.
+runs alone after the other tests, and took 74 s on a machine with a load of 100. It passed 12 of 12 runs at such a load. A `dev` build was rejected, because a debug assertion of a released commit cannot be fixed.
 
 | `Acknowledgment` | Golden test | `scripts/check-upgrade 5d5b333d` |
 |---|---|---|

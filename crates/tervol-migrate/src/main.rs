@@ -55,7 +55,10 @@ fn main() -> ExitCode {
             ExitCode::SUCCESS
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            let mut causes = Vec::from_iter(error.chain().map(ToString::to_string));
+            // The store's errors include the text of their source.
+            causes.dedup_by(|cause, previous| previous.ends_with(&*cause));
+            eprintln!("error: {}", causes.join(": "));
             ExitCode::FAILURE
         }
     }

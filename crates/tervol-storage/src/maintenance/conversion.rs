@@ -1,10 +1,12 @@
-//! Gives the versions that were stored before format 6 their full checksums, one region at a time.
+//! Gives the versions that were stored before format 6 their full checksums, region by region.
 //!
 //! It rewrites only table pages, through ordinary merges. A crash undoes those since the last checkpoint, and the versions then have
 //! their CRC32C again.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use futures::future::join_all;
 use tervol_protocol::BLOCK_BYTES;
 
 use crate::checkpoint::Checkpointer;
@@ -46,24 +48,43 @@ impl ChecksumConverter {
         Rc::new(Self { space, replicas, reader, checkpointer, table_merger, cloner })
     }
 
-    /// Returns the bytes of data that it has read, or `None` if it has made no progress.
-    pub async fn convert_next_region(&self, replica: &Rc<DiskReplica>) -> Result<Option<u64>, ReadError> {
+    /// Converts up to `max_region_count` regions concurrently. Returns the bytes of data that it has read, or `None` if it has made
+    /// no progress. Fails only without progress.
+    pub async fn convert_next_regions(
+        &self,
+        replica: &Rc<DiskReplica>,
+        max_region_count: usize,
+    ) -> Result<Option<u64>, ReadError> {
         if replica.read_state(|state| !state.map.is_converting() || state.is_quarantined()) || self.space.is_disk_full()
         {
             return Ok(None);
         }
-        let Some(region) = replica.modify_state(|state| state.map.start_region_conversion()) else {
+        // After the last region, the failed and the running ones are repeated.
+        let start_region = || replica.modify_state(|state| state.map.start_region_conversion());
+        let regions = BTreeSet::from_iter(std::iter::from_fn(start_region).take(max_region_count));
+        if regions.is_empty() {
             self.save_progress(replica).await;
             return Ok(Some(0));
-        };
-        let RegionConversion { read_bytes, is_complete } = self.convert_region(replica, region).await?;
-        if is_complete {
-            replica.modify_state(|state| state.map.finish_region_conversion(region));
+        }
+        let results = join_all(regions.iter().map(|region| self.convert_region(replica, *region))).await;
+        let (mut total_bytes, mut first_error) = (None, None);
+        for (region, result) in regions.into_iter().zip(results) {
+            match result {
+                Ok(RegionConversion { read_bytes, is_complete: true }) => {
+                    replica.modify_state(|state| state.map.finish_region_conversion(region));
+                    *total_bytes.get_or_insert(0) += read_bytes;
+                }
+                Ok(_) => {}
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        if let (None, Some(error)) = (total_bytes, first_error) {
+            return Err(error);
         }
         if replica.read_state(|state| state.map.count_unsaved_conversions()) >= MAX_UNSAVED_REGION_COUNT {
             self.save_progress(replica).await;
         }
-        Ok(is_complete.then_some(read_bytes))
+        Ok(total_bytes)
     }
 
     /// Converts the live versions of `region` in the files that hold them, so clones convert a common source only once.
@@ -101,7 +122,7 @@ impl ChecksumConverter {
     async fn save_progress(&self, replica: &Rc<DiskReplica>) {
         let region = replica.read_state(|state| state.map.find_unconverted_region());
         let owners: Vec<_> = self.replicas.iter_sources(replica).chain([replica.clone()]).collect();
-        futures::future::join_all(owners.iter().map(|owner| self.checkpointer.request_checkpoint(owner))).await;
+        join_all(owners.iter().map(|owner| self.checkpointer.request_checkpoint(owner))).await;
         if !replica.is_gone() {
             self.replicas.change_replica(replica, |state| state.map.save_conversion_progress(region));
         }

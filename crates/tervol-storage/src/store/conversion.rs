@@ -24,6 +24,6 @@ impl Store {
     /// Converts one such region, and returns the bytes of data that it has read. Returns `None` if nothing can be converted now.
     /// A region that fails is tried again after all others. At most one call per replica may run.
     pub async fn convert_next_region(self, id: ReplicaId) -> Result<Option<u64>, ReadError> {
-        self.engine.converter.convert_next_region(&self.get_replica(id)?).await
+        self.engine.converter.convert_next_regions(&self.get_replica(id)?, 1).await
     }
 }

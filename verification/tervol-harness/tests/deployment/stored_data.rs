@@ -3,9 +3,10 @@
 //! `scripts/generate-fixture` adds this release's. An archive lists its own expected content, so `build_fixture` may
 //! change freely. Never regenerate the archive of a released version.
 
+mod offline_conversion;
+
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -15,7 +16,7 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tervol_api::Health;
-use tervol_harness::process::{ChildGuard, locate_binary, run_command};
+use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::{self, NbdClient};
 
@@ -335,20 +336,6 @@ fn wait_for_conversion(cluster: &LocalCluster) -> Result<()> {
 
 fn check_fixture(archive_path: &Path) -> Result<()> {
     check_extracted_fixture(archive_path, extract_fixture(archive_path)?)
-}
-
-fn convert_directories(cluster: &LocalCluster) -> Result<()> {
-    let program = locate_binary()?.with_file_name("tervol-migrate");
-    cluster
-        .list_nodes()?
-        .iter()
-        .try_for_each(|node| run_command(Command::new(&program).arg("--directory").arg(&node.data_directory)).map(drop))
-}
-
-fn check_converted_fixture(archive_path: &Path) -> Result<()> {
-    let (cluster, expected) = extract_fixture(archive_path)?;
-    convert_directories(&cluster)?;
-    check_extracted_fixture(archive_path, (cluster, expected))
 }
 
 fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalCluster, Expectation)) -> Result<()> {
@@ -685,50 +672,6 @@ fn kill_nodes_during_migration() -> Result<()> {
     check_extracted_fixture(&archive_path, (cluster, expected))
 }
 
-/// Changes each nonzero block at `block_index` of a chunk file, and keeps its CRC32C.
-fn corrupt_blocks_with_equal_crc(data_directory: &Path, block_index: u64) -> Result<()> {
-    const CRC_POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
-    for entry in fs::read_dir(data_directory)? {
-        let path = entry?.path();
-        let (offset, mut block) = (block_index * 4096, [0; 4096]);
-        let file = fs::File::options().read(true).write(true).open(&path)?;
-        if path.to_string_lossy().ends_with(".data.0") && file.read_at(&mut block, offset)? > 0 && block != [0; 4096] {
-            block.iter_mut().zip(CRC_POLYNOMIAL).for_each(|(byte, term)| *byte ^= term);
-            file.write_all_at(&block, offset)?;
-        }
-    }
-    Ok(())
-}
-
-/// Each server has another wrong block in the first region, to which the conversion gives a valid checksum.
-#[test]
-fn hold_stale_blocks_that_have_been_converted_offline() -> Result<()> {
-    let (cluster, _) = extract_fixture(&locate_fixture("stored-data-ca7fcc2"))?;
-    let export_replica = |server| {
-        let path = cluster.get_scratch_directory().join("db.raw");
-        cluster.export_replica(server, "db", None, &path)?;
-        let content = fs::read(&path)?;
-        anyhow::Ok(fs::remove_file(path).map(|()| content)?)
-    };
-    let expected = export_replica("server-1")?;
-    let servers = ["server-1", "server-2", "server-3"];
-    for (server, block_index) in servers.into_iter().zip(0..) {
-        corrupt_blocks_with_equal_crc(&cluster.get_node(server)?.data_directory, block_index)?;
-    }
-    convert_directories(&cluster)?;
-    for server in servers {
-        ensure!(export_replica(server)?[..3 * 4096] != expected[..3 * 4096], "server={server} has no wrong block");
-    }
-    cluster.start_all_nodes()?;
-    run_lines_with_retries(&cluster, &["volume detach db --force", "volume attach db"])?;
-    let mut client = NbdClient::connect(&run_line(&cluster, "volume uri db")?)?;
-    ensure!(client.read_at(0, 3 * 4096).is_err(), "a wrong block was read");
-    assert_error(run_line(&cluster, "volume verify db"), "differ");
-    ensure!(client.read_at(8 << 20, 4096)? == expected[8 << 20..][..4096], "an intact region has other content");
-    cluster.close();
-    Ok(())
-}
-
 /// Defines two tests for each archive, so that they run in parallel.
 macro_rules! define_fixture_tests {
     ($($test_name:ident: $fixture_name:literal,)*) => {
@@ -740,7 +683,7 @@ macro_rules! define_fixture_tests {
         mod converted {
             $(#[test]
             fn $test_name() -> anyhow::Result<()> {
-                super::check_converted_fixture(&super::locate_fixture($fixture_name))
+                super::offline_conversion::check_converted_fixture(&super::locate_fixture($fixture_name))
             })*
         }
 

@@ -17,6 +17,9 @@ use crate::recovery::{LoadedStore, is_unformatted};
 use crate::replica::DiskReplica;
 use crate::store::Store;
 
+/// Each holds up to 1 MiB of data.
+const CONCURRENT_REGION_COUNT: usize = 32;
+
 #[derive(Debug, thiserror::Error)]
 pub enum ConversionRefusal {
     #[error(transparent)]
@@ -119,7 +122,7 @@ impl Store {
         // Failed regions are retried cyclically after all others, so this ends when each remaining one has failed in a row.
         while can_vote && failure_count < count_regions() {
             context.runtime.wait_until(|| !context.space.is_disk_full()).await;
-            match self.engine.converter.convert_next_region(replica).await {
+            match self.engine.converter.convert_next_regions(replica, CONCURRENT_REGION_COUNT).await {
                 Ok(Some(read_bytes)) => (converted_bytes, failure_count) = (converted_bytes + read_bytes, 0),
                 Ok(None) | Err(ReadError::Damaged { .. }) => failure_count += 1,
                 Err(_) => break,

@@ -1,0 +1,82 @@
+//! The tests of `tervol-migrate` that need a cluster or root.
+
+use std::os::unix::fs::FileExt;
+
+use tervol_harness::process::locate_binary;
+
+use super::*;
+
+fn locate_converter() -> Result<PathBuf> {
+    Ok(locate_binary()?.with_file_name("tervol-migrate"))
+}
+
+fn convert_directories(cluster: &LocalCluster) -> Result<()> {
+    let program = locate_converter()?;
+    cluster
+        .list_nodes()?
+        .iter()
+        .try_for_each(|node| run_command(Command::new(&program).arg("--directory").arg(&node.data_directory)).map(drop))
+}
+
+pub fn check_converted_fixture(archive_path: &Path) -> Result<()> {
+    let (cluster, expected) = extract_fixture(archive_path)?;
+    convert_directories(&cluster)?;
+    check_extracted_fixture(archive_path, (cluster, expected))
+}
+
+/// Changes each nonzero block at `block_index` of a chunk file, and keeps its CRC32C.
+fn corrupt_blocks_with_equal_crc(data_directory: &Path, block_index: u64) -> Result<()> {
+    const CRC_POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+    for entry in fs::read_dir(data_directory)? {
+        let path = entry?.path();
+        let (offset, mut block) = (block_index * 4096, [0; 4096]);
+        let file = fs::File::options().read(true).write(true).open(&path)?;
+        if path.to_string_lossy().ends_with(".data.0") && file.read_at(&mut block, offset)? > 0 && block != [0; 4096] {
+            block.iter_mut().zip(CRC_POLYNOMIAL).for_each(|(byte, term)| *byte ^= term);
+            file.write_all_at(&block, offset)?;
+        }
+    }
+    Ok(())
+}
+
+/// Each server has another wrong block in the first region, to which the conversion gives a valid checksum.
+#[test]
+fn hold_stale_blocks_that_have_been_converted_offline() -> Result<()> {
+    let (cluster, _) = extract_fixture(&locate_fixture("stored-data-ca7fcc2"))?;
+    let export_replica = |server| {
+        let path = cluster.get_scratch_directory().join("db.raw");
+        cluster.export_replica(server, "db", None, &path)?;
+        let content = fs::read(&path)?;
+        anyhow::Ok(fs::remove_file(path).map(|()| content)?)
+    };
+    let expected = export_replica("server-1")?;
+    let servers = ["server-1", "server-2", "server-3"];
+    for (server, block_index) in servers.into_iter().zip(0..) {
+        corrupt_blocks_with_equal_crc(&cluster.get_node(server)?.data_directory, block_index)?;
+    }
+    convert_directories(&cluster)?;
+    for server in servers {
+        ensure!(export_replica(server)?[..3 * 4096] != expected[..3 * 4096], "server={server} has no wrong block");
+    }
+    cluster.start_all_nodes()?;
+    run_lines_with_retries(&cluster, &["volume detach db --force", "volume attach db"])?;
+    let mut client = NbdClient::connect(&run_line(&cluster, "volume uri db")?)?;
+    ensure!(client.read_at(0, 3 * 4096).is_err(), "a wrong block was read");
+    assert_error(run_line(&cluster, "volume verify db"), "differ");
+    ensure!(client.read_at(8 << 20, 4096)? == expected[8 << 20..][..4096], "an intact region has other content");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn change_nothing_without_space_for_the_conversion() -> Result<()> {
+    const SCRIPT: &str = r#"mount -t tmpfs -o size=100m tmpfs "$1" && cd "$1" && tar -xf "$2" data/server-1
+        checksums=$(cksum data/server-1/*)
+        ! "$3" --directory data/server-1 2>&1 && [ "$checksums" = "$(cksum data/server-1/*)" ]"#;
+    let directory = tempfile::tempdir()?;
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-c", SCRIPT, "sh"]).arg(directory.path());
+    let output = run_command(command.arg(locate_fixture("stored-data-0.1.0")).arg(locate_converter()?))?;
+    ensure!(output.contains("is below required_bytes="), "output={output}");
+    Ok(())
+}
