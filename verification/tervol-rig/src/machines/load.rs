@@ -62,7 +62,9 @@ pub fn run_load(LoadArguments { gateway, machine }: &LoadArguments) -> Result<()
     let load = Load::start_with_shares(&volumes, options, &shares)?;
     let start_time = get_unix_time() - load.get_start_time().elapsed();
     let reference_duration = humantime::format_duration(WARMUP.min(plan.window) + 2 * plan.window);
-    eprintln!("The load has started. Fail a host {reference_duration} after the last gateway has printed this");
+    eprintln!(
+        "The load has started. Fail a host {reference_duration} after the last gateway has printed this and the last rebuild has ended"
+    );
 
     let is_recording = gateway_index + 1 == plan.gateway_count.get();
     let incident = watch_incident(client, &plan, if is_recording { RECORDING_POLL_INTERVAL } else { POLL_INTERVAL })?;
@@ -99,6 +101,7 @@ fn watch_incident(client: &Client, plan: &Plan, poll_interval: Duration) -> Resu
     let start_time = Instant::now();
     let mut initial_placements = None;
     let mut polls = Vec::new();
+    let mut last_rebuild_time = Duration::ZERO;
     loop {
         thread::sleep(poll_interval);
         let summary = wait_until(STEP_TIMEOUT, || client.get_summary())?;
@@ -107,6 +110,9 @@ fn watch_incident(client: &Client, plan: &Plan, poll_interval: Duration) -> Resu
         if offline_duration.is_zero() {
             ensure!(start_time.elapsed() < OPERATOR_TIMEOUT, "no server failed within timeout={OPERATOR_TIMEOUT:?}");
             initial_placements = None;
+            if summary.has_rebuild() {
+                last_rebuild_time = get_unix_time();
+            }
             continue;
         }
         let placements = initial_placements.take().map_or_else(|| client.list_placements(), Ok)?;
@@ -120,6 +126,7 @@ fn watch_incident(client: &Client, plan: &Plan, poll_interval: Duration) -> Resu
                 failed_servers: summary.offline_servers.into_iter().map(|server| server.name).collect(),
                 initial_placements: placements,
                 final_placements: client.list_placements()?,
+                last_rebuild_time,
                 polls,
                 events: client.list_events()?,
             });

@@ -30,6 +30,9 @@ pub struct IncidentRecord {
     pub initial_placements: Placements,
     pub final_placements: Placements,
     pub is_finished: bool,
+    /// The last poll that showed a rebuild or a move while all servers were online. The fill can cause them.
+    #[serde(default)]
+    pub last_rebuild_time: Duration,
     pub polls: Vec<(Duration, Rebuilds)>,
     pub events: Vec<Event>,
 }

@@ -172,6 +172,8 @@ pub fn print_report(arguments: &ReportArguments) -> Result<()> {
         targets: Targets { time_ratio: Some(TARGET_RATIO), ..Targets::default() },
         ..find_case("storm-default")
     };
+    let has_busy_reference =
+        recording.to_instant(recording.incident.last_rebuild_time) > phases.no_fault[0].interval.start;
     let samples = &merge_loads(&plan, &loads, origin.0)?;
     let IncidentRecord { failed_servers, initial_placements, final_placements, is_finished, events, .. } =
         recording.incident;
@@ -188,6 +190,7 @@ pub fn print_report(arguments: &ReportArguments) -> Result<()> {
     report.verified_bytes = loads.iter().map(|load| load.verified_bytes).sum();
     report.targets.p99_ratio = Some(TARGET_RATIO.max(report.compute_verdict().floor_ratio));
     report.verdict = report.compute_verdict();
+    report.verdict.validity_errors.extend(has_busy_reference.then(|| "rebuild_before_fault".into()));
     arguments.json.iter().try_for_each(|path| report.append_json(path))?;
     print!("{report}");
     if is_finished {

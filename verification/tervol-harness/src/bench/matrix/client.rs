@@ -49,6 +49,11 @@ impl ClusterSummary {
         self.degraded_volumes.iter().filter(|volume| volume.health != "healthy")
     }
 
+    /// Also counts moves.
+    pub fn has_rebuild(&self) -> bool {
+        self.degraded_volumes.iter().any(|volume| !volume.rebuilds.is_empty())
+    }
+
     pub fn is_healthy(&self) -> bool {
         self.iter_degraded_volumes().next().is_none()
     }
