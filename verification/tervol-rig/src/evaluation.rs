@@ -103,10 +103,7 @@ impl Evaluation<'_> {
     }
 
     fn find_longest_stall_ms(&self, interval: Range<Duration>) -> f64 {
-        let stalls = self.samples.volumes.iter().map(|volume| {
-            let samples = volume.samples.iter().filter(|sample| interval.contains(&sample.intended_time));
-            VolumeReport { samples: samples.copied().collect(), ..VolumeReport::default() }.find_longest_stall()
-        });
+        let stalls = self.samples.volumes.iter().map(|volume| clip_samples(volume, &interval).find_longest_stall());
         stalls.map(|stall| stall.end - stall.start).max().unwrap_or_default().as_secs_f64() * 1e3
     }
 
@@ -156,4 +153,30 @@ impl Evaluation<'_> {
 
 pub fn iter_writes(volume: &VolumeReport, max_length: u64) -> impl Iterator<Item = &Sample> {
     volume.iter_samples(Operation::Write).filter(move |sample| u64::from(sample.request.length) <= max_length)
+}
+
+/// Keeps the requests that were outstanding in `interval`. Those of an earlier backlog count as progress too.
+fn clip_samples(volume: &VolumeReport, interval: &Range<Duration>) -> VolumeReport {
+    let samples =
+        volume.samples.iter().filter(|it| it.completion_time >= interval.start && it.intended_time < interval.end);
+    let samples = samples.map(|sample| Sample { intended_time: sample.intended_time.max(interval.start), ..*sample });
+    VolumeReport { samples: samples.collect(), ..VolumeReport::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use tervol_harness::report::Outcome;
+    use tervol_harness::volume::Request;
+
+    use super::*;
+
+    #[test]
+    fn count_a_draining_backlog_as_progress() {
+        let request = Request { operation: Operation::Write, offset: 0, length: 4096 };
+        let samples =
+            (0..20).map(Duration::from_secs).map(|time| Sample::new(request, time, 2 * time, Outcome::Succeeded));
+        let volume = VolumeReport { samples: samples.collect(), ..VolumeReport::default() };
+        let stall = clip_samples(&volume, &(Duration::from_secs(10)..Duration::MAX)).find_longest_stall();
+        assert_eq!(stall.end - stall.start, Duration::from_secs(2));
+    }
 }

@@ -95,7 +95,7 @@ impl<'a> TimeTable<'a> {
     fn list_total_rows(&self) -> Vec<Row> {
         let Self { case, report, rebuild, start_seconds, .. } = *self;
         let size = format!(
-            "{}. The {} killed held {} replicas of {} MiB. Guests sent {:.0} requests/s, and every read was checked. \
+            "{}. The {} killed servers held {} replicas of {} MiB. Guests sent {:.0} requests/s, and every read was checked. \
              All {:.2} GiB of the volumes were read back, and their replicas compared",
             self.setup,
             report.failed_servers.len(),
