@@ -44,3 +44,40 @@ Under the quota, the busiest server was throttled in 68 to 97% of the periods, a
 
 A wrong guess: that `storm-fast` would show the ratios of 2.5 to 5.5 that the traced build had on such links, at 330 MB/s per target.
 The release is slower there, and its ratio is lower.
+
+## The last runs on the earlier rig
+
+The targets are those of that time.
+
+These are all runs of commit 7eea42ae. **No case has more than one valid run, so a result near its target decides nothing.** Misses are bold.
+No run had a wrong block or a differing replica, or retained more than 1 MiB of log for a rebuild.
+
+Storms ran with `--window 10s --volume-size 64MiB`, but `storm-thin` and `storm-heavy` kept their own sizes.
+`single-loaded` ran with `--window 20s`, `single-idle` with `--window 3s`, and the convergence cases with `--window 5s --volume-size 512MiB`.
+
+| Case | p99 without a fault, twice, ms | Degraded, ms | Rebuild, ms | p99 ratio | Target | Time, s | Time ratio or rate | Target |
+|---|---|---|---|---|---|---|---|---|
+| `storm-default` | 2.88, 2.79 | 2.75 | 5.66 | 1.99 | 2.5 | 10.6 | 1.31 | 1.5 |
+| `storm-uplink` | 1.88, 1.85 | 2.55 | 2.56 | 1.37 | 1.5 | 18.2 | **1.44** | 1.35 |
+| `storm-disk` | 1.63, 1.72 | 2.21 | 2.43 | 1.45 | 1.5 | 8.2 | 1.16 | 1.5 |
+| `storm-cpu` | 1.73, 1.66 | 1.87 | 3.44 | **2.04** | 1.5 | 10.0 | 1.04 | 1.5 |
+| `storm-thin` | 2.84, 2.82 | 2.74 | 5.51 | **1.95** | 1.5 | 15.5 | 1.39 | 1.5 |
+| `storm-snapshots` | 3.54, 3.33 | 3.98 | 5.43 | **1.59** | 1.5 | 15.3 | 1.40 | 1.5 |
+| `storm-burst` | 2.73, 2.64 | 2.71 | 4.48 | **1.67** | 1.5 | 11.9 | 1.31 | 1.5 |
+| `single-loaded` | 1.25, 1.23 | 3.00 | 2.67 | **2.14** | 1.5 | 6.5 | 662 MB/s | 500 MB/s |
+
+In `single-loaded`, the p99 is already higher on two replicas without a rebuild than during it. In `storm-burst`, one request waited 1.5 s; that figure includes the time of the burst.
+
+The rig marked the following runs invalid, for CPU steal above 2% or for fault-free phases that differ by more than 1.15 times. Their p99 ratios prove nothing.
+The convergence cases and `single-idle` have no p99 target.
+
+| Case | Steal | p99 without a fault, twice, ms | Degraded, ms | Rebuild, ms | Time, s | Time ratio or rate | Target |
+|---|---|---|---|---|---|---|---|
+| `convergence` | 0.2% | 3.87, 1.16 | 2.81 | 2.60 | 50.1 | 1.10 | 1.1 |
+| `convergence-contended` | 0.0% | 12.3, 9.03 | 9.93 | 11.9 | 56.1 | 1.23 | 1.25 |
+| `single-idle` | 5.1% | | | | 4.7 | 1.08, 924 MB/s | 1.18 |
+| `single-loaded` | 3.3% | 9.65, 2.31 | 5.98 | 32.1 | 7.3 | 586 MB/s | 500 MB/s |
+| `storm-default` | 2.2% | 3.21, 3.59 | 10.8 | 48.3 | 11.5 | 1.29 | 1.5 |
+| `storm-heavy` | 9.1% | 69.5, 101 | 46.0 | 77.6 | Unfinished at `--rebuild-timeout 90s` | Above 1.54 | 2 |
+
+**`single-idle` misses its CPU target:** the busiest server took 2.16 CPU seconds per GB, against 0.7.

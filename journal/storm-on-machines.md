@@ -18,3 +18,60 @@ The smallest cluster that answers it is the earlier one: with fewer than eight h
 | Independent commands that leave files | Chosen. Each load learns of the fault from `status`, and the report cuts the phases afterwards with the rig's code |
 
 The limit omits CPU time. On the rig that limit is the CPU time that the rebuild took, which rewards waste: `storm-cpu` always has a time ratio of 1.02.
+
+## After the floor of the path window
+
+One run of the first build with that floor, on virtual machines: 40 servers with 3 cores, 4 gateways with 8, and 3 controllers. Their network runs through tunnels on the machines' own cores.
+With all servers sending at once, plain TCP carried 39 to 381 MB/s per server, and 151 in the median. The median disk wrote 1.6 GB/s. The command was
+`tervol-rig machines report --link-rate 150MB --disk-rate 1500MB`, for a plan with the default workload.
+
+**The collapse has ended, but the rebuild takes 8.6 times the limit, against a target of 2. The p99 ratios prove little:** a fifth of the CPU time was stolen,
+and the median group's p99 was 62 ms before the fault. The busiest volume, with 3,900 requests/s, was overloaded from the start. Its backlog is the slowest 1% of all requests below.
+Whether the cluster or its load thread limited it was not traced; that gateway had 44% steal.
+
+| Part | Measure | Result |
+|---|---|---|
+| **Run** | Size | Separate machines: 40 servers in hosts of 5, with links of 150 MB/s, and 4 gateways. The 5 killed servers held 53 replicas of 1024 MiB. Guests sent 35000 requests/s, and every read was checked. All 140.00 GiB of the volumes were read back, and their replicas compared |
+| | Time | **139.4 s, or 8.59 times the limit**, from the first placement until full redundancy. Before it, the configured replacement delay took 36.2 s |
+| | Limit | **16.2 s**, the highest of disk_reads 2.2 s, disk_writes 1.5 s, egress 11.7 s, ingress 16.2 s. Ingress: the bytes of one target over the link rate that guests leave it, for the slowest target. Egress: all bytes over the rate that guests leave all survivors. CPU time is not counted |
+| | Noise | **Invalid for p99 ratios:** aa_ratio>1.15, steal_fraction>0.02. CPU steal 23.5% |
+| | Events since the kill | 177 `election_started`, 177 `primary_elected`, 53 `eviction`, 54 `promotion`, 54 `learner_placed`, 53 `learner_removed`, 59 `session_started`, 1 `session_ended`, 1 `move_started`, 1 `retirement`, 120 `stale_session_refused`, 1 `guest_throttled` |
+| **Since the kill, s** | Detection and election of a new primary | 18 replicas: half 0.20, 90% 0.23, last 0.23, tail 0.00<br>16 servers: half 0.20, 90% 0.23, last 0.23, tail 0.00 |
+| | Eviction of the lost replica | 53 replicas: half 1.17, 90% 1.21, last 1.25, tail 0.04<br>34 servers: half 1.18, 90% 1.23, last 1.25, tail 0.02 |
+| **Since the first placement, s** | Waiting for a session | 53 replicas: half 0.03, 90% 0.08, last 0.08, tail 0.00<br>34 servers: half 0.04, 90% 0.08, last 0.08, tail 0.00 |
+| | Copy | 53 replicas: half 67.69, 90% 89.54, last 122.00, tail 32.46<br>34 servers: half 71.09, 90% 90.37, last 122.00, tail 31.63 |
+| | Catch-up | No phase of its own: new writes stream during the copy. The largest reported backlog of a rebuild was 36.22 MiB |
+| | Proof | 53 replicas: half 71.22, 90% 98.88, last 139.30, tail 40.42<br>34 servers: half 73.01, 90% 103.74, last 139.30, tail 35.56 |
+| | Promotion | 53 replicas: half 72.16, 90% 98.92, last 139.40, tail 40.48<br>34 servers: half 77.51, 90% 105.07, last 139.40, tail 34.34 |
+| **Guests' requests, ms** | Before the fault | Writes: median 15.83, slowest 1% from 75035.23 to 90720.7<br>Reads: median 14.59, slowest 1% from 74586.18 to 87800.1 |
+| | First 3 s after the kill | Writes: median 21.02, slowest 1% from 92648.11 to 97691.7<br>Reads: median 19.96, slowest 1% from 90094.53 to 90681.4 |
+| | Degraded, without a rebuild | Writes: median 15.68, slowest 1% from 150584.64 to 154809.9<br>Reads: median 14.49, slowest 1% from 150163.57 to 151845.3 |
+| | During the rebuild | Writes: median 13.85, slowest 1% from 130372.06 to 142960.8<br>Reads: median 12.60, slowest 1% from 130424.78 to 142959.5 |
+| **Volumes' write p99** | The worst of 46 groups | **29.82 times**: 2120.98 ms during the rebuild, 71.12 ms before the fault, and 67.89 ms (0.95 times) while degraded. volume-77 pooled with 4 more, affected |
+| | The median group | **0.97 times**: 45.61 ms during the rebuild, 47.11 ms before the fault, and 58.35 ms (1.24 times) while degraded. volume-42 pooled with 2 more, unaffected |
+| | Any group | Up to 6.11 times while degraded, and up to 9.50 between two phases before the fault. The longest stall after the failover was 4021 ms |
+| **Until 90% were promoted** | Computing: all cores, with polling | **19%** of the time; by server from 0 to 25% |
+| | Computing: the shard's thread, with polling | **42%** of the time; by server from 0 to 54% |
+| | That thread waiting for a core | **19%** of the time; by server from 0 to 28% |
+| | The cores that process its packets, with all their work | **63%** of the time; by server from 9 to 85% |
+| | Its cores withheld by a hypervisor | **18%** of the time; by server from 2 to 64% |
+| | Sending | **18%** of the time; by server from 0 to 30% |
+| | Receiving | **19%** of the time; by server from 0 to 27% |
+| | On disk: a request is in flight | **31%** of the time; by server from 0 to 51% |
+| | What the servers waited for, as targets | copy limited by `source_cpu` 34%, the other servers 31%, copy limited by `target_cpu` 22%, copy limited by `network` 8%, proving 4% |
+| | What the unfinished replicas waited for | copy limited by `source_cpu` 47%, copy limited by `target_cpu` 36%, copy limited by `network` 10%, proving 5%, copy limited by `log_lane` 1% |
+| **Why the last were last** | The last tenth of the replicas | volume-106 from server-7 to server-29: a slower session. It waited 0.0 s for a session and then took 139.3 s<br>volume-84 from server-36 to server-9: a slower session. It waited 0.0 s for a session and then took 125.9 s<br>volume-104 from server-19 to server-9: a slower session. It waited 0.0 s for a session and then took 123.5 s<br>volume-1 from server-29 to server-38: a slower session. It waited 0.1 s for a session and then took 122.2 s<br>volume-26 from server-10 to server-12: a slower session. It waited 0.1 s for a session and then took 103.7 s<br>volume-8 from server-28 to server-17: a slower session. It waited 0.0 s for a session and then took 98.9 s |
+| | Medians of all replicas | Waited 0.0 s, and then took 71.2 s |
+| | The last server | server-29: done at 139.4 s with 1 replicas. Guests used 9% of its ingress, and all traffic 13% until then. Its shard ran 31% of that time, with 65% steal. Waits: proving 64%, copy limited by `target_cpu` 27%, copy limited by `source_cpu` 5%, copy limited by `network` 3% |
+| | The servers before it | server-9: done at 126.1 s with 2 replicas. Guests used 11% of its ingress, and all traffic 23% until then. Its shard ran 44% of that time, with 42% steal. Waits: copy limited by `target_cpu` 37%, copy limited by `source_cpu` 33%, proving 25%, copy limited by `network` 2%, copy limited by `log_lane` 2%<br>server-38: done at 122.5 s with 2 replicas. Guests used 6% of its ingress, and all traffic 21% until then. Its shard ran 45% of that time, with 13% steal. Waits: copy limited by `source_cpu` 95%, copy limited by `network` 3%, copy limited by `source_disk` 1%<br>server-12: done at 105.1 s with 2 replicas. Guests used 7% of its ingress, and all traffic 22% until then. Its shard ran 51% of that time, with 20% steal. Waits: copy limited by `target_cpu` 44%, copy limited by `source_cpu` 41%, proving 10%, copy limited by `network` 3%, copy limited by `source_disk` 1%, the other servers 1%, no session 1%<br>server-17: done at 98.9 s with 2 replicas. Guests used 7% of its ingress, and all traffic 23% until then. Its shard ran 54% of that time, with 21% steal. Waits: copy limited by `target_cpu` 41%, copy limited by `source_cpu` 37%, proving 19%, copy limited by `network` 3% |
+
+- **The machines mostly waited.** Links were 19% used and shards ran 42% of the time, yet the median rebuild copied 15 MB/s. `status` named a CPU for 83% of the sessions' time, which these counters do not support.
+- **The tail is slow machines.** The last three replicas went to the two targets with 65% and 42% steal, and the very last spent 64% of its time in the proof. Nothing moved their work.
+- **Two groups of affected volumes had a p99 of 2.1 s and 1.3 s,** after about 70 ms before the fault. One has a volume that was throttled for its primary's disk, on a server that was also a target. The other was not traced. Of the 46 groups, 40 stayed below 1.7 times.
+- **Of 177 elections, 138 were handovers,** 21 were for slowness and 18 for dead primaries. The minute before the fault had 39 more.
+- Fifteen seconds into the rebuild, `status` predicted 9 h 46 min. It followed one session whose proof lagged behind its copy.
+
+Version 0.3.1 ran first on the same machines, and never reached the fault. The fill evicted 10 replicas of slow servers, and most of those that `status` listed were catching up at 0.5 MiB/s.
+With pacing off, three volumes were still degraded 70 s later, so the run was abandoned. On other machines of this kind it had rebuilt 4 of 51 replicas in 215 s.
+
+Two faults of the tool showed here. It accepted a rebuild within the reference phases, and it reported the busiest volume's backlog as a stall of 90 s. Both are corrected, and the table is from the corrected report.
