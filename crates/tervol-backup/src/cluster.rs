@@ -84,6 +84,12 @@ impl BackupJob<'_> {
                 catalog.backups.len()
             ));
         }
+        // The new partition ends the other commands' reports of the loss. A failure of this check must not prevent a backup.
+        for key in &keys {
+            if let Ok(Some(damage)) = self.repository.detect_lost_partition(*key) {
+                self.print_note(format!("warning: {damage}; this backup starts a new catalog"));
+            }
+        }
         if let Some(existing) = self.name.map_or(Ok(None), |name| self.repository.find_backup(name, None))? {
             ensure!(!existing.is_complete, "backup {:?} already exists", existing.name);
             ensure!(

@@ -159,7 +159,7 @@ impl Repository {
         cluster_id: Option<u64>,
         keys: impl IntoIterator<Item = VolumeKey>,
     ) -> Result<CatalogSet> {
-        self.load_catalogs(|| {
+        self.load_checked_catalogs(|| {
             let mut keys = BTreeSet::from_iter(keys);
             for name in names {
                 let named_keys =

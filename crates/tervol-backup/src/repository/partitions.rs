@@ -200,22 +200,34 @@ impl Repository {
 
     /// Takes time by the number of volumes.
     pub fn load_all_catalogs(&self) -> Result<CatalogSet> {
-        let mut data_keys = BTreeSet::new();
-        let mut set = self.load_catalogs(|| {
-            // A volume gets its partition before its first data.
-            data_keys = self.list_volume_keys("data")?;
-            Ok(&self.list_volume_keys("volumes")? | &data_keys)
-        })?;
+        self.load_checked_catalogs(|| Ok(&self.list_volume_keys("volumes")? | &self.list_volume_keys("data")?))
+    }
+
+    /// Like `load_catalogs`, but a lost partition is damage too.
+    pub(super) fn load_checked_catalogs(
+        &self,
+        list_keys: impl FnOnce() -> Result<BTreeSet<VolumeKey>>,
+    ) -> Result<CatalogSet> {
+        let mut uncovered_keys = BTreeSet::new();
+        let mut set = self.load_catalogs(|| list_keys().inspect(|keys| uncovered_keys.clone_from(keys)))?;
         for partition in set.catalogs.iter().flat_map(|catalog| &catalog.partition) {
-            partition.volumes.iter().for_each(|key| _ = data_keys.remove(key));
+            partition.volumes.iter().for_each(|key| _ = uncovered_keys.remove(key));
         }
-        for key in data_keys {
-            if set.damage.is_none() && !self.list_children(&key.format_prefix().0)?.objects.is_empty() {
-                let cause = format!("it is missing, so no backup in data/{key} is listed");
-                set.damage = Some(DamagedObject { name: format!("volumes/{key}/catalog"), cause }.into());
+        for key in uncovered_keys {
+            if set.damage.is_none() {
+                set.damage = self.detect_lost_partition(key)?.map(Into::into);
             }
         }
         Ok(set)
+    }
+
+    /// Returns the damage if the volume `key` has a root but no partition, which it gets before its first data.
+    pub(crate) fn detect_lost_partition(&self, key: VolumeKey) -> Result<Option<DamagedObject>> {
+        let Some(partitioning) = self.partitioning.get() else { return Ok(None) };
+        let is_lost = !self.list_children(&key.format_prefix().0)?.objects.is_empty()
+            && self.resolve_partition(*partitioning, key)?.version < partitioning.first_version;
+        let cause = format!("it is missing, so no backup in data/{key} is listed");
+        Ok(is_lost.then(|| DamagedObject { name: format!("volumes/{key}/catalog"), cause }))
     }
 
     /// Applies `update` atomically to the latest catalog that covers all `keys`: see [`Self::load_catalog`]. It sees the new

@@ -104,6 +104,8 @@ fn report_a_lost_partition_and_keep_its_objects() -> Result<()> {
         assert_eq!(summary.removed_names, ["expired"]);
         assert!(summary.damage.unwrap().to_string().contains(&partition_name));
         assert!(format!("{:#}", fixture.repository.get_backup("lost").unwrap_err()).contains(&partition_name));
+        let catalogs = fixture.repository.load_volume_catalogs(&["1".into()], None, [])?;
+        assert!(catalogs.damage.unwrap().to_string().contains(&partition_name));
         assert!(kept_paths.iter().all(|path| path.exists()));
         assert_eq!(fixture.repository.load_all_catalogs()?.list_backups(), [latest]);
     }

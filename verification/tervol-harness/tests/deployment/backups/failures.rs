@@ -99,6 +99,24 @@ fn continue_incrementally_after_a_migration() -> Result<()> {
 }
 
 #[test]
+fn report_a_lost_catalog_and_take_a_new_backup() -> Result<()> {
+    let repository = TestRepository::new(false)?;
+    let cluster = repository.start_cluster(3)?;
+    cluster.create_volume("db", MIB)?.fill()?;
+    let script = r#"tervol backup init
+        tervol backup create db --name first 2>&1 | (! grep warning)
+        rm --recursive "$TERVOL_BACKUP_REPOSITORY"/volumes/*"#;
+    run_script(&cluster, script)?;
+    check_refusal(&cluster, "backup list --volumes db", "it is missing")?;
+    check_refusal(&cluster, "backup restore first copy --scan-catalogs", "it is missing")?;
+    run_script(&cluster, "tervol backup create db --name second 2>&1 | grep 'warning: .*it is missing'")?;
+    run_line(&cluster, "backup restore second copy")?;
+    cluster.check_export("copy", &cluster.read_export("db")?)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn replace_an_incomplete_backup_that_does_not_fit() -> Result<()> {
     let repository = TestRepository::new(false)?;
     let cluster = repository.start_cluster(3)?;
