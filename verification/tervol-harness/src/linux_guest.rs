@@ -89,7 +89,11 @@ impl LinuxGuest {
         command.args(["-accel", "tcg,thread=single"]);
         command.args(["-nodefaults", "-display", "none", "-no-reboot", "-serial", "stdio"]);
         command
-            .args(["-append", "console=ttyS0 quiet panic=-1 cryptomgr.notests TERVOL_CONFIG=/tmp/cluster/client.toml"]);
+            // Without `no_timer_check`, the kernel panics if a busy host delays its first timer interrupts.
+            .arg("-append")
+            .arg(
+                "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests TERVOL_CONFIG=/tmp/cluster/client.toml",
+            );
         command.arg("-kernel").arg(image_directory.join("vmlinuz")).arg("-initrd").arg(initramfs_path).args(arguments);
         let mut process = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
         let console_input = process.stdin.take().expect("stdin is piped");
