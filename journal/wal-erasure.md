@@ -21,4 +21,7 @@ in flight, of at most 256 KiB. These are bounds from the code; the latency of gu
 **Two hazards, found by reading.** With zeros as the filler, a directory with two damaged manifest copies and no replica file would pass for unused, and be formatted. And if the last batch were erased too, a
 start from two stale manifest copies would find no later batch, and take the erased range for the end of the log. So the filler is `0xff`, and an empty batch precedes each erasure.
 
-**Tests.** `wal_erasure` in `tervol-storage`. Each of its four tests fails without the eraser.
+**Regression.** That empty batch also followed every start. Each start of an old copy of a disk, without a controller, thus raised the WAL position by which the controller recognizes it as old.
+A boot without batches now writes none: its manifest copies already record the end of the log (`keep_wal_position_through_starts_without_entries`).
+
+**Tests.** `wal_erasure` in `tervol-storage`. Its four other tests fail without the eraser.

@@ -35,12 +35,15 @@ pub(crate) struct WalEraser {
     io: Rc<Io>,
     log: Rc<LogWriter>,
     manifest: Rc<ManifestWriter>,
+    /// The end of the batches of earlier boots.
+    boot_position: u64,
 }
 
 impl WalEraser {
     pub fn new(context: &StoreContext, log: Rc<LogWriter>, manifest: Rc<ManifestWriter>) -> Self {
         let StoreContext { options, runtime, wal, replicas, throttle, io, .. } = context.clone();
-        Self { options, runtime, wal, replicas, throttle, io, log, manifest }
+        let boot_position = wal.get_status().durable_position;
+        Self { options, runtime, wal, replicas, throttle, io, log, manifest, boot_position }
     }
 
     /// All positions of an erasure are those of the batches that will reuse the bytes, so they lie between the head and one
@@ -72,8 +75,11 @@ impl WalEraser {
         self.runtime.sleep(self.options.get_erasure_delay()).await;
         let position = self.wal.get_status().durable_position;
         // Without a later batch, a start from stale manifest copies would take the erased batches for the end of the log.
-        self.wal.require_witness();
-        self.runtime.wait_until(|| self.wal.get_status().durable_position > position).await;
+        // This boot's copies record `boot_position`. A mere start writes none, because an old disk is recognized by its position.
+        if position > self.boot_position {
+            self.wal.require_witness();
+            self.runtime.wait_until(|| self.wal.get_status().durable_position > position).await;
+        }
         self.runtime.wait_until(|| self.replicas.find_first_wal_pin().is_none_or(|pin| pin >= position)).await;
         while self.wal.get_status().tail < position {
             self.manifest.commit_manifest().await;

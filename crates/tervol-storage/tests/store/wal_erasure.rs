@@ -97,6 +97,19 @@ fn keep_records_of_other_replica_and_finish_erasure_after_crash() {
     });
 }
 
+/// The controller recognizes an old copy of a disk by its lower WAL position, however often the copy has started.
+#[test]
+fn keep_wal_position_through_starts_without_entries() {
+    let mut driver = start_with_records(&[create_write(1, 0..1)]);
+    driver.run_for(ERASURE_DURATION);
+    let expected_position = driver.store.get_status().wal_position;
+    for _ in 0..3 {
+        driver = restart_driver(driver);
+        driver.run_for(ERASURE_DURATION);
+        assert_eq!(driver.store.get_status().wal_position, expected_position);
+    }
+}
+
 #[test]
 fn write_no_batch_into_range_of_pending_erasure() {
     let mut driver = start_with_records(&[]);
