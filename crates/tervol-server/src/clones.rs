@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
     CloneReport, ControlRequest, Coverage, ReplicaHeader, ReplicaId, Sharing, SnapshotRef, StoredReplica, Timestamp,
-    VolumeConfig,
+    VolumeConfig, VolumeId,
 };
 use tervol_replication::Replica;
 use tervol_storage::ReadError;
@@ -43,10 +43,12 @@ pub(crate) fn clone_stored_replica(
     Some(StoredReplica { replica_id, header, coverage, applied, state, unapplied: Vec::new(), is_quarantined: false })
 }
 
-/// Runs one storage task at a time, in turn for each clone that needs one.
+/// Runs one flattening and one sample at a time, in turn for each clone that needs one. A flattening can wait for space, and the
+/// purges that free it wait for the samples.
 pub(crate) struct CloneTasks {
-    task: TaskSet<(ReplicaKey, Result<Option<CloneReport>, ReadError>)>,
-    is_running: bool,
+    task: TaskSet<(ReplicaKey, Sharing, Result<Option<CloneReport>, ReadError>)>,
+    /// The `sharing` for which each running task has started.
+    running_kinds: BTreeSet<Sharing>,
     next_poll_time: Timestamp,
     /// When the last task of each replica started, by the config's `sharing` at that time.
     start_times: BTreeMap<(ReplicaId, Sharing), Timestamp>,
@@ -58,7 +60,7 @@ impl CloneTasks {
     pub fn new() -> Self {
         Self {
             task: TaskSet::new(),
-            is_running: false,
+            running_kinds: BTreeSet::new(),
             next_poll_time: Timestamp::default(),
             start_times: BTreeMap::new(),
             kept_images: BTreeSet::new(),
@@ -74,16 +76,14 @@ impl CloneTasks {
         if set.server.now >= self.next_poll_time {
             self.next_poll_time = set.server.now + set.server.timeouts.clone_poll_interval;
             report_flattened_replicas(set);
-            if !self.is_running {
-                self.start_task(set);
-            }
+            self.start_tasks(set);
         }
-        if let Some((key, result)) = self.task.poll_output() {
-            self.is_running = false;
+        if let Some((key, sharing, result)) = self.task.poll_output() {
+            self.running_kinds.remove(&sharing);
             self.next_poll_time = set.server.now;
             if matches!(result, Ok(Some(CloneReport::ImageOverwritten))) {
                 self.kept_images.remove(&key.replica_id);
-            } else if self.start_times.contains_key(&(key.replica_id, Sharing::OrphanedImage)) {
+            } else if sharing == Sharing::OrphanedImage {
                 self.kept_images.insert(key.replica_id);
             }
             match result {
@@ -99,8 +99,8 @@ impl CloneTasks {
         self.task.is_runnable()
     }
 
-    fn start_task(&mut self, set: &ReplicaSet) {
-        let store = set.effects.store.clone();
+    fn start_tasks(&mut self, set: &ReplicaSet) {
+        let store = &set.effects.store;
         let needs_task = |replica: &&Replica| match replica.get_config().sharing {
             Sharing::Image | Sharing::NoImage => false,
             Sharing::OrphanedImage => {
@@ -114,17 +114,23 @@ impl CloneTasks {
             .collect();
         self.start_times.retain(|task_id, _| volume_ids.contains_key(task_id));
         self.kept_images.retain(|replica_id| volume_ids.contains_key(&(*replica_id, Sharing::OrphanedImage)));
-        let Some((&task_id, &volume_id)) = volume_ids.iter().min_by_key(|(task_id, _)| self.start_times.get(task_id))
-        else {
-            return;
-        };
+        for sharing in [Sharing::OrphanedImage, Sharing::Flattened] {
+            let tasks = volume_ids.iter().filter(|((_, kind), _)| *kind == sharing);
+            if let Some((&task_id, &volume_id)) = tasks.min_by_key(|(task_id, _)| self.start_times.get(task_id)) {
+                self.start_due_task(set, task_id, volume_id);
+            }
+        }
+    }
+
+    fn start_due_task(&mut self, set: &ReplicaSet, task_id: (ReplicaId, Sharing), volume_id: VolumeId) {
+        let (replica_id, sharing) = task_id;
         let interval = set.server.timeouts.clone_task_interval;
-        if self.start_times.get(&task_id).is_some_and(|time| set.server.now - *time < interval) {
+        let is_due = self.start_times.get(&task_id).is_none_or(|time| set.server.now - *time >= interval);
+        if !is_due || !self.running_kinds.insert(sharing) {
             return;
         }
         self.start_times.insert(task_id, set.server.now);
-        self.is_running = true;
-        let (replica_id, sharing) = task_id;
+        let store = set.effects.store.clone();
         self.task.spawn(async move {
             let result = if sharing == Sharing::Flattened {
                 store.flatten_replica(replica_id).await.map(|()| None)
@@ -132,7 +138,7 @@ impl CloneTasks {
                 let fraction = store.estimate_overwritten_fraction(replica_id).await;
                 fraction.map(|fraction| (fraction >= MAX_OVERWRITTEN_FRACTION).then_some(CloneReport::ImageOverwritten))
             };
-            (ReplicaKey { volume_id, replica_id }, result)
+            (ReplicaKey { volume_id, replica_id }, sharing, result)
         });
     }
 }

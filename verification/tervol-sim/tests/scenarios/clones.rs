@@ -17,6 +17,7 @@ define_tests!(
     create_clones_while_copies_of_the_image_fail,
     flatten_clone_across_a_power_loss,
     release_overwritten_image,
+    sample_image_while_a_flattening_waits_for_space,
     apply_config_that_another_deletion_has_overtaken,
 );
 
@@ -205,6 +206,34 @@ fn release_overwritten_image(seed: u64) -> Outcome {
     simulation.wait_until(TIMEOUT, "the last image is released", |simulation| {
         get_sharing(simulation, 2) == Sharing::NoImage
     })?;
+    simulation.finish().map(drop)
+}
+
+/// The purges that would end the shortage wait for the sample.
+fn sample_image_while_a_flattening_waits_for_space(seed: u64) -> Outcome {
+    let server_shards = vec![tervol_protocol::ShardOptions { count: 1, min_replica_count: 0 }];
+    let config = SimulationConfig { server_count: 3, server_shards, ..SimulationConfig::new(seed) };
+    let (mut simulation, servers) = start_clones(config, 3)?;
+    let client = simulation.attach_volume(0, 1, true)?;
+    write_image_blocks(&mut simulation, client)?;
+    let get_sharing = |simulation: &Simulation, clone| simulation.get_volume_config(clone).sharing;
+    let request = AdminRequest::UpdateVolume { name: "volume-2".into(), update: VolumeUpdate::Flatten };
+    let rule = simulation.add_rule(RuleAction::Hold, |envelope| {
+        use tervol_protocol::{ControlCommand, Message};
+        matches!(&envelope.message, Message::ControlCommand(command)
+            if matches!(**command, ControlCommand::Volume(_) | ControlCommand::Assignments { .. }))
+    });
+    assert!(simulation.submit_admin_request(request));
+    simulation.wait_for_held_message(rule)?;
+    servers.into_iter().for_each(|server| simulation.set_free_space(server, Some(0)));
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.release_messages(rule);
+    simulation.run_for(Duration::from_secs(3))?;
+    simulation.change_snapshots(0, Kind::Delete, "image")?;
+    simulation
+        .wait_until(TIMEOUT, "the image is released", |simulation| get_sharing(simulation, 1) == Sharing::NoImage)?;
+    assert!(simulation.get_volume_config(2).is_flattening());
+    servers.into_iter().for_each(|server| simulation.set_free_space(server, None));
     simulation.finish().map(drop)
 }
 
