@@ -4,6 +4,7 @@
 
 **Decision.** A server without `host` also registers a hash of the kernel's boot ID, and two servers share a host if their names or their IDs are equal. `cluster up` sets `host`, so its servers stay separate.
 After a reboot, a returned server also shares a host with the offline servers that have its previous ID. If one of those is online, the server has moved instead.
+The status shows one name for all of them. `server restart` first passed that to its program, which would have restarted another container's server, outside maintenance. It now passes `own_host`.
 
 | Option | Why not |
 |---|---|

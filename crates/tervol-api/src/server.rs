@@ -84,7 +84,11 @@ pub struct ServerStatus {
     pub name: String,
     pub mode: ServerMode,
     pub address: String,
+    /// Equal for all servers that run on one kernel without a configured `host`.
     pub host: String,
+    /// The server's own host name, as that of its container, if it differs from `host`.
+    #[serde(default)]
+    pub own_host: Option<String>,
     pub rack: String,
     pub is_online: bool,
     /// Counts the starts of the server on its disk.
@@ -108,6 +112,11 @@ pub struct ServerStatus {
 }
 
 impl ServerStatus {
+    /// Returns the host name at which the server's process can be managed.
+    pub fn get_own_host(&self) -> &str {
+        self.own_host.as_ref().unwrap_or(&self.host)
+    }
+
     pub fn describe_state(&self) -> String {
         let state = match self {
             Self { is_disk_stalled: true, .. } => "disk stalled",

@@ -219,6 +219,7 @@ impl<'a> StatusReader<'a> {
             mode: record.mode,
             address: record.registration.address.clone(),
             host: super::hosts::get_host_name(record, server).to_owned(),
+            own_host: server.host_alias.is_some().then(|| record.registration.host.clone()),
             rack: record.registration.rack.clone(),
             is_online: server.is_online(),
             boot_generation: record.registration.boot_generation,

@@ -69,6 +69,10 @@ fn count_servers_on_one_kernel_as_one_host_after_finalization() {
     let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
     assert_eq!(status.describe_safety(), "AT RISK: 1 volume has two replicas on one host");
     assert_eq!(get_details(&fixture, backup).status.host, get_details(&fixture, other).status.host);
+    for server_id in [backup, other] {
+        let status = get_details(&fixture, server_id).status;
+        assert_eq!(status.get_own_host(), fixture.get_server(server_id).registration.host);
+    }
     let error = fixture.create_volume("later").unwrap_err();
     assert!(error.to_string().contains("1 share a host"), "error={error}");
 

@@ -78,7 +78,7 @@ impl RestartCommand {
 
     async fn restart_servers(&self, client: &Client, servers: &[ServerStatus]) -> Result<()> {
         let names = Vec::from_iter(servers.iter().map(|server| server.name.as_str()));
-        let hosts = BTreeSet::from_iter(servers.iter().map(|server| server.host.as_str()));
+        let hosts = BTreeSet::from_iter(servers.iter().map(ServerStatus::get_own_host));
         // A server may have restarted by itself while it was not yet safe to stop.
         let mut boot_generations = BTreeMap::new();
         for server in servers {

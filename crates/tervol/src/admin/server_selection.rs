@@ -25,7 +25,10 @@ impl ServerSelection {
             return Ok(vec![client.api.get_server(name).await?.status]);
         }
         let mut servers = client.api.list_servers().await?;
-        servers.retain(|server| self.host.as_ref() == Some(&server.host) || self.rack.as_ref() == Some(&server.rack));
+        let has_host = |server: &ServerStatus| {
+            self.host.as_ref().is_some_and(|host| *host == server.host || host == server.get_own_host())
+        };
+        servers.retain(|server| has_host(server) || self.rack.as_ref() == Some(&server.rack));
         ensure!(!servers.is_empty(), "no server has that host or rack: see `tervol server list`");
         Ok(servers)
     }
