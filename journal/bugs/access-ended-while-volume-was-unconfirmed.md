@@ -30,7 +30,10 @@ The advice is gone, and a revocation that times out says that a repetition needs
 that server. Now the leader sends the number of servers with its cluster information, each server stores it, and its inventory returns it. The commands wait until that many servers have reported a count, or the operator runs
 `recovery finish --omit-unreported`. A new server or an empty disk has no count, and gets none while one is missing. A list of IDs would name the absent ones, but each added server would send 8 bytes per server to every node.
 
-**Limits.** The highest count wins, so a server that has missed a removal can cause a needless wait. A removed server that still runs is counted in place of an absent one. If no reporting server has a count, nothing waits after `recovery finish`.
+**Fourth fix.** A model tester found three ways to too low a count. Controllers with a current directory sent the number of reported servers, without the absent ones that the directory listed. A second recovery with the directory of
+the first one forgot its unreported servers. And a removed server that still ran reported a count that excluded it. The tests are in `controller_recovery::server_counts`.
+
+**Limits.** The highest count wins, so a server that has missed a removal can cause a needless wait. A removed server is counted only while it runs, so one that starts again just for a recovery takes the place of an absent one. If no reporting server has a count, nothing waits after `recovery finish`.
 `wait_for_unreported_volume_after_recovery_has_finished` and `confirm_removal_after_operator_has_omitted_unreported_servers` test it.
 
 **Tests.** `restore_no_holder_that_has_lost_its_access_while_the_volume_was_unconfirmed`, and `wait_for_unreported_volume_before_acknowledging_grant_removal` on real processes.

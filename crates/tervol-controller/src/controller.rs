@@ -128,8 +128,9 @@ impl ControllerCore {
         self.leader = None;
     }
 
-    pub fn has_authority(&self) -> bool {
-        self.leader.as_ref().is_some_and(Leader::has_authority)
+    /// Returns the value of `ClusterInfo::server_count`.
+    pub fn count_servers(&mut self) -> Option<usize> {
+        self.leader.as_mut()?.count_servers(&self.state)
     }
 
     pub fn is_leading(&self) -> bool {

@@ -118,8 +118,8 @@ pub struct ClusterInfo {
     /// Set in an update that omits controllers which were added before a controller recovery, and have founded it.
     #[cbor(n(2), default, skip_if = "crate::encoding::is_default")]
     pub is_partial: bool,
-    /// The servers that are not removed. A server reports it to a controller recovery, which otherwise could not tell whether
-    /// one is absent. Controllers that may not know all servers send `None`.
+    /// The servers that are not removed, or still run. A server reports it to a controller recovery, which otherwise could not
+    /// tell whether one is absent. Controllers that may not know all servers send `None`.
     #[cbor(n(3), skip_if = "crate::encoding::is_default")]
     pub server_count: Option<usize>,
 }

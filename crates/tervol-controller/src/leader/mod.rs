@@ -39,6 +39,7 @@ mod resizes;
 mod resumption;
 mod retention;
 mod room_claims;
+mod server_counter;
 mod server_gate;
 mod servers;
 mod slow_replicas;
@@ -109,6 +110,7 @@ pub(crate) struct Leader {
     /// The sum of what the servers have reported to this leader.
     guest_latency: tervol_protocol::GuestLatency,
     throttle_log: ThrottleLog,
+    server_counter: server_counter::ServerCounter,
 }
 
 impl Leader {
@@ -137,6 +139,7 @@ impl Leader {
             assignment_budget: ResendBudget::default(),
             guest_latency: Default::default(),
             throttle_log: ThrottleLog::default(),
+            server_counter: Default::default(),
         };
         leader.volumes.mark_volumes_dirty(state.get_unsettled_volumes().iter().copied());
         leader.gateways.record_unconfirmed_tokens(state.get_volumes().values());
@@ -154,6 +157,10 @@ impl Leader {
 
     pub fn has_authority(&self) -> bool {
         self.gate.has_authority()
+    }
+
+    pub fn count_servers(&mut self, state: &ClusterState) -> Option<usize> {
+        self.has_authority().then(|| self.server_counter.count_servers(state, &self.servers))?
     }
 
     pub fn is_locked(&self) -> bool {
@@ -318,8 +325,7 @@ impl Leader {
     fn propose_purges(&mut self, now: Timestamp, state: &ClusterState) {
         let blocked_volumes = self.volumes.iter_blocked_volumes(state);
         let cluster = view::ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
-        for command in self.purger.plan_due_round(cluster, blocked_volumes, self.operations.is_any_waiting_for_purge())
-        {
+        for command in self.purger.plan_due_round(cluster, blocked_volumes, self.operations.is_any_waiting_for_purge()) {
             self.outbox.propose(command);
         }
     }

@@ -18,7 +18,6 @@ use super::leadership::{Preparation, PreparationStep};
 use super::monitoring::answer_scrape;
 use super::node_network::{EVENT_BATCH_CAPACITY, NodeNetwork, OutputBatch};
 use super::query_gate::QueryGate;
-use super::server_counter::ServerCounter;
 use super::shared_core::LockedCore;
 use crate::{Command, ControllerCore};
 use tervol_api::Event;
@@ -49,7 +48,6 @@ pub(super) async fn drive_core(
     let mut waiting_hashes = Vec::new();
     let mut completed_write = None;
     let mut published_term = None;
-    let mut server_counter = ServerCounter::default();
     let mut published_info = ClusterInfo::default();
     let mut event_batches = Vec::<Vec<NetworkEvent>>::new();
     let mut query_gate = QueryGate::new(raft, context.timeouts.failure);
@@ -131,7 +129,7 @@ pub(super) async fn drive_core(
                 core.is_leading(),
                 is_initialized.then(|| core.get_state().get_cluster_version()),
                 core.get_state().get_revision().get_generation() > 0,
-                server_counter.count_servers(core),
+                core.count_servers(),
             )
         };
 

@@ -30,7 +30,6 @@ mod raft_rpc;
 mod recovery;
 mod revocation;
 mod second_cluster;
-mod server_counter;
 mod shared_core;
 mod snapshot_file;
 mod startup_states;

@@ -5,6 +5,7 @@ mod histories;
 mod names;
 mod restored_controllers;
 mod restored_state;
+mod server_counts;
 mod unresolved_volumes;
 
 use tervol_api::{RetentionSettings, UnclaimedState};

@@ -21,6 +21,15 @@ pub(super) struct FormerServers {
 }
 
 impl FormerServers {
+    pub(super) fn new(server_count: usize) -> Self {
+        Self { server_count, reported_ids: BTreeSet::new() }
+    }
+
+    /// Returns `server_count`, or 0 if all have reported.
+    pub(super) fn get_awaited_count(&self) -> usize {
+        if self.reported_ids.len() < self.server_count { self.server_count } else { 0 }
+    }
+
     pub(super) fn record_report(&mut self, server_id: ServerId, server_count: usize) {
         self.server_count = self.server_count.max(server_count);
         self.reported_ids.insert(server_id);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{Revision, TimelineId};
 
 use super::RecoveryCommand;
+use super::access::FormerServers;
 use crate::state::access::AccessState;
 use crate::state::{ClusterState, Transaction, VolumeRecord};
 use tervol_api::{RebuildLimits, RetentionSettings, ServerMode, SpaceLimits, TenantQuota};
@@ -38,6 +39,9 @@ pub struct SurvivingSettings {
     revision: Revision,
     #[cbor(n(10), default, skip_if = "tervol_protocol::encoding::is_default")]
     has_lost_tokens: bool,
+    /// Nonzero if the survivor's own recovery still waits for some of that many servers. Needs cluster version 8.
+    #[cbor(n(11), default, skip_if = "tervol_protocol::encoding::is_default")]
+    awaited_server_count: usize,
 }
 
 impl RecoveryCommand {
@@ -57,18 +61,20 @@ impl ClusterState {
         let fenced_names = fenced_records.map(|record| record.config.name.to_string());
         let fenced_names = fenced_names.chain(self.retention.name_fences.iter_names().cloned());
         let fenced_names = fenced_names.chain(self.reconstruction.fenced_names.iter().cloned());
+        let server_modes = self.servers.values().map(|server| (server.registration.name.clone(), server.mode));
         let settings = SurvivingSettings {
             access: self.access.clone(),
             grants: self.iter_grants().map(|(gateway, patterns)| (gateway.to_owned(), patterns)).collect(),
             limits: self.limits,
             space_limits: self.space_limits,
             retention: self.retention.settings,
-            server_modes: self.servers.values().map(|server| (server.registration.name.clone(), server.mode)).collect(),
+            server_modes: self.reconstruction.surviving_modes.clone().into_iter().chain(server_modes).collect(),
             fenced_names: fenced_names.collect(),
             revision: self.revision,
             attach_only_names: self.reconstruction.attach_only_names.clone(),
             timeline_ends: self.iter_timeline_ends().collect(),
             has_lost_tokens: self.expired_tokens.is_incomplete,
+            awaited_server_count: self.reconstruction.former_servers.get_awaited_count(),
         };
         // The volumes that an earlier recovery left unresolved still have their names.
         let records: Vec<_> =
@@ -87,6 +93,7 @@ impl Transaction<'_> {
         self.state.space_limits = settings.space_limits;
         self.state.retention.settings = settings.retention;
         self.state.limits_version += 1;
+        self.state.reconstruction.former_servers = FormerServers::new(settings.awaited_server_count);
         self.state.reconstruction.surviving_revision = settings.revision;
         self.state.reconstruction.surviving_modes = settings.server_modes.clone();
         self.state.reconstruction.surviving_timeline_ends = settings.timeline_ends.iter().copied().collect();

@@ -1,0 +1,38 @@
+//! Computes `ClusterInfo::server_count`. It covers each server that could report it to a later controller recovery, so
+//! controllers that may not know all servers never replace the count that those have stored.
+
+use tervol_api::{EventKind, ServerMode};
+use tervol_protocol::ServerId;
+
+use super::servers::ServerTable;
+use crate::ClusterState;
+
+#[derive(Default)]
+pub(super) struct ServerCounter {
+    /// The numbers of server records, of inventories and of mode changes at which the other fields were computed.
+    counted_at: (usize, usize, Option<u64>),
+    /// Includes the servers that only the directory of a recovery has listed.
+    known_count: usize,
+    removed_ids: Vec<ServerId>,
+}
+
+impl ServerCounter {
+    pub fn count_servers(&mut self, state: &ClusterState, servers: &ServerTable) -> Option<usize> {
+        // Controllers without a volume may be the empty ones that precede a recovery.
+        if state.get_volumes().is_empty() || state.may_lack_volumes() {
+            return None;
+        }
+        let records = state.get_servers();
+        let mode_change_count = state.get_event_counts().get(&EventKind::ServerModeChanged).copied();
+        let counts = (records.len(), state.count_reported_servers(), mode_change_count);
+        if self.counted_at != counts {
+            self.counted_at = counts;
+            let missing_ids = state.iter_missing_servers().map(|name| ServerId::from_name(name));
+            self.known_count = records.len() + missing_ids.filter(|id| !records.contains_key(id)).count();
+            self.removed_ids =
+                records.iter().filter(|(_, record)| record.mode == ServerMode::Removed).map(|(id, _)| *id).collect();
+        }
+        let stopped_ids = self.removed_ids.iter().filter(|id| !servers.get_observation(**id).is_online());
+        Some(self.known_count - stopped_ids.count())
+    }
+}
