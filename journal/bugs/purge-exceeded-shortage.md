@@ -40,6 +40,9 @@ Tests: `keep_later_item_during_sample_of_over_30_seconds`, `keep_later_item_if_l
 
 **No purge at 85%.** That level ended the undo of a 10 TB server while 1.5 TB was free. Purging only on a full server was rejected, because that server's replicas are evicted at once, and a purge can take longer than the 10 s that writes wait.
 So the purge starts at `critical`, but no earlier than 32 GiB before the reserve. A creation had relied on the earlier purge, and now requests its own if that gives it three hosts.
+A model tester found that any refused placement did so. A creation above `max_provisioned_percent` or its tenant's quota purged others' items and then failed, and a clone purged on servers without its image, but not on its source's while three others had space.
+The request now names its size and its eligible servers, and its quota is checked first (`purge_nothing_for_a_creation_above_*`, `purge_nothing_for_a_clone_on_servers_without_its_image`, `purge_for_a_clone_although_other_servers_have_space`).
+A sample also queued behind a flattening, which waits for space, while the purges waited for that sample. The two now run side by side (`sample_image_while_a_flattening_waits_for_space`).
 
 A blocked rebuild still purges no source of a live clone for the blocks that the clone may have overwritten: their number is unknown, and the purge might be in vain.
 

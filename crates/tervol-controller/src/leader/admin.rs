@@ -10,6 +10,7 @@ use tervol_protocol::{ControlCommand, NodeId, ServerId, Timestamp, VolumeId};
 
 use self::goal::Goal;
 use super::context::LeaderContext;
+use super::retention::BlockedCreation;
 use super::servers::{Reservation, ServerTable};
 use super::volumes::{PendingCommand, VolumeReconciler};
 use crate::state::{TokenAge, TokenScope};
@@ -31,8 +32,8 @@ struct Operation {
     deadline: Timestamp,
     next_attempt_at: Timestamp,
     pending: Option<PendingCommand>,
-    /// Whether the last step was `Step::WaitForPurge`.
-    is_waiting_for_purge: bool,
+    /// Set if the last step was `Step::WaitForPurge`.
+    blocked_creation: Option<BlockedCreation>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a step is never stored")]
@@ -42,8 +43,8 @@ pub(super) enum Step {
     Propose(Command, Vec<Reservation>),
     Send(ServerId, ControlCommand),
     Wait,
-    /// A creation needs the space of retained items.
-    WaitForPurge,
+    /// A creation needs the space of retained items. Its command lacks the servers.
+    WaitForPurge(Command, BlockedCreation),
 }
 
 pub(super) enum Outcome {
@@ -63,8 +64,8 @@ impl OperationTable {
         self.operations.len()
     }
 
-    pub fn is_any_waiting_for_purge(&self) -> bool {
-        self.operations.values().any(|operation| operation.is_waiting_for_purge)
+    pub fn iter_blocked_creations(&self) -> impl Iterator<Item = &BlockedCreation> {
+        self.operations.values().filter_map(|operation| operation.blocked_creation.as_ref())
     }
 
     fn insert_operation(&mut self, request_id: u64, operation: Operation) {
@@ -164,7 +165,7 @@ impl Operation {
             });
         }
         let step = self.goal.choose_step_once(context.observe_cluster(), &self.name, self.token)?;
-        self.is_waiting_for_purge = matches!(step, Step::WaitForPurge);
+        self.blocked_creation = None;
         match step {
             Step::Finish(reply) => return Ok(Some(Outcome::Reply(reply))),
             Step::FinishWithVolume(volume_id) => return Ok(Some(Outcome::Volume(volume_id))),
@@ -191,7 +192,11 @@ impl Operation {
                 self.next_attempt_at = context.now + context.timeouts.admin_retry_interval;
                 context.outbox.send(NodeId::Server(server_id), command);
             }
-            Step::Send(..) | Step::Wait | Step::WaitForPurge => {}
+            Step::WaitForPurge(command, creation) => {
+                context.state.validate_quotas(&command)?;
+                self.blocked_creation = Some(creation);
+            }
+            Step::Send(..) | Step::Wait => {}
         }
         Ok(None)
     }

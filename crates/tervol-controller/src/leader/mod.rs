@@ -325,7 +325,7 @@ impl Leader {
     fn propose_purges(&mut self, now: Timestamp, state: &ClusterState) {
         let blocked_volumes = self.volumes.iter_blocked_volumes(state);
         let cluster = view::ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
-        for command in self.purger.plan_due_round(cluster, blocked_volumes, self.operations.is_any_waiting_for_purge()) {
+        for command in self.purger.plan_due_round(cluster, blocked_volumes, self.operations.iter_blocked_creations()) {
             self.outbox.propose(command);
         }
     }

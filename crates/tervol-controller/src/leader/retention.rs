@@ -13,12 +13,12 @@ use super::admin::Step;
 use super::claims::compute_demand;
 use super::hosts::get_host_name;
 use super::ledger::{Demand, SpaceAccount};
-use super::placement::{PlacementRequest, check_server};
+use super::placement::{PlacementRequest, check_server, is_overcommitted};
 use super::servers::ServerTable;
 use super::view::{ClusterView, VolumeView};
 use crate::state::RetainedItem;
-use crate::{ClusterState, Command, PurgeCause, VolumeRecord};
-use tervol_api::{MAX_RETAINED_PAGE_SIZE, RetainedQuery, RetainedStatus, ServerMode, SpaceLevel};
+use crate::{ClusterState, Command, PurgeCause, ServerRecord, VolumeRecord};
+use tervol_api::{ApiError, MAX_RETAINED_PAGE_SIZE, RetainedQuery, RetainedStatus, ServerMode, SpaceLevel};
 
 /// Each tick of the retention clock is a log entry, and an item outlives its period by up to two ticks.
 const TICKS_PER_PERIOD: u64 = 100;
@@ -48,6 +48,29 @@ impl Backlog {
     }
 }
 
+/// A new volume for which too few servers qualify.
+pub(super) struct BlockedCreation {
+    pub size_bytes: u64,
+    /// For a clone, the only servers that qualify. Two of them suffice.
+    pub image_holder_ids: Option<Vec<ServerId>>,
+}
+
+impl BlockedCreation {
+    /// Fails with `reason` unless purges can give the volume its servers.
+    pub fn choose_step(
+        self,
+        cluster: ClusterView,
+        command: Command,
+        name: &str,
+        reason: String,
+    ) -> Result<Step, ApiError> {
+        match find_creation_items(cluster, &self) {
+            Some(_) => Ok(Step::WaitForPurge(command, self)),
+            None => Err(ApiError::PlacementImpossible { name: name.into(), reason }),
+        }
+    }
+}
+
 pub(super) struct Purger {
     next_round_at: Timestamp,
     last_tick_at: Timestamp,
@@ -61,13 +84,12 @@ impl Purger {
         Self { next_round_at: now, last_tick_at: now, retaining_servers: BTreeSet::new(), backlogs: BTreeMap::new() }
     }
 
-    /// Returns the commands of a round, if one is due. No server can take a replica of `blocked_volumes`, or with
-    /// `has_blocked_creation` of a new volume.
+    /// Returns the commands of a round, if one is due. No server can take a replica of `blocked_volumes`.
     pub fn plan_due_round<'a>(
         &mut self,
         cluster: ClusterView<'a>,
         blocked_volumes: impl Iterator<Item = &'a VolumeRecord>,
-        has_blocked_creation: bool,
+        blocked_creations: impl Iterator<Item = &'a BlockedCreation>,
     ) -> Vec<Command> {
         let ClusterView { now, timeouts, state, servers } = cluster;
         if now < self.next_round_at {
@@ -91,7 +113,9 @@ impl Purger {
             .filter(|record| !record.is_deleted())
             .take(MAX_BLOCKED_VOLUME_COUNT)
             .find_map(|record| find_blocking_items(&cluster.build_view(record)));
-        let creation_items = has_blocked_creation.then(|| find_creation_items(state, servers)).flatten();
+        let creation_items = blocked_creations
+            .take(MAX_BLOCKED_VOLUME_COUNT)
+            .find_map(|creation| find_creation_items(cluster, creation));
         let mut causes = BTreeMap::new();
         for (server_id, mut items) in filling_items.chain(blocking_items).chain(creation_items) {
             let is_stalled = self.backlogs.get(&server_id).is_some_and(Backlog::is_stalled);
@@ -170,7 +194,7 @@ pub(super) fn choose_purge_step(state: &ClusterState, item: &RetainedItem, cause
     Step::Propose(Command::Purge { retention_id: item.retention.id, cause }, Vec::new())
 }
 
-/// Returns whether a server refuses new replicas for lack of space that a purge frees, or would free for a creation.
+/// Returns whether a server refuses new replicas for lack of space that a purge is about to free.
 pub(super) fn is_purge_pending(state: &ClusterState, servers: &ServerTable) -> bool {
     let is_freeing = |&server_id: &ServerId| {
         let server = servers.get_observation(server_id);
@@ -182,7 +206,7 @@ pub(super) fn is_purge_pending(state: &ClusterState, servers: &ServerTable) -> b
             && (iter_purged_replicas(state, space).next().is_some()
                 || is_purge_due && !list_server_items(state, server_id).is_empty())
     };
-    state.get_servers().keys().any(is_freeing) || find_creation_items(state, servers).is_some()
+    state.get_servers().keys().any(is_freeing)
 }
 
 /// Counts the server's replicas that are about to drop a snapshot or an image, whose space its report does not show yet. This
@@ -370,17 +394,28 @@ fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<(ServerId, Vec<Retai
 
 /// Returns one server, and the oldest items whose purge lets it take a new volume, if purges can give that volume its hosts.
 fn find_creation_items<'a>(
-    state: &'a ClusterState,
-    servers: &ServerTable,
+    cluster: ClusterView<'a>,
+    creation: &BlockedCreation,
 ) -> Option<(ServerId, Vec<RetainedItem<'a>>)> {
+    let ClusterView { state, servers, .. } = cluster;
+    let holder_ids = creation.image_holder_ids.as_ref();
+    let host_count = if holder_ids.is_some() { REPLICA_COUNT - 1 } else { REPLICA_COUNT };
+    let is_eligible = |&(server_id, record): &(&ServerId, &ServerRecord)| {
+        let server = servers.get_observation(*server_id);
+        record.mode == ServerMode::Active
+            && server.is_online()
+            && holder_ids.is_none_or(|ids| ids.contains(server_id))
+            && !server.space.get_report().is_out_of_resources
+            && !is_overcommitted(state, servers, *server_id, creation.size_bytes)
+    };
     let mut available_hosts = BTreeSet::new();
     let mut candidates = Vec::new();
-    for (&server_id, record) in state.get_servers().iter().filter(|(_, record)| record.mode == ServerMode::Active) {
+    for (&server_id, record) in state.get_servers().iter().filter(is_eligible) {
         let server = servers.get_observation(server_id);
         let (space, host) = (&server.space, get_host_name(record, server));
         if space.has_free_space(Demand::default()) {
-            available_hosts.extend(server.is_online().then_some(host));
-        } else if server.is_online() && space.is_measured() {
+            available_hosts.insert(host);
+        } else if space.is_measured() {
             let mut items = list_server_items(state, server_id);
             let is_sufficient = |freed_bytes| space.project_level(0, freed_bytes) < SpaceLevel::Low;
             if let Some(item_count) = count_required_items(state, space, &items, is_sufficient) {
@@ -391,8 +426,7 @@ fn find_creation_items<'a>(
     }
     candidates.retain(|(host, ..)| !available_hosts.contains(host));
     let candidate_host_count = BTreeSet::from_iter(candidates.iter().map(|(host, ..)| *host)).len();
-    (available_hosts.len() < REPLICA_COUNT && available_hosts.len() + candidate_host_count >= REPLICA_COUNT)
-        .then_some(())?;
+    (available_hosts.len() < host_count && available_hosts.len() + candidate_host_count >= host_count).then_some(())?;
     let candidates = candidates.into_iter().map(|(_, server_id, items)| (server_id, items));
     candidates.min_by_key(|(_, items)| items.last().map(|item| item.retention.id))
 }

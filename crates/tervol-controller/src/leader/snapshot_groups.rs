@@ -236,7 +236,7 @@ fn choose_snapshot_step(cluster: ClusterView, goals: &[(String, SnapshotGoal)]) 
 
 fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token: u64) -> Result<Step, ApiError> {
     let (mut commands, mut reservations, mut is_waiting) = (Vec::new(), Vec::new(), false);
-    let mut wait_step = Step::Wait;
+    let (mut blocked_commands, mut blocked_creation) = (Vec::new(), None);
     for (name, goal) in goals {
         match super::admin::choose_creation_step(cluster, name, token, || place_clone(cluster, goal, name, token))? {
             Step::Propose(Command::CloneVolume(command), member_reservations) => {
@@ -244,7 +244,10 @@ fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token:
                 reservations.extend(member_reservations);
             }
             Step::FinishWithVolume(_) => {}
-            Step::WaitForPurge => (is_waiting, wait_step) = (true, Step::WaitForPurge),
+            Step::WaitForPurge(Command::CloneVolume(command), creation) => {
+                blocked_commands.push(command);
+                (is_waiting, blocked_creation) = (true, Some(creation));
+            }
             _ if let Some(command) = abandon_stalled_clone(cluster, goal, name, token) => {
                 return Ok(Step::Propose(command, Vec::new()));
             }
@@ -254,7 +257,8 @@ fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token:
     // An abandoned clone must not wait for the primaries of its siblings, because the request may end meanwhile.
     let has_started = goals.iter().any(|(name, _)| cluster.state.find_volume(name).is_some());
     Ok(if is_waiting && (commands.is_empty() || !has_started) {
-        wait_step
+        commands.extend(blocked_commands);
+        blocked_creation.map_or(Step::Wait, |creation| Step::WaitForPurge(Command::CloneGroup(commands), creation))
     } else if commands.is_empty() {
         Step::Finish(AdminReply::Done)
     } else {

@@ -11,6 +11,7 @@ use super::images::Image;
 use super::ledger::Demand;
 use super::outbox::Outbox;
 use super::placement::{PlacementRequest, Rejection, Rejections, check_server, mix_bits};
+use super::retention::BlockedCreation;
 use super::servers::{Reservation, Resource};
 use super::spreading::{count_pending_replicas, is_spreading_awaited};
 use super::view::{ClusterView, VolumeView};
@@ -118,9 +119,7 @@ impl CloneGoal {
 /// absent server of the source fills up the three, because it probably has the image when it returns.
 fn choose_clone_servers(source: &VolumeView, image: Image, seed: u64) -> Result<(Vec<ServerId>, usize), Rejections> {
     let config = source.config;
-    let is_in_sync = |replica_id| config.find_member(replica_id).is_some_and(|member| source.is_in_sync(member));
-    let absent_locations = config.iter_locations().filter(|location| !is_in_sync(location.replica_id));
-    let absent_ids: Vec<_> = absent_locations.map(|location| location.server_id).collect();
+    let (holder_ids, absent_ids) = list_image_servers(source, image);
     let check_candidate = |chosen_ids: &[ServerId], server_id| {
         let request = PlacementRequest {
             image: Some(image),
@@ -128,8 +127,6 @@ fn choose_clone_servers(source: &VolumeView, image: Image, seed: u64) -> Result<
         };
         check_server(source.state, source.servers, &request, server_id)
     };
-    let mut holder_ids = image.list_servers();
-    holder_ids.retain(|server_id| !absent_ids.contains(server_id) && image.is_held_by(*server_id));
     let mut chosen_ids = Vec::new();
     for _ in 0..REPLICA_COUNT {
         let candidates = holder_ids.iter().filter_map(|&id| {
@@ -154,6 +151,17 @@ fn choose_clone_servers(source: &VolumeView, image: Image, seed: u64) -> Result<
     let learner_id = absent_ids.into_iter().find(is_usable).filter(|_| member_count < REPLICA_COUNT);
     chosen_ids.extend(learner_id);
     Ok((chosen_ids, member_count))
+}
+
+/// Returns the servers that can start a clone's member from `image`, and those whose replica of `source` is not in sync.
+fn list_image_servers(source: &VolumeView, image: Image) -> (Vec<ServerId>, Vec<ServerId>) {
+    let config = source.config;
+    let is_in_sync = |replica_id| config.find_member(replica_id).is_some_and(|member| source.is_in_sync(member));
+    let absent_locations = config.iter_locations().filter(|location| !is_in_sync(location.replica_id));
+    let absent_ids: Vec<_> = absent_locations.map(|location| location.server_id).collect();
+    let mut holder_ids = image.list_servers();
+    holder_ids.retain(|server_id| !absent_ids.contains(server_id) && image.is_held_by(*server_id));
+    (holder_ids, absent_ids)
 }
 
 pub(super) fn describe_parent(state: &ClusterState, record: &VolumeRecord) -> Option<ParentStatus> {
@@ -246,6 +254,10 @@ pub(super) fn place_clone(cluster: ClusterView, goal: &CloneGoal, name: &str, to
     }
     let view = cluster.build_view(source);
     let image = Image::new(cluster.state, cluster.servers, origin.volume_id, origin.snapshot_id);
+    let build_command = |servers, member_count| {
+        let (name, revision, sharing) = (name.into(), cluster.state.get_revision(), Sharing::Image);
+        Command::CloneVolume(CloneCommand { name, token, origin, servers, member_count, revision, sharing })
+    };
     let (servers, member_count) = match choose_clone_servers(&view, image, token) {
         Ok((servers, _)) if is_spreading_awaited(&view, image, &servers, goal.request_time) => return Ok(Step::Wait),
         Ok(placement) => placement,
@@ -253,20 +265,13 @@ pub(super) fn place_clone(cluster: ClusterView, goal: &CloneGoal, name: &str, to
         Err(rejections) => {
             let reason =
                 format!("a clone needs two of its source's servers, but {}", rejections.describe_causes(cluster.state));
-            return Err(ApiError::PlacementImpossible { name: name.into(), reason });
+            let (size_bytes, image_holder_ids) = (view.config.size_bytes, Some(list_image_servers(&view, image).0));
+            let creation = BlockedCreation { size_bytes, image_holder_ids };
+            return creation.choose_step(cluster, build_command(Vec::new(), 0), name, reason);
         }
     };
     let reservations = servers.iter().map(|server_id| (*server_id, Resource::Replica)).collect();
-    let command = CloneCommand {
-        name: name.into(),
-        token,
-        origin,
-        servers,
-        member_count,
-        revision: cluster.state.get_revision(),
-        sharing: Sharing::Image,
-    };
-    Ok(Step::Propose(Command::CloneVolume(command), reservations))
+    Ok(Step::Propose(build_command(servers, member_count), reservations))
 }
 
 /// Returns whether `record` was created together with other clones of a snapshot group.

@@ -6,7 +6,7 @@ use tervol_protocol::*;
 
 use crate::fixture::*;
 use crate::operations::set_mode;
-use crate::space::{evict_dead_server, fill_three_servers, set_usable_percent};
+use crate::space::{PERCENT_BYTES, evict_dead_server, fill_three_servers, set_usable_percent, start_cluster};
 
 fn delete_volume(fixture: &mut Fixture, name: &str) {
     fixture.execute(AdminRequest::DeleteVolume { name: name.into(), query: Default::default() }).unwrap();
@@ -141,6 +141,80 @@ fn purge_for_a_creation_only_what_lets_it_succeed() {
     assert!(matches!(fixture.create_volume("db"), Err(ApiError::PlacementImpossible { .. })));
     fixture.run_for(TIMEOUT * 5);
     assert_eq!(list_retained_names(&fixture), ["volume-0"]);
+}
+
+/// Three servers are 92% full, and the purge of "volume-0" would let them take a new replica. The fourth is empty.
+fn create_shortage_for_creations() -> Fixture {
+    let (mut fixture, [servers @ .., _]) = fill_three_servers(&[10, 50]);
+    delete_volume(&mut fixture, "volume-0");
+    servers.into_iter().for_each(|server_id| set_usable_percent(&mut fixture, server_id, 65));
+    fixture
+}
+
+fn execute_after_purges(fixture: &mut Fixture, request: AdminRequest) -> Result<AdminReply, ApiError> {
+    fixture.submit(request)?;
+    fixture.run_for(TIMEOUT * 10);
+    fixture.core.poll_admin_reply().expect("the request has finished").1
+}
+
+#[test]
+fn purge_nothing_for_a_creation_above_the_provisioning_limit() {
+    let mut fixture = create_shortage_for_creations();
+    let limits = tervol_api::SpaceLimits { max_provisioned_percent: Some(1) };
+    fixture.execute(AdminRequest::SetSpaceLimits(limits)).unwrap();
+    let result = execute_after_purges(&mut fixture, build_creation("db", VOLUME_BYTES));
+    assert!(matches!(result, Err(ApiError::PlacementImpossible { .. })), "result={result:?}");
+    assert_eq!(list_retained_names(&fixture), ["volume-0"]);
+}
+
+#[test]
+fn purge_nothing_for_a_creation_above_the_quota_of_its_tenant() {
+    let mut fixture = create_shortage_for_creations();
+    let quota = Some(tervol_api::TenantQuota { max_volume_count: Some(0), ..Default::default() });
+    fixture.commit(Command::SetTenant { name: "shop".into(), quota });
+    let result = execute_after_purges(&mut fixture, build_creation("shop.db", VOLUME_BYTES));
+    assert!(matches!(result, Err(ApiError::QuotaExceeded { .. })), "result={result:?}");
+    assert_eq!(list_retained_names(&fixture), ["volume-0"]);
+}
+
+fn build_clone() -> AdminRequest {
+    let request = tervol_api::CloneRequest { name: "clone".into(), snapshot: "base".into(), idempotency_token: None };
+    AdminRequest::CloneVolume { source_name: "db".into(), request }
+}
+
+/// "db" and its snapshot are on three servers, and "deleted" is on those too or on three others. Each holds 30%.
+fn create_source_and_retained_item(is_on_source_servers: bool) -> (Fixture, [Vec<ServerId>; 2]) {
+    let mut fixture = start_cluster(6);
+    let server_ids = Vec::from_iter(fixture.servers.keys().copied());
+    let groups = [server_ids[..3].to_vec(), server_ids[3..].to_vec()];
+    for (name, excluded_ids) in [("db", &groups[1]), ("deleted", &groups[usize::from(is_on_source_servers)])] {
+        excluded_ids.iter().for_each(|id| drop(set_mode(&mut fixture, *id, ServerMode::Cordoned).unwrap()));
+        fixture.execute(build_creation(name, 100 * PERCENT_BYTES)).unwrap();
+        let volume_id = fixture.core.get_state().find_volume(name).unwrap().config.volume_id;
+        fixture.data_bytes.insert(volume_id, 30 * PERCENT_BYTES);
+        excluded_ids.iter().for_each(|id| drop(set_mode(&mut fixture, *id, ServerMode::Active).unwrap()));
+    }
+    change_snapshots(&mut fixture, Kind::Create, "base").unwrap();
+    delete_volume(&mut fixture, "deleted");
+    (fixture, groups)
+}
+
+#[test]
+fn purge_for_a_clone_although_other_servers_have_space() {
+    let (mut fixture, [source_ids, _]) = create_source_and_retained_item(true);
+    source_ids.into_iter().for_each(|server_id| set_usable_percent(&mut fixture, server_id, 65));
+    assert_eq!(list_retained_names(&fixture), ["deleted"]);
+    execute_after_purges(&mut fixture, build_clone()).unwrap();
+}
+
+#[test]
+fn purge_nothing_for_a_clone_on_servers_without_its_image() {
+    let (mut fixture, groups) = create_source_and_retained_item(false);
+    groups.concat().into_iter().for_each(|server_id| set_usable_percent(&mut fixture, server_id, 33));
+    assert_eq!(list_retained_names(&fixture), ["deleted"]);
+    let result = execute_after_purges(&mut fixture, build_clone());
+    assert!(matches!(result, Err(ApiError::PlacementImpossible { .. })), "result={result:?}");
+    assert_eq!(list_retained_names(&fixture), ["deleted"]);
 }
 
 /// Sends 10 heartbeats, which `edit_report` changes, and returns the number of retained items.

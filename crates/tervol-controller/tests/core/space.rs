@@ -7,9 +7,9 @@ use tervol_protocol::*;
 use crate::fixture::*;
 use crate::operations::{complete_work, complete_work_with_members, get_details, set_mode};
 
-const PERCENT_BYTES: u64 = 1 << 30;
+pub const PERCENT_BYTES: u64 = 1 << 30;
 
-fn start_cluster(server_count: usize) -> Fixture {
+pub fn start_cluster(server_count: usize) -> Fixture {
     Fixture::with_servers((0..server_count).map(|index| Registration {
         capacity_bytes: 100 * PERCENT_BYTES,
         free_bytes: 100 * PERCENT_BYTES,

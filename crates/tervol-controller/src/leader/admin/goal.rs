@@ -4,7 +4,7 @@ use tervol_protocol::{ControlCommand, REPLICA_COUNT, ServerId, VolumeId};
 
 use super::{AdminReply, Step};
 use crate::leader::placement::{PlacementRequest, choose_server, is_overcommitted};
-use crate::leader::retention::{choose_purge_step, is_purge_pending};
+use crate::leader::retention::{BlockedCreation, choose_purge_step, is_purge_pending};
 use crate::leader::servers::{Reservation, Resource};
 use crate::leader::snapshot_groups::GroupGoal;
 use crate::leader::snapshots::{CloneGoal, SnapshotGoal, place_clone, validate_flattening};
@@ -274,7 +274,7 @@ pub(in crate::leader) fn choose_creation_step(
         None if cluster.state.is_creation_deleted(name, token) => Err(ApiError::ResultDeleted { name: name.into() }),
         None => match cluster.state.validate_new_name(name).and_then(|()| place_replicas()) {
             Err(ApiError::PlacementImpossible { .. }) if is_purge_pending(cluster.state, cluster.servers) => {
-                Ok(Step::WaitForPurge)
+                Ok(Step::Wait)
             }
             result => result,
         },
@@ -309,20 +309,20 @@ fn place_volume(
     token: u64,
     import_token: Option<u64>,
 ) -> Result<Step, ApiError> {
+    let revision = cluster.state.get_revision();
+    let build_command =
+        |servers| Command::CreateVolume { name: name.into(), size_bytes, token, servers, revision, import_token };
     let mut servers = Vec::new();
     while servers.len() < REPLICA_COUNT {
         let request = PlacementRequest::for_new_volume(size_bytes, &servers, token);
-        let result = choose_server(cluster.state, cluster.servers, &request);
-        servers.push(result.map_err(|reason| ApiError::PlacementImpossible { name: name.into(), reason })?);
+        match choose_server(cluster.state, cluster.servers, &request) {
+            Ok(server_id) => servers.push(server_id),
+            Err(reason) => {
+                let creation = BlockedCreation { size_bytes, image_holder_ids: None };
+                return creation.choose_step(cluster, build_command(Vec::new()), name, reason);
+            }
+        }
     }
     let reservations = servers.iter().map(|server_id| (*server_id, Resource::Replica)).collect();
-    let command = Command::CreateVolume {
-        name: name.into(),
-        size_bytes,
-        token,
-        servers,
-        revision: cluster.state.get_revision(),
-        import_token,
-    };
-    Ok(Step::Propose(command, reservations))
+    Ok(Step::Propose(build_command(servers), reservations))
 }

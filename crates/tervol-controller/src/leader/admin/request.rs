@@ -304,7 +304,7 @@ impl Leader {
                 deadline,
                 next_attempt_at: now,
                 pending: None,
-                is_waiting_for_purge: false,
+                blocked_creation: None,
             },
         );
         Ok(request_id)
