@@ -471,6 +471,15 @@ fn keep_later_item_during_sample_of_over_30_seconds() {
     verify_retention_during_samples(|fixture| fixture.run_for(TIMEOUT * 35));
 }
 
+/// A known issue. Release 0.3.1 reports neither `snapshot_count` nor `is_image_kept`.
+#[test]
+#[should_panic(expected = "the purge waits")]
+fn purge_beside_clone_whose_primary_reports_no_sample() {
+    let (mut fixture, _) = create_shortage_with_deleted_source();
+    fixture.run_for(TIMEOUT * 120);
+    assert!(list_items(&fixture).is_empty(), "the purge waits");
+}
+
 #[test]
 fn purge_for_a_full_server_whose_samples_never_end() {
     let (mut fixture, full) = create_shortage_with_deleted_source();

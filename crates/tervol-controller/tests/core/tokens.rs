@@ -66,11 +66,13 @@ fn end_no_token_of_operator_from_before_finalization() {
         let fixture = &mut start_with_token(update);
         // The publish of release 0.3.0 returns an existing token.
         update_volume(fixture, "db", build_publication());
-        assert_eq!(is_token_left_by_unpublish(fixture), expected, "before the finalization");
+        let get_flags =
+            |fixture: &Fixture| fixture.get_status().token.map(|token| (token.is_exclusive, token.is_issuer_unknown));
+        assert_eq!(get_flags(fixture), Some((expected, false)), "before the finalization");
         fixture.commit(FINALIZATION);
         fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::V8 });
         expire_events(fixture);
-        assert_eq!(is_token_left_by_unpublish(fixture), expected, "after the expiry of its event");
+        assert_eq!(get_flags(fixture), Some((expected, false)), "after the expiry of its event");
     }
 }
 
