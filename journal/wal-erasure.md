@@ -16,7 +16,10 @@ that release all earlier entries. It overwrites the released bytes in the class 
 | Record a pending erasure in the manifest | It needs a new cluster version. The erasure after a start also covers the purges of earlier releases, and torn batches |
 
 **Cost.** At most one WAL size per 7.5 s, and apart from the erasure after a start, never more than the guests have written. A WAL that turns within the delay needs no write. A batch waits only if the head reaches the one write
-in flight, of at most 256 KiB. These are bounds from the code; the latency of guests during an erasure was not measured.
+in flight, of at most 256 KiB. These are bounds from the code.
+
+**Measured** by a model tester, with a development build on an overloaded machine, so only a stall would show. A guest wrote 500 blocks/s with fio for 75 s, in three alternating pairs. Its p99 was 12 to 13 ms and its maximum 62 to 115 ms with a
+snapshot's deletion every 2 s, against 19 to 45 ms and 52 to 170 ms without. A purged marker had left all files after 11 s. Release 0.3.1 started from erased WALs without a report of damage, and every block verified.
 
 **Two hazards, found by reading.** With zeros as the filler, a directory with two damaged manifest copies and no replica file would pass for unused, and be formatted. And if the last batch were erased too, a
 start from two stale manifest copies would find no later batch, and take the erased range for the end of the log. So the filler is `0xff`, and an empty batch precedes each erasure.
