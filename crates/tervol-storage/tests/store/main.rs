@@ -1,5 +1,6 @@
 //! Tests of the store through its public interface.
 
+mod background_moves;
 mod clones;
 mod controller_position;
 mod conversion;
