@@ -84,6 +84,7 @@ fn keep_the_memory_and_the_start_independent_of_the_regions_per_group() {
     let mut driver = start_driver(options.clone(), &records);
     verify_writes(&mut driver, &records);
     // The entries alone take 112 KiB. The last group that was loaded may exceed the limit.
+    assert!(driver.store.get_map_bytes() < 40 << 10, "map_bytes={}", driver.store.get_map_bytes());
     let (change_count, change_bytes) = driver.store.measure_tail_changes();
     let group_bytes = driver.store.get_map_bytes() - change_bytes;
     assert!(group_bytes < 39 << 10, "group_bytes={group_bytes}");
