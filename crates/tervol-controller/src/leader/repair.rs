@@ -271,15 +271,16 @@ impl Repair {
     /// Returns a former member that has come back and would finish before `active`.
     fn find_preempting_learner<'a>(&self, view: &VolumeView<'a>, active: &Learner) -> Option<&'a Learner> {
         let progress = self.find_progress(Session { epoch: view.config.epoch, id: active.session_id? });
+        // `active` has at most the read of all blocks left, with which any other session would start.
+        let phase = progress.map(|progress| progress.report.state.phase);
+        if matches!(phase, Some(RebuildPhase::Proving | RebuildPhase::Promoting)) && !view.requires_former_member() {
+            return None;
+        }
         if was_member(view, active) {
-            // `active` has at most the read of all blocks left, with which any other session would start.
-            let is_copied = progress.filter(|_| !view.requires_former_member()).is_some_and(|progress| {
-                matches!(progress.report.state.phase, RebuildPhase::Proving | RebuildPhase::Promoting)
-            });
             // Guest I/O waits for a set of one member. Only later evictions preempt, so two learners cannot alternate.
             let later_learners = view.config.learners.iter().rev().take_while(|learner| *learner != active);
             return later_learners
-                .filter(|_| view.config.members.len() == 1 && !is_copied)
+                .filter(|_| view.config.members.len() == 1)
                 .filter(|learner| {
                     self.find_source_failure_time(view, learner) <= self.find_source_failure_time(view, active)
                 })

@@ -108,3 +108,19 @@ fn keep_the_session_of_a_sole_member_once_its_copy_is_complete() {
     fixture.run_for(TIMEOUT * 5);
     assert_eq!(fixture.find_session().unwrap().0, first_evicted);
 }
+
+/// Trims during the copy leave `completed_bytes` below `total_bytes`.
+#[test]
+fn keep_the_session_of_a_spare_once_its_copy_is_complete() {
+    let (mut fixture, [primary, backup, absent]) = Fixture::with_volume(4);
+    fixture.kill_server(absent);
+    fixture.propose_members(&[primary, backup]);
+    fixture.run_for(REPLACEMENT_DELAY + TIMEOUT);
+    let session = fixture.find_session().unwrap();
+    report_progress(&mut fixture, VOLUME_BYTES / 2, 0);
+    fixture.get_server(primary).reports[0].rebuilds[0].state.phase = RebuildPhase::Proving;
+    fixture.run_for(TIMEOUT);
+    fixture.restart_server(absent, |_| {});
+    fixture.run_for(TIMEOUT * 5);
+    assert_eq!(fixture.find_session(), Some(session));
+}
