@@ -6,14 +6,14 @@
 //! A read ahead of the digest, or in an earlier epoch, counts only if the disk has seen it, since the first session of this process.
 //! Whether a replica may skip those versions follows from the injected faults, and not from what it reports.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use tervol_controller::Command;
 use tervol_protocol::{
-    BLOCKS_PER_REGION, DigestScope, FollowerMessage, Lsn, Message, Position, PrimaryMessage, Proof, Record, RecordBody,
-    RepairMessage, ReplicaId, ReplicaLocation, Session, VolumeConfig, VolumeId,
+    BLOCKS_PER_REGION, BlockVersions, DigestScope, FollowerMessage, Lsn, Message, Position, PrimaryMessage, Proof,
+    Record, RecordBody, RepairMessage, ReplicaId, ReplicaLocation, Session, VolumeConfig, VolumeId,
 };
 use tervol_storage::{BlockDependency, FileName};
 
@@ -46,17 +46,39 @@ struct ReadHistory {
     start_time: Option<Duration>,
     /// As in [`ProofHistory`].
     digests: Vec<(Range<u64>, Duration)>,
+    /// The latest session whose `StartRebuild` has arrived, and the number of `digests` before that.
+    last_session: Option<(Session, usize)>,
+    /// The number of `digests` that have preceded the last base chunk of each block, and the time of that chunk.
+    receipts: BTreeMap<u64, (usize, Duration)>,
 }
 
 impl ReadHistory {
     /// Returns whether a data page of `block` was damaged after this process had read it, or had written it after a digest.
+    /// No digest that precedes a base chunk excuses the write of that chunk.
     fn is_hit_after_access(&self, damage_log: &DamageLog, block: u64, dependency: &BlockDependency) -> bool {
         let BlockDependency::Bytes(file, ref bytes) = *dependency else { return false };
         damage_log.iter_accesses_before_damage(file, bytes.clone()).any(|access| match access {
             PageAccess::Read(time) => self.start_time.is_some_and(|start_time| time >= start_time),
-            PageAccess::Write(time) => find_first_digest_time(&self.digests, block).is_some_and(|first| time >= first),
+            PageAccess::Write(time) => {
+                let receipt = self.receipts.get(&block).filter(|(_, receipt_time)| *receipt_time <= time);
+                let digests = &self.digests[receipt.map_or(0, |(digest_count, _)| *digest_count)..];
+                find_first_digest_time(digests, block).is_some_and(|first| time >= first)
+            }
         })
     }
+
+    /// Ignores a chunk that the learner refuses: one of another session, or one that follows the digest of its region.
+    fn record_chunk(&mut self, now: Duration, session: Session, versions: &BlockVersions) {
+        let Some((_, digest_count)) = self.last_session.filter(|(last, _)| *last == session) else { return };
+        let is_accepted = |block: &u64| find_first_digest_time(&self.digests[digest_count..], *block).is_none();
+        let blocks = iter_stamped_blocks(versions).filter(is_accepted);
+        self.receipts.extend(blocks.map(|block| (block, (self.digests.len(), now))));
+    }
+}
+
+fn iter_stamped_blocks(versions: &BlockVersions) -> impl Iterator<Item = u64> {
+    let runs = versions.runs.iter().filter(|run| run.stamp > Lsn(0));
+    runs.flat_map(|run| (run.first_block..u64::MAX).take(run.block_count as usize))
 }
 
 fn find_first_digest_time(digests: &[(Range<u64>, Duration)], block: u64) -> Option<Duration> {
@@ -124,12 +146,23 @@ impl Simulation {
     }
 
     pub(super) fn observe_delivery(&mut self, envelope: &Envelope) {
-        if let (Message::Primary(fenced), Address::Server(server)) = (&envelope.message, envelope.destination)
-            && matches!(fenced.body, PrimaryMessage::StartRebuild(_))
-            && let Some(member) = self.checker.member_histories.get_mut(&fenced.replica_id)
-            && member.reads.start_time < Some(self.servers[server].start_time)
-        {
-            member.reads = ReadHistory { start_time: Some(self.now), digests: Vec::new() };
+        let (Message::Primary(fenced), Address::Server(server)) = (&envelope.message, envelope.destination) else {
+            return;
+        };
+        let Some(MemberHistory { reads, .. }) = self.checker.member_histories.get_mut(&fenced.replica_id) else {
+            return;
+        };
+        match &fenced.body {
+            PrimaryMessage::StartRebuild(_) => {
+                if reads.start_time < Some(self.servers[server].start_time) {
+                    *reads = ReadHistory { start_time: Some(self.now), ..ReadHistory::default() };
+                }
+                if reads.last_session.is_none_or(|(session, _)| session < fenced.session) {
+                    reads.last_session = Some((fenced.session, reads.digests.len()));
+                }
+            }
+            PrimaryMessage::BaseChunk { versions, .. } => reads.record_chunk(self.now, fenced.session, versions),
+            _ => {}
         }
     }
 
@@ -245,10 +278,7 @@ impl Simulation {
             && let PrimaryMessage::BaseChunk { versions, .. } = &fenced.body
             && let Some(history) = checker.proof_histories.get_mut(&fenced.replica_id)
         {
-            let runs = versions.runs.iter().filter(|run| run.stamp > Lsn(0));
-            history
-                .received_blocks
-                .extend(runs.flat_map(|run| (run.first_block..u64::MAX).take(run.block_count as usize)));
+            history.received_blocks.extend(iter_stamped_blocks(versions));
         } else if let Message::Follower(fenced) = message
             && let FollowerMessage::RebuildStarted {
                 verified_watermarks,
