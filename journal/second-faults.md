@@ -40,7 +40,9 @@ The simulator's volume takes 8 s to read, and the member never returns. Ten seed
 A copy gains because its read-back now overlaps with it. In most seeds a catch-up ends up to 0.1 s later, because the eviction and the remaining digests follow the reads.
 
 **What remains.** After the eviction, both sides still hash their tables, 8 KiB per region and pass. A member that returns in that time waits for it.
-The last backup is also still evicted at once if no session can start without a commit: after a restart of the new primary, or of a learner whose recovered log is ahead of the base.
+The last backup is also still evicted at once if no session can start without a commit: after a restart of the new primary, or of a learner whose recovered log is ahead of the base
+(`keep_last_backup_after_restart_of_learner_and_primary`). Its disk may have stamps up to the end of that log, and no replica can show that those records are committed.
+A learner also sends no `BaseOutdated` until its first reply from the controller names the cluster version.
 The same holds with `catch_up_skips_old_blocks`, for data that a checksum conversion withholds, and if a repair has not made a block readable.
 
 ## The position outlives sessions
@@ -60,6 +62,8 @@ For the second, a digest skips a version in three cases:
 
 As before, a guest's write that follows the read of its region is not read. So each case is a read that the one session of 0.3.1 could have made itself, at an earlier time.
 **That time is the cost:** damage that follows the read goes unnoticed, and the read may now be as old as the learner's first session in this process. It was as old as its first session in this epoch.
+A server without a spare can be cut off for months, and the scrub skips incomplete replicas. So a session drops a position that has not advanced for 24 hours
+(`read_again_after_a_day_without_progress`, which read 0 bytes before). A limit on the age itself was rejected: a paced read of a full disk takes days, and with interruptions it would never end.
 
 The position is dropped by a restart, by a promotion, by a config that may have skipped one, and for a suspect disk, a failed proof or a divergence. Found damage removes its regions, and invalidates the jobs that are reading them,
 because a repair answers from memory. 0.3.1 went back to the first damaged region.
@@ -68,6 +72,7 @@ because a repair answers from memory. 0.3.1 went back to the first damaged regio
 
 The audit of a promotion accepts an unreadable block only if its damage followed the digest record of its region in the current epoch. Dating all reads from the first session instead would have hidden a missing read.
 So the simulator records the requests for each data page, and also accepts damage whose page was read before it, since the first `StartRebuild` of that process, or was written after a digest. It believes nothing that the learner reports.
+At first any digest of an earlier epoch excused a write, also the lost write of a later base lane. `SkipReadBack` then passed the audit in `read_block_that_a_later_epoch_sends`, so a base chunk now needs a later digest.
 
 | Mutation | Scenario |
 |---|---|

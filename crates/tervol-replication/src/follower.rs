@@ -274,7 +274,7 @@ impl Follower {
         match (tag, self.upstream, &mut self.learner) {
             (JobTag::FollowerDigest { session, lsn }, Some(upstream), learner) if session == upstream.session => {
                 if let Some(learner) = learner {
-                    learner.reads.finish_read(local, ReadId::Digest(lsn), &output);
+                    learner.reads.finish_read(local, context.server.now, ReadId::Digest(lsn), &output);
                 }
                 self.running_digest_count = self.running_digest_count.saturating_sub(1);
                 let (digest, blocks) = output.into_digests();

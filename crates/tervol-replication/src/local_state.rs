@@ -32,6 +32,8 @@ pub(crate) struct LocalState {
     /// The regions in which this learner's process has read every version through the verified watermark. They outlive sessions
     /// and epochs, because no base lane rewrites those versions.
     pub read_regions: RangeSet<u64>,
+    /// When `read_regions` has last grown.
+    pub read_progress_time: Timestamp,
     pub unconfirmed_versions: unconfirmed_versions::UnconfirmedVersions,
 }
 

@@ -61,6 +61,7 @@ impl Replica {
             damage_deadline: context.server.now,
             has_found_damage: false,
             read_regions: Default::default(),
+            read_progress_time: context.server.now,
             unconfirmed_versions: Default::default(),
         };
         let role = Role::Follower(Box::new(Follower::new(context.server.now)));

@@ -9,7 +9,7 @@ use tervol_protocol::{
 };
 
 use super::checkpoints::CheckpointSchedule;
-use super::read_progress::{ReadId, SessionReads};
+use super::read_progress::{ReadId, SessionReads, can_resume_read};
 use super::receiver::BaseReceiver;
 use super::watermarks;
 use crate::local_state::LocalState;
@@ -100,7 +100,7 @@ impl Learner {
         let is_resumed = !local.coverage.is_complete
             && watermarks.iter().chain(&copied_watermarks).any(|watermark| watermark.lsn.0 > 0);
         context.server.counters.rebuilds_resumed += u64::from(is_resumed);
-        if local.header.is_suspect || local.config.has_failed_proof || local.config.held_regions.has_divergence() {
+        if !can_resume_read(local, context.server.now) {
             local.read_regions.clear();
         }
         local.coverage = Coverage {
@@ -260,7 +260,7 @@ impl Learner {
                 }
             }
             JobTag::ReadAhead { session } if session == self.upstream.session => {
-                self.reads.finish_read(local, ReadId::ReadAhead, &output)
+                self.reads.finish_read(local, context.server.now, ReadId::ReadAhead, &output)
             }
             JobTag::LearnerCheckpoint { session, is_complete } if session == self.upstream.session => {
                 self.checkpoints.record_completion();

@@ -5,16 +5,29 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use rangemap::RangeMap;
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{BLOCKS_PER_REGION, DigestScope, END_REGION, Lsn, ReadBack, Session, Watermark};
+use tervol_protocol::{BLOCKS_PER_REGION, DigestScope, END_REGION, Lsn, ReadBack, Session, Timestamp, Watermark};
 
 use super::proof::get_max_digest_region_count;
 use super::watchdog::Watchdog;
 use super::watermarks::find_watermark;
 use crate::local_state::LocalState;
 use crate::{Context, Job, JobOutput, JobTag};
+
+/// A learner's process can run for months without a session, and no scrub covers it meanwhile. This limits the pauses and not the
+/// age, so that a slow read with many interruptions still ends.
+const MAX_READ_PAUSE: Duration = Duration::from_hours(24);
+
+/// Returns whether a new session may skip [`LocalState::read_regions`].
+pub(super) fn can_resume_read(local: &LocalState, now: Timestamp) -> bool {
+    now - local.read_progress_time < MAX_READ_PAUSE
+        && !local.header.is_suspect
+        && !local.config.has_failed_proof
+        && !local.config.held_regions.has_divergence()
+}
 
 /// Returns the regions of `blocks`, and at least one.
 pub(crate) fn get_damaged_regions(blocks: &Range<u64>) -> Range<u64> {
@@ -78,10 +91,13 @@ impl SessionReads {
         ReadBack::AllVersions { first_region, skipped: Watermark { end_region, lsn } }
     }
 
-    pub fn finish_read(&mut self, local: &mut LocalState, id: ReadId, output: &JobOutput) {
+    pub fn finish_read(&mut self, local: &mut LocalState, now: Timestamp, id: ReadId, output: &JobOutput) {
         let Some(RunningRead { regions, lsn, has_damage }) = self.running_reads.remove(&id) else { return };
         match output {
             JobOutput::Digest(_) if !has_damage => {
+                if local.read_regions.gaps(&regions).next().is_some() {
+                    local.read_progress_time = now;
+                }
                 local.read_regions.insert(regions.clone());
                 self.read_lsns.insert(regions, lsn);
             }

@@ -46,6 +46,7 @@ mod outages;
 mod overload;
 mod progress;
 mod proof;
+mod read_positions;
 mod read_probes;
 mod recovery;
 mod regressions;

@@ -7,8 +7,8 @@ use crate::divergence::{clones, detection, kept_copies};
 use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
-    catch_ups, checksums, conversion, damaged_survivors, elections, fencing, old_disks, proof, read_probes, repairs,
-    restored_controllers, second_faults, snapshots, stale_sessions, writers, writes,
+    catch_ups, checksums, conversion, damaged_survivors, elections, fencing, old_disks, proof, read_positions,
+    read_probes, repairs, restored_controllers, second_faults, snapshots, stale_sessions, writers, writes,
 };
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
@@ -230,6 +230,7 @@ define_mutation_tests! {
     }
     remove_read_back: SkipReadBack {
         (catch_ups::read_back_received_block_of_trusted_member, ReplicaDiffers { occasion: "at its promotion", .. });
+        (read_positions::read_block_that_a_later_epoch_sends, ReplicaDiffers { occasion: "at its promotion", .. });
     }
     remove_read_of_read_ahead: SkipReadAhead {
         (second_faults::repair_damage_that_the_read_ahead_finds, ReplicaDiffers { occasion: "at its promotion", .. });

@@ -33,31 +33,35 @@ const REGION_COUNT: u64 = 32;
 /// The largest digest covers one allocated region, so the pending digests are a small part of the volume.
 const REGION_STRIDE: u64 = 256;
 const BYTES_PER_REGION: u64 = 16 * BLOCK_BYTES;
-const DATA_BYTES: u64 = REGION_COUNT * BYTES_PER_REGION;
+pub const DATA_BYTES: u64 = REGION_COUNT * BYTES_PER_REGION;
 /// The time that a disk needs to read the volume.
-const READ_DURATION: Duration = Duration::from_secs(8);
-const ABSENCE: Duration = Duration::from_secs(2);
-const LAST_BLOCK: u64 = (REGION_COUNT - 1) * REGION_STRIDE * BLOCKS_PER_REGION;
+pub const READ_DURATION: Duration = Duration::from_secs(8);
+pub const ABSENCE: Duration = Duration::from_secs(2);
+pub const LAST_BLOCK: u64 = (REGION_COUNT - 1) * REGION_STRIDE * BLOCKS_PER_REGION;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Session {
+pub enum Session {
     CatchUp,
     Copy,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Role {
+pub enum Role {
     Primary,
     Backup,
 }
 
+pub fn start_filled_cluster(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+    fill_cluster(SimulationConfig::new(seed))
+}
+
 /// No audit runs, because some scenarios damage a member.
-fn start_filled_cluster(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+pub fn fill_cluster(config: SimulationConfig) -> Outcome<(Simulation, Client, [usize; 3])> {
     let config = SimulationConfig {
         server_count: 3,
         volume_bytes: REGION_COUNT * REGION_STRIDE * REGION_BYTES,
         audit_probability: 0.0,
-        ..SimulationConfig::new(seed)
+        ..config
     };
     let (mut simulation, client, servers) = start_cluster(config)?;
     for offset in (0..DATA_BYTES).step_by(4 * BLOCK_BYTES as usize) {
@@ -70,7 +74,7 @@ fn start_filled_cluster(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> 
 }
 
 /// Returns once `learner` has started its session.
-fn start_session(simulation: &mut Simulation, client: Client, learner: usize, session: Session) -> Outcome {
+pub fn start_session(simulation: &mut Simulation, client: Client, learner: usize, session: Session) -> Outcome {
     simulation.crash_server(learner, CrashKind::Process);
     simulation.wait_until(TIMEOUT, "the learner is evicted", |simulation| simulation.list_learners(0) == [learner])?;
     simulation.write_block(client, 1)?;
@@ -82,7 +86,7 @@ fn start_session(simulation: &mut Simulation, client: Client, learner: usize, se
 }
 
 /// Crashes the member with `role` during a write, after a seed-dependent part of the session. Returns that member and the learner.
-fn crash_second_server(seed: u64, session: Session, role: Role) -> Outcome<(Simulation, Client, [usize; 2])> {
+pub fn crash_second_server(seed: u64, session: Session, role: Role) -> Outcome<(Simulation, Client, [usize; 2])> {
     let (mut simulation, client, [a, b, c]) = start_filled_cluster(seed)?;
     start_session(&mut simulation, client, c, session)?;
     simulation.run_for(Duration::from_millis(100 + seed % 5 * 200))?;
@@ -240,7 +244,7 @@ fn take_over_base_lane_after_disconnect_of_backup(seed: u64) -> Outcome {
 }
 
 /// Returns C too, whose server is down and whose replicas are all evicted. Each clone has overwritten another block.
-fn evict_clones(seed: u64, clone_count: usize) -> Outcome<(Simulation, usize)> {
+pub fn evict_clones(seed: u64, clone_count: usize) -> Outcome<(Simulation, usize)> {
     let (mut simulation, _, [_, _, c]) = start_filled_cluster(seed)?;
     simulation.change_snapshots(0, SnapshotCommandKind::Create, "image")?;
     for block in 0..clone_count as u64 {
