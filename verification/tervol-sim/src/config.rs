@@ -9,8 +9,8 @@ use tervol_protocol::{BLOCK_BYTES, REGION_BYTES, ShardOptions};
 use tervol_server::{ReplicationLimits, ScrubOptions};
 use tervol_storage::{DiskOperation, FileName, StoreOptions};
 
-use crate::DiskLimits;
 use crate::scheduler::sample_duration;
+use crate::{DiskLimits, Interference};
 
 #[derive(Clone, Debug)]
 pub struct SimulationConfig {
@@ -38,6 +38,7 @@ pub struct SimulationConfig {
     pub disk_limits: Option<DiskLimits>,
     /// Without `disk_limits`, the rate at which a disk reads its data files.
     pub data_read_bytes_per_second: Option<u64>,
+    pub interference: Interference,
     /// Each server has one core, which its messages and disk requests occupy.
     pub has_cpu_costs: bool,
     /// The longest time for which a node batches inputs before it processes them.
@@ -123,6 +124,7 @@ impl SimulationConfig {
             fabric: None,
             disk_limits: None,
             data_read_bytes_per_second: None,
+            interference: Interference::default(),
             has_cpu_costs: false,
             batch_delay: Duration::from_micros(20),
             audit_probability: 0.2,
@@ -233,6 +235,7 @@ impl SimulationConfig {
                 is_prioritized: queue_random.random(),
                 packet_bytes: choose(queue_random, &[1500, 9000]),
             }),
+            interference: Interference::default(),
             has_cpu_costs: false,
             data_read_bytes_per_second: None,
             disk_limits: queue_random.random_bool(0.25).then(|| DiskLimits {
