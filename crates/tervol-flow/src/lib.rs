@@ -2,8 +2,10 @@
 //!
 //! A [`Scheduler`] decides what goes next. A [`LinkBudget`] decides when bulk transfers may go at all.
 
+mod jitter;
 mod link_budget;
 mod pacer;
+mod path_model;
 mod path_window;
 mod scheduler;
 mod thread_priority;
@@ -11,6 +13,7 @@ mod throughput_window;
 
 pub use link_budget::LinkBudget;
 pub use pacer::Pacer;
+pub use path_model::SendMark;
 pub use path_window::PathWindow;
 pub use scheduler::{Class, Scheduler};
 pub use thread_priority::lower_thread_priority;

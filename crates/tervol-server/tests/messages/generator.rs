@@ -280,6 +280,7 @@ impl<'a> Generator<'a> {
                 sequence: self.choose_below(4),
                 delay_microseconds: self.choose_lsn().0,
                 has_guest_traffic: self.choose_flag(),
+                path_count: self.choose_lsn().0 as u32,
             }),
             14 | 15 => FollowerMessage::BaseProgress {
                 session: self.get_learner_session(),

@@ -22,7 +22,7 @@ pub const MAX_TIME_RATIO: f64 = 3.0;
 const TRANSFER_SECONDS: f64 = 1.0;
 /// The limit includes the sequential steps of a session: its start, its first and last digests, the barrier and the promotion.
 const SESSION_ROUND_TRIP_COUNT: u32 = 12;
-const SESSION_DURATION: Duration = Duration::from_millis(30);
+const SESSION_DURATION: Duration = Duration::from_millis(100);
 /// Guests send this many requests per byte of the slower of link and disk, which uses about 15% of it for one volume.
 const REQUESTS_PER_BYTE: f64 = 1.5e-5;
 const MAX_REQUESTS_PER_SECOND: f64 = 3000.0;
@@ -143,8 +143,8 @@ impl Environment {
         // In a storm, a target reads back what it has received while it reads as much for other targets.
         let disk_rate = (self.disk_bytes_per_second as f64 - guest_rates[1]) / if self.is_storm { 2.0 } else { 1.0 };
         let round_trip = Duration::from_micros(round_trip_microseconds + jitter_microseconds / 2);
-        let duration = Duration::from_secs_f64(target_bytes as f64 / link_rate.min(disk_rate));
-        (duration + SESSION_DURATION + SESSION_ROUND_TRIP_COUNT * round_trip) * 100 / (100 - pause_percent)
+        let session_duration = (SESSION_DURATION + SESSION_ROUND_TRIP_COUNT * round_trip) * 100 / (100 - pause_percent);
+        session_duration + Duration::from_secs_f64(target_bytes as f64 / link_rate.min(disk_rate))
     }
 
     /// Kills a backup of the busiest volume.
