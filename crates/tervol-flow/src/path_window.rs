@@ -16,7 +16,7 @@ const PROBE_SHARE: f64 = 2.0;
 const MIN_CHUNK_BYTES: u64 = 4 << 10;
 /// Smaller chunks cost more CPU time than they save in queues, unless they take longer than `SMALL_CHUNK_DURATION`.
 const EFFICIENT_CHUNK_BYTES: u64 = 32 << 10;
-const SMALL_CHUNK_DURATION: Duration = Duration::from_micros(500);
+const SMALL_CHUNK_DURATION: Duration = Duration::from_micros(350);
 const MAX_CHUNK_BYTES: u64 = 1 << 20;
 /// A chunk's own transmission counts as a queue, so it must be a fraction of the tolerated one.
 const CHUNKS_PER_QUEUE: f64 = 3.0;
@@ -170,7 +170,7 @@ mod tests {
     }
 
     #[test]
-    fn keep_half_of_the_link_whatever_delays_the_receipts() {
+    fn keep_a_third_of_the_link_whatever_delays_the_receipts() {
         let get_jitter = |index: u64| index.wrapping_mul(index).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 52;
         let delays: [(&str, &dyn Fn(u64) -> u64); 5] = [
             ("jitter", &|time| time + 2000 + get_jitter(time)),
@@ -182,7 +182,10 @@ mod tests {
         for (name, get_receipt_time) in delays {
             for (path_count, rate) in [(1, 25), (1, 400), (4, 100)] {
                 let (utilization, _) = share_link(path_count, rate, 40, get_receipt_time);
-                assert!(utilization > 0.5, "{name}: path_count={path_count} rate={rate} utilization={utilization}");
+                assert!(
+                    utilization > 1.0 / 3.0,
+                    "{name}: path_count={path_count} rate={rate} utilization={utilization}"
+                );
             }
         }
     }

@@ -32,9 +32,10 @@ const MAX_CHUNK_DURATION: Duration = Duration::from_micros(350);
 
 /// The queue that a path tolerates if nothing else protects the guests. The NIC's speed does not, because the path may be slower.
 const UNKNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_micros(500);
-/// With a configured capacity, the shapers set the rate. This bounds the queue if the setting is too high.
+/// With a configured capacity the shapers set the rate, and priority queues yield by themselves. This bounds the queue if the
+/// setting is too high, and the size of chunks.
 const KNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_millis(3);
-/// Applies if the path does not yield to guests, or if the network makes it yield.
+/// Applies if the path does not yield to guests.
 const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
 
 pub(crate) struct QueuedReceipt {
@@ -114,11 +115,11 @@ impl LinkShaper {
         let path_count = self.paths.values().filter(|path| path.is_busy(now)).count();
         for (key, path) in &mut self.paths {
             path.window.path_count = path_count.max(path.peer_path_count);
-            let is_paced = is_yielding && !key.is_urgent && (has_guests || !path.is_peer_without_guests);
+            let is_paced = settings.is_pacing_enabled && !key.is_urgent && (has_guests || !path.is_peer_without_guests);
             path.window.set_queue_duration(match settings.link_bytes_per_second {
                 _ if !is_paced => UNPACED_QUEUE_DURATION,
-                Some(_) => KNOWN_CAPACITY_QUEUE_DURATION,
-                None => UNKNOWN_CAPACITY_QUEUE_DURATION,
+                None if !settings.has_priority_queues => UNKNOWN_CAPACITY_QUEUE_DURATION,
+                _ => KNOWN_CAPACITY_QUEUE_DURATION,
             });
         }
     }
