@@ -160,6 +160,11 @@ impl ShardCore {
         empty_server.map_or(Duration::ZERO, |running| running.set.server.timeouts.heartbeat_interval)
     }
 
+    /// Returns the cores that the process may use, if background work must leave a part of them to guests.
+    pub(crate) fn find_cpu_quota(&self) -> Option<f64> {
+        self.resources.get_cpu_quota().filter(|_| self.running.iter().any(|running| running.set.server.is_disk_paced()))
+    }
+
     pub fn get_counters(&self) -> Counters {
         self.running.as_ref().map(|running| running.set.server.counters).unwrap_or_default()
     }

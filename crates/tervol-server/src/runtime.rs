@@ -4,6 +4,7 @@ mod background;
 mod control_group;
 mod coordinator;
 mod cpu_monitor;
+mod cpu_pacer;
 mod host_monitor;
 mod nic_speed;
 mod write_gate;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep_until};
 use self::background::BackgroundScheduler;
 pub use self::control_group::{MemoryLimits, read_memory_limits};
 pub use self::coordinator::run_server;
+use self::cpu_pacer::{CpuPacer, read_process_cpu_time};
 use crate::{Counters, Gauges, ServerOptions, ShardContent, ShardCore, ShardInput, SharedResources};
 
 /// The part of `memory_limit` that each shard needs.
@@ -108,6 +110,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
     let mut has_waited = true;
     let mut stop_sender = None;
     let mut background = BackgroundScheduler::default();
+    let mut cpu_pacer = CpuPacer::default();
     let mut turn_end_time = None;
     loop {
         let now = Timestamp(origin.elapsed());
@@ -146,6 +149,10 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         core.sample_segments(|peer| network.take_segment_counts(NodeId::Server(peer)));
 
         let background_store = core.get_store().filter(|store| store.has_background_step());
+        let quota_cores = background_store.filter(|_| turn_end_time.is_none()).and_then(|_| core.find_cpu_quota());
+        let retry_time =
+            quota_cores.and_then(|cores| cpu_pacer.request_turn(now, read_process_cpu_time(), cores).err());
+        let background_store = background_store.filter(|_| retry_time.is_none());
         if let Some(store) = background_store {
             let now = Timestamp(origin.elapsed());
             turn_end_time = turn_end_time.or_else(|| background.start_turn(now, has_input));
@@ -157,7 +164,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         turn_end_time = None;
         let is_runnable = deadline <= now || background_store.is_some();
 
-        let deadline = deadline + core.get_timer_slack();
+        let deadline = retry_time.into_iter().fold(deadline + core.get_timer_slack(), Ord::min);
         // An early wake-up is harmless, so the timer is not moved for every later deadline.
         if timer.is_elapsed() || origin + deadline.0 < timer.deadline() {
             timer.as_mut().reset(origin + deadline.0);

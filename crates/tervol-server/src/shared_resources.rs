@@ -2,7 +2,7 @@
 //!
 //! Each shard publishes its load once per iteration, and applies the server's limits to the sum.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tervol_protocol::MAX_SHARD_COUNT;
@@ -42,6 +42,8 @@ struct PublishedLoad(Mutex<ShardLoad>);
 pub struct SharedResources {
     loads: Arc<[PublishedLoad; MAX_SHARD_COUNT]>,
     is_cpu_saturated: Arc<AtomicBool>,
+    /// The bits of an `f64`, in cores. Zero without a quota.
+    cpu_quota: Arc<AtomicU64>,
     pub(crate) disk_quotas: DiskQuotas,
     pub(crate) link_limits: LinkLimits,
 }
@@ -61,6 +63,14 @@ impl SharedResources {
 
     pub fn set_disk_quotas(&self, quotas: &[DiskQuota]) {
         self.disk_quotas.set_known_quotas(quotas);
+    }
+
+    pub(crate) fn set_cpu_quota(&self, quota_cores: Option<f64>) {
+        self.cpu_quota.store(quota_cores.unwrap_or(0.0).to_bits(), Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_cpu_quota(&self) -> Option<f64> {
+        Some(f64::from_bits(self.cpu_quota.load(Ordering::Relaxed))).filter(|quota_cores| *quota_cores > 0.0)
     }
 
     pub(crate) fn set_cpu_saturated(&self, is_saturated: bool) {

@@ -1,6 +1,7 @@
-//! Reads the disk quotas and the memory limits that the process's control groups impose.
+//! Reads the disk and CPU quotas and the memory limits that the process's control groups impose.
 
 use std::fs;
+use std::num::NonZeroU64;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -43,7 +44,9 @@ fn iter_groups(
 ) -> impl Iterator<Item = (PathBuf, usize, bool)> {
     let groups = memberships.lines().filter_map(move |line| match line.split_once(':')?.1.split_once(":/")? {
         ("", group) => Some((mount_point.to_owned(), group, true)),
-        (name, group) => (name == controller).then(|| (mount_point.join(name), group, false)),
+        (names, group) => {
+            names.split(',').find(|name| *name == controller).map(|name| (mount_point.join(name), group, false))
+        }
     });
     groups.flat_map(|(root, group, is_version_2)| {
         Path::new(group).ancestors().enumerate().map(move |(depth, group)| (root.join(group), depth, is_version_2))
@@ -75,6 +78,25 @@ fn find_memory_limits(mount_point: &Path, memberships: &str) -> MemoryLimits {
     MemoryLimits { own_bytes: find_limit(true), ancestor_bytes: find_limit(false) }
 }
 
+/// Returns the lowest quota, in cores. An unreadable file counts as no quota.
+pub(super) fn read_cpu_quota() -> Option<f64> {
+    find_cpu_quota(Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").unwrap_or_default())
+}
+
+fn find_cpu_quota(mount_point: &Path, memberships: &str) -> Option<f64> {
+    let quotas = iter_groups(mount_point, memberships, "cpu").filter_map(|(directory, _, is_version_2)| {
+        let read_file = |file_name| fs::read_to_string(directory.join(file_name)).ok();
+        let text = match is_version_2 {
+            true => read_file("cpu.max")?,
+            false => [read_file("cpu.cfs_quota_us")?, read_file("cpu.cfs_period_us")?].join(" "),
+        };
+        // Without a quota, the first field is `max` or -1.
+        let mut fields = text.split_whitespace().map(|field| field.parse::<NonZeroU64>().ok());
+        Some(fields.next()??.get() as f64 / fields.next()??.get() as f64)
+    });
+    quotas.min_by(f64::total_cmp)
+}
+
 fn read_quotas(mount_point: &Path, memberships: &str, disk: &str) -> Vec<DiskQuota> {
     let read_quota = |(file_name, key, direction, unit)| {
         let rates = iter_groups(mount_point, memberships, "blkio").filter_map(|(directory, _, is_version_2)| {
@@ -94,6 +116,33 @@ fn parse_rate(rules: &str, disk: &str, key: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn read_the_lowest_cpu_quota_of_both_versions() {
+        let root = tempfile::tempdir().unwrap();
+        for (path, content) in [
+            ("pod/cpu.max", "50000 100000\n"),
+            ("pod/server/cpu.max", "200000 100000\n"),
+            ("free/cpu.max", "max 100000\n"),
+            ("free/empty/cpu.max", ""),
+            ("free/empty/zero/cpu.max", "1000 0"),
+            ("cpu/cpu.cfs_quota_us", "-1\n"),
+            ("cpu/cpu.cfs_period_us", "100000\n"),
+            ("cpu/docker/cpu.cfs_quota_us", "15000\n"),
+            ("cpu/docker/cpu.cfs_period_us", "5000\n"),
+        ] {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, content).unwrap();
+        }
+        for (memberships, expected) in [
+            ("0::/pod/server\n", Some(0.5)),
+            ("3:cpu,cpuacct:/docker/1f\n0::/\n", Some(3.0)),
+            ("3:cpuset:/docker\n2:cpu:/\n0::/free/empty/zero\n", None),
+        ] {
+            assert_eq!(find_cpu_quota(root.path(), memberships), expected, "memberships={memberships:?}");
+        }
+    }
 
     #[test]
     fn read_the_lowest_memory_limits_of_both_versions() {

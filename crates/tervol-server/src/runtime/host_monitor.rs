@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use tervol_storage::DiskQuota;
 
-use super::control_group::read_disk_quotas;
+use super::control_group::{read_cpu_quota, read_disk_quotas};
 use super::cpu_monitor::CpuMonitor;
 use crate::SharedResources;
 
@@ -27,6 +27,11 @@ pub(super) fn start_host_monitor(
                 tracing::info!(?quotas, "the quotas of the disk have changed");
                 resources.set_disk_quotas(&quotas);
                 known_quotas = quotas;
+            }
+            let quota_cores = read_cpu_quota();
+            if quota_cores != resources.get_cpu_quota() {
+                tracing::info!(?quota_cores, "the CPU quota has changed");
+                resources.set_cpu_quota(quota_cores);
             }
             resources.set_cpu_saturated(cpu_monitor.poll_saturation(&resources));
             thread::sleep(POLL_INTERVAL);
