@@ -256,7 +256,7 @@ pub enum Bottleneck {
     /// The operator's limit.
     #[n(5)]
     RateLimit,
-    /// A thread of the source is saturated, or waits for a core.
+    /// A thread of the source nearly always runs or waits for a core.
     #[n(6)]
     SourceCpu,
     #[n(7)]

@@ -7,10 +7,8 @@ use procfs::process::{Process, Task};
 
 use crate::SharedResources;
 
-/// A thread is saturated if it has work for this share of the time,
+/// A thread is saturated if it runs or waits for a core for this share of the time. Shorter waits are only jitter.
 const MAX_BUSY_SHARE: f64 = 0.85;
-/// or waits for a core for this share.
-const MAX_WAIT_SHARE: f64 = 0.2;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Worker {
@@ -18,18 +16,14 @@ enum Worker {
     BackgroundSteps { shard: usize },
 }
 
-/// Totals since the start of a [`Worker`].
-#[derive(Clone, Copy, Default)]
-struct CpuTimes {
-    busy: Duration,
-    waiting: Duration,
-}
+/// How long each [`Worker`] has had work since its start.
+type BusyTimes = BTreeMap<Worker, Duration>;
 
 #[derive(Default)]
 pub(super) struct CpuMonitor {
     base_lane_bytes: u64,
     /// `None` without a rebuild.
-    last_sample: Option<(Instant, BTreeMap<Worker, CpuTimes>)>,
+    last_sample: Option<(Instant, BusyTimes)>,
 }
 
 impl CpuMonitor {
@@ -41,36 +35,27 @@ impl CpuMonitor {
             return false;
         }
         let tasks = Process::myself().and_then(|process| process.tasks()).into_iter().flatten().flatten();
-        let steps = resources.iter_loads().enumerate().map(|(shard, load)| {
-            (Worker::BackgroundSteps { shard }, CpuTimes { busy: load.store.step_wait_duration, ..CpuTimes::default() })
-        });
+        let steps = resources
+            .iter_loads()
+            .enumerate()
+            .map(|(shard, load)| (Worker::BackgroundSteps { shard }, load.store.step_wait_duration));
         let (now, times) =
-            self.last_sample.insert((Instant::now(), tasks.filter_map(read_cpu_times).chain(steps).collect()));
+            self.last_sample.insert((Instant::now(), tasks.filter_map(read_busy_time).chain(steps).collect()));
         old_sample.is_some_and(|(old_time, old_times)| is_any_saturated(&old_times, times, *now - old_time))
     }
 }
 
-fn read_cpu_times(task: Task) -> Option<(Worker, CpuTimes)> {
+fn read_busy_time(task: Task) -> Option<(Worker, Duration)> {
     let statistics = task.schedstat().ok()?;
     // A shard also runs while it polls for messages, so its background steps count instead.
     let is_shard = task.stat().ok()?.comm.starts_with("tervol-shard");
-    let busy = Duration::from_nanos(if is_shard { 0 } else { statistics.sum_exec_runtime });
-    Some((
-        Worker::Thread { thread_id: task.tid },
-        CpuTimes { busy, waiting: Duration::from_nanos(statistics.run_delay) },
-    ))
+    let nanoseconds = statistics.run_delay + if is_shard { 0 } else { statistics.sum_exec_runtime };
+    Some((Worker::Thread { thread_id: task.tid }, Duration::from_nanos(nanoseconds)))
 }
 
-fn is_any_saturated(
-    old_times: &BTreeMap<Worker, CpuTimes>,
-    times: &BTreeMap<Worker, CpuTimes>,
-    elapsed: Duration,
-) -> bool {
-    times.iter().filter_map(|(worker, new)| Some((old_times.get(worker)?, new))).any(|(old, new)| {
-        let waiting = new.waiting.saturating_sub(old.waiting);
-        waiting > elapsed.mul_f64(MAX_WAIT_SHARE)
-            || waiting + new.busy.saturating_sub(old.busy) > elapsed.mul_f64(MAX_BUSY_SHARE)
-    })
+fn is_any_saturated(old_times: &BusyTimes, times: &BusyTimes, elapsed: Duration) -> bool {
+    let mut increases = times.iter().filter_map(|(worker, time)| Some(time.saturating_sub(*old_times.get(worker)?)));
+    increases.any(|increase| increase > elapsed.mul_f64(MAX_BUSY_SHARE))
 }
 
 #[cfg(test)]
@@ -78,16 +63,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn detect_a_busy_thread_and_one_that_waits_for_a_core() {
-        let create_times = |thread_id, busy_ms, waiting_ms| {
-            let times = CpuTimes { busy: Duration::from_millis(busy_ms), waiting: Duration::from_millis(waiting_ms) };
-            BTreeMap::from([(Worker::Thread { thread_id }, times)])
-        };
-        let old_times = create_times(1, 5000, 5000);
-        for (thread_id, busy_ms, waiting_ms, expected) in
-            [(1, 5600, 5100, false), (1, 5900, 5000, true), (1, 5100, 5300, true), (2, 9000, 9000, false)]
-        {
-            let times = create_times(thread_id, busy_ms, waiting_ms);
+    fn detect_only_a_thread_that_nearly_always_has_work() {
+        let create_times =
+            |thread_id, busy_ms| BusyTimes::from([(Worker::Thread { thread_id }, Duration::from_millis(busy_ms))]);
+        let old_times = create_times(1, 5000);
+        for (thread_id, busy_ms, expected) in [(1, 5700, false), (1, 5900, true), (2, 9000, false)] {
+            let times = create_times(thread_id, busy_ms);
             assert_eq!(is_any_saturated(&old_times, &times, Duration::from_secs(1)), expected, "busy_ms={busy_ms}");
         }
     }
