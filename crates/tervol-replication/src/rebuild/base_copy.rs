@@ -80,7 +80,11 @@ impl Sender {
     fn take_range(&mut self, context: &Context, image: &BaseImage, regions: &mut Range<u64>) {
         let elapsed = context.server.now - self.start_time + 5 * RANGE_DURATION;
         let region_count = (self.assigned_count as f64 * RANGE_DURATION.div_duration_f64(elapsed)) as u64;
-        let end_count = self.assigned_count + region_count.clamp(1, MAX_RANGE_REGION_COUNT);
+        // A backup's next range takes a round trip, in which it can send two regions if they fit its window.
+        let BaseProgress { written_bytes, window_bytes, .. } = self.progress;
+        let fits_window = (1..=window_bytes / 2).contains(&(written_bytes / self.assigned_count.max(1)));
+        let min_count = if self.local_lane.is_none() && fits_window { 2 } else { 1 };
+        let end_count = self.assigned_count + region_count.clamp(min_count, MAX_RANGE_REGION_COUNT);
         let first_region = regions.start;
         while self.assigned_count < end_count && regions.start < regions.end {
             let watermark = find_watermark(&image.watermarks, regions.start);
