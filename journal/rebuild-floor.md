@@ -65,6 +65,8 @@ The rig, with phases of 6 s and one run per cell, as p99 ratio (ms); time ratio.
 The milliseconds are those of all writes. Two changes followed. Chunks take 0.35 ms, as with a configured capacity. Priority queues tolerate a queue of 3 ms instead of 20,
 because the first fault had kept their windows short by accident.
 
+With a round trip of 2 ms on one busy machine, a rebuild reached 173 MB/s idle and 129 beside a guest, where 5d5b333d had reached 6 and 1.3. The guest's write p99 rose from 8.6 to 18 ms.
+
 On the 47 machines, 53 replicas of 1 GiB took 139 s: a median of 15 MB/s each, and 8.6 times the limit. The links were 19% used, and the machines had 19 to 24% steal.
 
 ## Wrong guesses
@@ -77,7 +79,8 @@ On the 47 machines, 53 replicas of 1 GiB took 139 s: a median of 15 MB/s each, a
 ## A CPU quota
 
 The process's CPU time enters a virtual queue that drains at 80% of the quota, and background steps start only while it holds under 2 ms. Steps clock the reads, the merges and the proof, so the
-lanes need no limit of their own. No other share was tried. `status` counted any thread that waited for a core for 20% of the time as the limit, and now needs one that has work for 85%.
+lanes need no limit of their own. No other share was tried. Under a quota of 0.3 cores, a neighbor's read p99 went from 5.0 to 6.0 ms in one run, with 3% of the periods throttled. At 5d5b333d it had risen to 54 and 64 ms, with over 80% throttled.
+`status` counted any thread that waited for a core for 20% of the time as the limit, and now needs one that has work for 85%.
 
 ## For the redesign
 

@@ -9,8 +9,6 @@ use rand::prelude::*;
 use rand::rngs::SmallRng;
 use rustc_hash::FxBuildHasher;
 
-use crate::{Address, Envelope};
-
 /// The size of the packets that `loss_probability` refers to.
 const PACKET_BYTES: u64 = 9000;
 
@@ -41,11 +39,9 @@ fn create_generator(key: impl Hash) -> SmallRng {
 }
 
 impl Interference {
-    /// Returns the time that `envelope` travels in addition to the latency of its link.
-    pub(crate) fn compute_delay(&self, seed: u64, now: Duration, envelope: &Envelope) -> Duration {
-        let (Address::Server(source), Address::Server(destination)) = (envelope.source, envelope.destination) else {
-            return Duration::ZERO;
-        };
+    /// Returns the time that a message between two `servers` travels in addition to the latency of its link.
+    pub(crate) fn compute_delay(&self, seed: u64, now: Duration, servers: [usize; 2], size_bytes: u64) -> Duration {
+        let [source, destination] = servers;
         let mut microseconds = self.round_trip_microseconds / 2;
         if self.jitter_microseconds > 0 {
             let interval_index = now.as_nanos() / u128::from(1000 * self.jitter_interval_microseconds).max(1);
@@ -54,7 +50,7 @@ impl Interference {
         }
         if self.loss_per_million > 0 {
             let random = &mut create_generator((now, seed, source, destination));
-            let packet_count = envelope.estimate_size_bytes().div_ceil(PACKET_BYTES);
+            let packet_count = size_bytes.div_ceil(PACKET_BYTES);
             if (0..packet_count).any(|_| random.random_ratio(self.loss_per_million, 1_000_000)) {
                 let round_trip = self.round_trip_microseconds + self.jitter_microseconds;
                 microseconds += random.random_range(round_trip..=2 * round_trip);
@@ -63,12 +59,12 @@ impl Interference {
         Duration::from_micros(microseconds)
     }
 
-    /// Returns the first time from `now` on at which the process of `address` runs.
-    pub(crate) fn find_next_run_time(&self, seed: u64, now: Duration, address: Address) -> Duration {
-        if self.pause_percent == 0 || !matches!(address, Address::Server(_)) {
+    /// Returns the first time from `now` on at which the process of `server` runs.
+    pub(crate) fn find_next_run_time(&self, seed: u64, now: Duration, server: usize) -> Duration {
+        if self.pause_percent == 0 {
             return now;
         }
-        let is_paused = |index: &u64| create_generator((seed, address, index)).random_ratio(self.pause_percent, 100);
+        let is_paused = |index: &u64| create_generator((seed, server, index)).random_ratio(self.pause_percent, 100);
         let first_index = now.as_micros() as u64 / self.pause_microseconds;
         let index = (first_index..).find(|index| !is_paused(index)).expect("pause_percent is below 100");
         now.max(Duration::from_micros(index * self.pause_microseconds))

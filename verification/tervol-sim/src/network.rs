@@ -162,9 +162,11 @@ impl Network {
 
     /// Returns when `envelope` arrives if no fault affects it. Each lane delivers in order.
     pub fn compute_arrival(&mut self, random: &mut SmallRng, now: Duration, envelope: &Envelope) -> Duration {
-        let latency = self.sample_latency(random)
-            + self.sample_impairment_delay(random, now, envelope)
-            + self.interference.compute_delay(self.seed, now, envelope);
+        let mut latency = self.sample_latency(random) + self.sample_impairment_delay(random, now, envelope);
+        if let (Address::Server(source), Address::Server(destination)) = (envelope.source, envelope.destination) {
+            latency +=
+                self.interference.compute_delay(self.seed, now, [source, destination], envelope.estimate_size_bytes());
+        }
         let transfer_time = match self.fabric {
             Some(_) => Duration::ZERO,
             None => compute_transfer_time(envelope.estimate_size_bytes(), self.bytes_per_second),

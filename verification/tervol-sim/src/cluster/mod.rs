@@ -357,7 +357,10 @@ impl Simulation {
 
     fn handle_wake(&mut self, address: Address) {
         let now = self.now;
-        let mut run_time = self.config.interference.find_next_run_time(self.config.seed, now, address);
+        let mut run_time = match address {
+            Address::Server(server) => self.config.interference.find_next_run_time(self.config.seed, now, server),
+            Address::Gateway(_) | Address::Controller => now,
+        };
         let process = self.get_process(address);
         let wake_time = process.wake_time.take_if(|time| *time == now);
         if wake_time.is_none() || process.is_paused {
