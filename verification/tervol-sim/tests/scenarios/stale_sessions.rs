@@ -40,6 +40,10 @@ fn deliver_old_session_to_half_built_learner(seed: u64, is_primary_reelected: bo
         simulation.move_primary(a)?;
         simulation.run_for(SETTLE_DURATION)?;
     }
+    // The learner waits for the held chunks before it merges the first one alone.
+    simulation.wait_until(SETTLE_DURATION, "the first region is proved", |simulation| {
+        simulation.get_replica(d).coverage.verified_region > 0
+    })?;
     let (new_session, coverage) = (simulation.find_session(d), simulation.get_replica(d).coverage);
     assert!(new_session > Some(old_session));
     assert_eq!((Some(coverage.session.id), coverage.verified_region), (new_session, 1));
