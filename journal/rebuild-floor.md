@@ -48,6 +48,17 @@ The limit then changed: it allows 0.1 s for the session, and pauses no longer st
 | 5d5b333d; the worst are unfinished | 1.86, 8.2, 11.4 | 33 | 1.17, 1.76, 5.32 | 9.2 |
 | Chosen | 1.30, 1.84, 2.79 | 0, and none of 200 | 1.28, 1.83, 2.67 | 10.5 |
 
+The matrix with its settings, 16 MiB volumes and one seed, as p99 in ms; time ratio. The right column has the two later changes below, and other changes of the same day.
+
+| Case | 5d5b333d | Chosen |
+|---|---|---|
+| `link-fifo-full-steady-1500` | 10.8; 1.40 | 11.8; 1.33 |
+| `uplink-priority-full-doubling-9000` | 2.96; 1.10 | 3.12; 1.17 |
+| `nic-fifo-aged-doubling-9000` | 8.92; 2.17 | 8.69; 2.54 |
+| `nic-priority-full-bursty-1500` | 9.29; 1.05 | 8.93; 1.13 |
+| `disk-fifo-aged-bursty-9000` | 17.5; 1.38 | 17.4; 1.42 |
+| `iops-fifo-thin-steady-9000` | 10.3; 1.35 | 10.3; 1.48 |
+
 ## Real processes
 
 The rig, with phases of 6 s and one run per cell, as p99 ratio (ms); time ratio. The starred figures are ranges of three runs with phases of 10 s.
@@ -63,7 +74,7 @@ The rig, with phases of 6 s and one run per cell, as p99 ratio (ms); time ratio.
 | `storm-zones` | | 1.93 (11.2); 187 MB/s in all, unfinished at 2.27 |
 
 The milliseconds are those of all writes. Two changes followed. Chunks take 0.35 ms, as with a configured capacity. Priority queues tolerate a queue of 3 ms instead of 20,
-because the first fault had kept their windows short by accident.
+because the first fault had probably kept their windows short.
 
 With a round trip of 2 ms on one busy machine, a rebuild reached 173 MB/s idle and 129 beside a guest, where 5d5b333d had reached 6 and 1.3. The guest's write p99 rose from 8.6 to 18 ms.
 
