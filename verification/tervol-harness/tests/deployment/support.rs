@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tervol_api::ClusterStatus;
 use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
-use tervol_protocol::Message;
+use tervol_protocol::{ControlCommand, Message};
 use tervol_transport::rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tervol_transport::{CertificateAuthority, Credentials, Role};
 
@@ -214,12 +214,18 @@ impl TlsClient {
         self.receive_message()
     }
 
+    /// Skips `ClusterInfo`, which a leader sends unrequested, and which a node's transport consumes.
     pub fn receive_message(&mut self) -> Result<Message> {
         let mut length = [0; 4];
         self.0.read_exact(&mut length)?;
         let mut frame = vec![0; u32::from_le_bytes(length) as usize];
         self.0.read_exact(&mut frame)?;
-        Ok(postcard::from_bytes(&frame)?)
+        match postcard::from_bytes(&frame)? {
+            Message::ControlCommand(command) if matches!(*command, ControlCommand::ClusterInfo(_)) => {
+                self.receive_message()
+            }
+            message => Ok(message),
+        }
     }
 
     /// Returns the whole response. Each of `headers` ends with CRLF.
