@@ -40,6 +40,8 @@ pub async fn convert_server_directory(path: &Path) -> Result<Option<String>> {
     if shards.is_empty() {
         return Ok(None);
     }
+    rustix::fs::access(path, rustix::fs::Access::WRITE_OK)
+        .context("the owner of its files cannot create files in it")?;
     let wal_bytes: u64 = shards.iter().map(|shard| shard.conversion.get_wal_bytes()).sum();
     let required_bytes = wal_bytes + options.reserve_margin_bytes + sum_allocated_bytes(path)? / GROWTH_DIVISOR;
     let free_bytes = directory.get_free_bytes()?;

@@ -87,6 +87,17 @@ impl NodeDirectory {
         file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
     }
 
+    /// Does nothing unless this process is root, which alone can convert the files of another user.
+    fn transfer_to_unprivileged_user(&self) {
+        const OWNER_ID: u32 = 65_534;
+        if rustix::process::geteuid().is_root() {
+            fs::set_permissions(self.root.path(), fs::Permissions::from_mode(0o755)).unwrap();
+            for path in self.list_files().into_keys().chain([self.path.clone()]) {
+                std::os::unix::fs::chown(path, Some(OWNER_ID), Some(OWNER_ID)).unwrap();
+            }
+        }
+    }
+
     fn find_file(&self, predicate: impl Fn(&str) -> bool) -> String {
         let names = self.list_files().into_keys().map(|path| path.file_name().unwrap().to_str().unwrap().to_owned());
         names.into_iter().find(|name| predicate(name)).unwrap()
@@ -205,18 +216,37 @@ fn refuse_paths_that_are_no_data_directory() {
 
 #[test]
 fn create_files_as_the_owner_of_the_existing_ones() {
-    const OWNER_ID: u32 = 65_534;
     let directory = NodeDirectory::extract("stored-data-0.1.0", "server-1");
-    // Only root can convert the files of another user.
-    if rustix::process::geteuid().is_root() {
-        fs::set_permissions(directory.root.path(), fs::Permissions::from_mode(0o755)).unwrap();
-        for path in directory.list_files().into_keys().chain([directory.path.clone()]) {
-            std::os::unix::fs::chown(path, Some(OWNER_ID), Some(OWNER_ID)).unwrap();
-        }
-    }
+    directory.transfer_to_unprivileged_user();
     let old_files = directory.list_files();
     directory.convert().unwrap();
     let new_paths = Vec::from_iter(directory.list_files().into_keys().filter(|path| !old_files.contains_key(path)));
     let expected_id = directory.path.metadata().unwrap().uid();
     assert!(!new_paths.is_empty() && new_paths.iter().all(|path| path.metadata().unwrap().uid() == expected_id));
+}
+
+#[test]
+fn refuse_directory_in_which_the_owner_cannot_create_files() {
+    let directory = NodeDirectory::extract("stored-data-ca7fcc2", "server-1");
+    directory.transfer_to_unprivileged_user();
+    fs::set_permissions(&directory.path, fs::Permissions::from_mode(0o555)).unwrap();
+    directory.assert_unchanged(Err("cannot create files"));
+    fs::set_permissions(&directory.path, fs::Permissions::from_mode(0o755)).unwrap();
+}
+
+#[test]
+fn deny_other_users_access_to_the_copy_of_a_controller() {
+    let directory = NodeDirectory::extract("stored-data-ca7fcc2", "controller-1");
+    let temporary_root = TempDir::new().unwrap();
+    // The program blocks while it copies this FIFO.
+    let snapshot_path = directory.path.join("controller.snapshot");
+    fs::remove_file(&snapshot_path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &snapshot_path, rustix::fs::Mode::RWXU).unwrap();
+    let mut process = build_command(&directory.path).env("TMPDIR", temporary_root.path()).spawn().unwrap();
+    let _writer = File::options().write(true).open(&snapshot_path).unwrap();
+    process.kill().unwrap();
+    process.wait().unwrap();
+    let copies = fs::read_dir(temporary_root.path()).unwrap();
+    let modes = Vec::from_iter(copies.map(|entry| entry.unwrap().metadata().unwrap().mode() & 0o777));
+    assert_eq!(modes, [0o700]);
 }

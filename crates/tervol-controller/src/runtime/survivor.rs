@@ -1,7 +1,8 @@
 //! Uses the directory of a stopped controller. Only a copy is opened, unless that has passed every check of a start.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tempfile::TempDir;
@@ -58,7 +59,8 @@ fn copy_directory(directory: &Path) -> io::Result<TempDir> {
     if let Err(error @ redb::DatabaseError::DatabaseAlreadyOpen) = redb::ReadOnlyDatabase::open(&database_path) {
         return Err(io::Error::other(error));
     }
-    let copy = TempDir::new()?;
+    // The state has attachment tokens, and a kill leaves the copy behind.
+    let copy = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()?;
     // `fs::copy` would also copy read-only permissions.
     let copy_file = |name| io::copy(&mut File::open(directory.join(name))?, &mut File::create(copy.path().join(name))?);
     copy_file(database::FILE_NAME)?;
