@@ -59,6 +59,8 @@ The matrix with its settings, 16 MiB volumes and one seed, as p99 in ms; time ra
 | `disk-fifo-aged-bursty-9000` | 17.5; 1.38 | 17.4; 1.42 |
 | `iops-fifo-thin-steady-9000` | 10.3; 1.35 | 10.3; 1.48 |
 
+With the two later changes, 200 environments gave time ratios of 1.23, 1.83 and 3.23. That one miss is a storm of 0.9 s on servers that pause for 30% of the time, 17 ms each.
+
 ## Real processes
 
 The rig, with phases of 6 s and one run per cell, as p99 ratio (ms); time ratio. The starred figures are ranges of three runs with phases of 10 s.
@@ -74,7 +76,7 @@ The rig, with phases of 6 s and one run per cell, as p99 ratio (ms); time ratio.
 | `storm-zones` | | 1.93 (11.2); 187 MB/s in all, unfinished at 2.27 |
 
 The milliseconds are those of all writes. Two changes followed. Chunks take 0.35 ms, as with a configured capacity. Priority queues tolerate a queue of 3 ms instead of 20,
-because the first fault had probably kept their windows short.
+because the first fault had probably kept their windows short. Neither change was measured on the rig.
 
 With a round trip of 2 ms on one busy machine, a rebuild reached 173 MB/s idle and 129 beside a guest, where 5d5b333d had reached 6 and 1.3. The guest's write p99 rose from 8.6 to 18 ms.
 

@@ -106,7 +106,11 @@ fn replace_a_slow_backup(seed: u64) -> Outcome {
 
 /// D's rebuild cannot complete, so it is still a learner when it is flagged.
 fn replace_a_slow_learner(seed: u64) -> Outcome {
-    let (mut simulation, client, [_, _, c]) = start_loaded_cluster(seed, 5)?;
+    let mut config = SimulationConfig { network_latency: Duration::from_micros(50), ..SimulationConfig::new(seed) };
+    // With a shorter log, three failed sessions can replace D before its flag does.
+    config.replication_limits.volume_retention_bytes = 64 << 20;
+    config.replication_limits.server_retention_bytes = 128 << 20;
+    let (mut simulation, client, [_, _, c]) = start_with_burst(config)?;
     let d = simulation.replace_backup(c)?;
     simulation.add_rule(tervol_sim::RuleAction::Drop, move |envelope| {
         envelope.destination == tervol_sim::Address::Server(d)
