@@ -45,6 +45,20 @@ Under the quota, the busiest server was throttled in 68 to 97% of the periods, a
 A wrong guess: that `storm-fast` would show the ratios of 2.5 to 5.5 that the traced build had on such links, at 330 MB/s per target.
 The release is slower there, and its ratio is lower.
 
+## With the floor of the path window
+
+The first build with that floor and with pacing under a quota ran alternately with 5d5b333d, three times. The latter was cut short after 15 s, so its rate is the added ingress.
+
+| Case | 5d5b333d: MB/s; p99 ratio | With the floor: MB/s; p99 ratio | Its p99 without a fault; during the rebuild, ms |
+|---|---|---|---|
+| `storm-zones` | 33, 35, 36; 1.09, 1.07, 1.13 | 167, 169, 185; 1.88, 2.14, 2.29 | 6.0 to 6.9; 11.4, 13.2, 15.8 |
+| `single-far` | 24, 24, 24; 1.01, 1.02, 0.99 | 347, 356, 331; 1.02, 1.17, 1.03 | 20.7; 21.1, 24.3, 21.2 |
+| `storm-cpu-quota`, on different machines | 542, 400, 376; 41, 47, 39 | 287, 261, 282; 25, 16, 20 | 1.5 to 1.8; 39.5, 29.7, 30.6 |
+
+- `storm-zones` is five times as fast, but takes 2.1 to 2.5 times its limit and doubles the p99.
+- The throttled share of the periods fell to 6 to 9%, which still determines a p99.
+- The delay's thread is not free. The busiest packet core is 49 to 65% busy without a fault, against at most 23% without a delay, and about 80% in a rebuild. How much of the p99 of `storm-zones` that causes was not measured.
+
 ## The last runs on the earlier rig
 
 The targets are those of that time.
