@@ -398,6 +398,31 @@ These replace the rows above where they differ.
 | Mapped devices (X62) | A device whose access has ended fails its requests, from cluster version 7 | block-devices |
 | Devices | `unmap` refuses every open device. A shutdown writes the cached data before the gateway stops | block-devices |
 
+## Changes in 0.4.0
+
+These replace the rows and corrections above where they differ.
+
+| Subject | Promise | Page |
+|---|---|---|
+| Catch-up reads (P3, R1) | **Weaker:** the read of a replica's blocks continues across elections and interrupted sessions, and clones share the read of their image. Damage that follows the read of a block is left to later reads and the scrub | guarantees |
+| Second faults (D4) | If the last backup is silent during a catch-up or a rebuild, guest I/O continues as soon as it is back, also after a reboot | failures |
+| Flapping servers (R8) | A server's outages under one leader add up toward `replacement_delay`, except in maintenance. A rebuild that fails three times without progress moves to another server | failures |
+| Slow servers (D21) | **Weaker:** the flag can take over 30 s while a server's own rebuilds could cause its delay. Its moves end with the flag, and a rebuild leaves a slow target once per volume | failures |
+| Slots and moves (R6, R16) | Up to 32 clones of an image that their target has share one slot. A move pauses while one of its servers rebuilds a degraded volume | failures |
+| Hosts (R7) | From cluster version 8, servers without `host` on one kernel count as one host | configuration |
+| Placement (L14) | The controllers move replicas to make room for a rebuild that fits nowhere. A server gets at most twice its share of new volumes if another is as suitable | space |
+| Retention (V10) | Items are purged early only if a write, a creation or a rebuild would otherwise fail | volumes |
+| Purges (L7) | A purge also removes the data from each running server's WAL, normally within a minute, and from a stopped one's after its next start | volumes |
+| Dead space (L6) | **Weaker:** files may also hold the overwrites of one merge pass. Dead space delays only the replica that causes it, while the reserve is free | disk-format |
+| Memory (L3) | The default `memory_limit` of a server follows its disk, from 1 to 16 GiB | sizing |
+| Health (H1) | While the controllers reach one member, the volume is `unavailable` only until that member shows that it reaches another | failures |
+| Imports (V5) | An import also reads an NBD export, or a pipe that delivers exactly `--size` | volumes |
+| Modes (O2, O3) | The commands take a host or a rack, and return when all its servers have reached the goal | operations |
+| Controller recovery | **Weaker:** without a current directory, revocations and `grant remove` time out until every former server has reported or is omitted | controller-recovery |
+| CSI (CS1) | **Weaker:** an unpublish leaves a token of unknown issuer, which then needs `volume detach` | kubernetes |
+| Backups (BK6) | In format 2, a command for one volume takes time only by that volume's catalog. `backup migrate` can be repeated or aborted, and restores work meanwhile. **Weaker:** a prune of some volumes deletes no leftovers of others | backups |
+| Offline conversion (U1) | `tervol-migrate` converts a stopped node of any earlier release, may be killed at any point, and changes nothing when it refuses | upgrade |
+
 ## Stated exceptions
 
 | ID | Exception | Affects | Page |
