@@ -446,3 +446,31 @@ wiped replica or `recovery resume`. That matches the documented wait after a res
 
 The rolling upgrade from 7eea42ae, with its rollback, answered 37,230 requests without an error. Not independently tested: the second fixes of the shutdown, of late group retries,
 of closed TLS connections, of held snapshot reads and of a backup that loses its snapshot, and the waits for ended attachments and the exclusive tokens.
+
+## Second faults, WAL erasure and mixed versions in 0.4.0
+
+A model that wrote none of the changes ran the external recorder on development builds, with two to seven runnable threads per core. Its self-test rejected every
+damaged record. A fault of several steps counts once, and writes include trims. **No read was wrong, no acknowledged write was lost, and no exported replica differed.**
+
+| Commit | Faults | Requests | Acknowledged writes | Fault count | Reports |
+|---|---|---|---|---|---|
+| 413e8274 | Eleven runs of the kinds below | 398,858 | 249,839 | 208 | 5 |
+| b94d5be2 | Restarts and elections during catch-ups and rebuilds on slow disks, flapping, drains | 223,841 | 142,925 | 35 | 0 |
+| b94d5be2 | Catch-ups with many clones, partitions, and 1 to 80 ms of delay between servers | 168,113 | 107,230 | 55 | 2 |
+| b94d5be2 | Power losses up to 9 s after a snapshot's deletion or a purge | 65,348 | 43,774 | 63 | 0 |
+| b94d5be2 and 0.3.1 | Upgrades and downgrades among those faults, then the finalization | 167,200 | 110,744 | 101 | 2 |
+| b94d5be2 | Bit flips on a stopped server, then restarts of the others during its catch-up. 105 verifications after the promotion found no damage | 182,921 | 108,485 | 13 | 0 |
+| b94d5be2 | Lost, misdirected and rolled-back writes of one disk, and outages | 155,432 | 96,522 | 92 | 0 |
+
+At b94d5be2, every segment had acknowledged writes, and no current writer reconnected to a read-only disk.
+
+| Reports | Cause |
+|---|---|
+| Two guests waited over 20 s after the faults had ended | The primary failed during the catch-up of a learner of 0.3.1, which [does not read ahead](second-faults.md). It was evicted after 1 s, and then needed a catch-up itself |
+| Two volumes were `degraded` with one replica in sync | The checker's error. Their backup was cut off only from the controllers, and still took writes |
+| A TLS client was refused its token | The checker's error. The client had lost a connection, and another one had used the token since |
+| Two stalls of 15 to 24 s | Queues of 144 overlapping requests, which kept completing. One such load ran as slowly on 0.3.1 |
+| Two clusters still had moves after 110 s | Sessions of 24 MiB took up to 98 s at a load average near 190. Side by side at a lower load, 0.3.1 and 413e8274 both had a median of 1.9 s. No run at b94d5be2 repeated it |
+
+Not checked: separate machines, full disks, controller and forced recoveries, and every promise about rates or latency. The workload is shaped to cause compactions
+and erasures, but no metric counts them. Two further verifications were ended after 15 s, without a result.

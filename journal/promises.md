@@ -404,8 +404,9 @@ These replace the rows and corrections above where they differ.
 
 | Subject | Promise | Page |
 |---|---|---|
-| Catch-up reads (P3, R1) | **Weaker:** the read of a replica's blocks continues across elections and interrupted sessions, and clones share the read of their image. Damage that follows the read of a block is left to later reads and the scrub | guarantees |
-| Second faults (D4) | If the last backup is silent during a catch-up or a rebuild, guest I/O continues as soon as it is back, also after a reboot | failures |
+| Catch-up reads (P3, R1) | **Weaker:** the read of a replica's blocks continues across elections and interrupted sessions, unless it has not advanced for 24 hours, and clones share the read of their image. Damage that follows the read of a block, also in its later writes, is left to later reads and the scrub | guarantees |
+| Second faults (D4)† | If the last backup is silent during a catch-up or a rebuild, guest I/O continues as soon as it is back, also after a reboot. A third failure can evict it earlier | failures |
+| Rebuild rate (R10, R18) | Distance, jitter and pauses leave a rebuild a third of what its path delivers, up to 8 MiB per round trip from each source. Rebuilds and active guests use at most 80% of a CPU quota | failures |
 | Flapping servers (R8) | A server's outages under one leader add up toward `replacement_delay`, except in maintenance. A rebuild that fails three times without progress moves to another server | failures |
 | Slow servers (D21) | **Weaker:** the flag can take over 30 s while a server's own rebuilds could cause its delay. Its moves end with the flag, and a rebuild leaves a slow target once per volume | failures |
 | Slots and moves (R6, R16) | Up to 32 clones of an image that their target has share one slot. A move pauses while one of its servers rebuilds a degraded volume | failures |
@@ -415,7 +416,7 @@ These replace the rows and corrections above where they differ.
 | Purges (L7) | A purge also removes the data from each running server's WAL, normally within a minute, and from a stopped one's after its next start | volumes |
 | Dead space (L6) | **Weaker:** files may also hold the overwrites of one merge pass. Dead space delays only the replica that causes it, while the reserve is free | disk-format |
 | Memory (L3) | The default `memory_limit` of a server follows its disk, from 1 to 16 GiB | sizing |
-| Health (H1) | While the controllers reach one member, the volume is `unavailable` only until that member shows that it reaches another | failures |
+| Health (H1) | While the controllers reach one member, the volume is `unavailable` only until that member shows that it reaches another. It is then `degraded`, with one replica listed as in sync | failures |
 | Imports (V5) | An import also reads an NBD export, or a pipe that delivers exactly `--size` | volumes |
 | Modes (O2, O3) | The commands take a host or a rack, and return when all its servers have reached the goal | operations |
 | Controller recovery | **Weaker:** without a current directory, revocations and `grant remove` time out until every former server has reported or is omitted | controller-recovery |
