@@ -124,7 +124,13 @@ impl Upgrade<'_> {
         })
     }
 
+    /// Makes `server` a primary first, so that its loss also needs an election.
     fn replace_server(&self, server: &str) -> Result<()> {
+        let volumes = self.volumes.iter().map(|volume| self.cluster.wait_until_healthy(&volume.name, STEP_TIMEOUT));
+        let volumes = volumes.collect::<Result<Vec<_>>>()?;
+        let volume = volumes.iter().find(|volume| volume.list_in_sync_servers().iter().any(|name| *name == server));
+        let volume = volume.with_context(|| format!("server={server} has no replica"))?;
+        self.cluster.run_tervol(&["volume", "set-primary", &volume.name, server])?;
         self.cluster.kill_node(server)?;
         for volume in self.cluster.list_volume_statuses()? {
             self.cluster.wait_until_replaced(&volume.name, server, STEP_TIMEOUT)?;

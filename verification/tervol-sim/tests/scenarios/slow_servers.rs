@@ -99,6 +99,16 @@ fn hide_a_slow_primary_among_distant_servers(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
+/// Runs more of the seeds that select a loss of 1%.
+#[test]
+fn hide_primary_with_rare_packet_loss_among_distant_servers() {
+    let run_seeds = || {
+        (12..100).step_by(5).for_each(|seed| hide_a_slow_primary_among_distant_servers(seed).unwrap());
+        Ok(())
+    };
+    tervol_known_issue::expect_known_failure("PacketLoss { probability: 0.01 }: p99=", run_seeds).unwrap();
+}
+
 fn replace_a_slow_backup(seed: u64) -> Outcome {
     let (simulation, client, [_, b, _]) = start_loaded_cluster(seed, 4)?;
     check_replacement(simulation, client, b)
