@@ -103,3 +103,14 @@ lanes need no limit of their own. No other share was tried. Under a quota of 0.3
 - Paths that share only an uplink are not counted, nor are those of other shards. Their floors can exceed it, and the least round trip can then follow their queue up to the transport's window. That was not measured.
 - A lane has at most 8 MiB in flight, so two sources deliver at most 840 MB/s over 20 ms. The drawn volumes are too small to show it.
 - Nothing yet bounds a rebuild by the shard's load.
+
+## What a model tester found
+
+Commits d6f1189a, 08d06ec0, 28b2e5b3 and 71d9762f have the rejected designs. They are in the history of main, but not in its tree.
+
+- **A shared uplink keeps a standing queue,** as suspected above. With `matrix --bottleneck uplink --unknown-network --window-seconds 4 --volume-mib 32`, the write p50 rises from 0.6 to 9.4 ms,
+  and the p99 from 2.7 to 19.6 ms, against 4.2 with a configured network. Under the heavy load it rises from 45 to 215 ms. The queue hardly grows in a rebuild four times as long. 5d5b333d was not compared.
+- **The property is weaker than a third of the hardware's rate.** Its allowance of 0.1 s exceeds the transfer in about 26 of the test's 48 seeds, so the median seed would pass at 16%.
+  It needs larger volumes, or a bound on the rate of the copy alone. Seeds 123 and 7003 (32 MiB) miss it, at 3.03 and 3.04.
+- **Under a CPU quota, background work can get less than a tenth.** Guests use the credit while the background scheduler defers its turn. A separate model gave 1.7 to 6.7% for quotas of 0.3 to 1 core.
+- `delay_guests_by_the_cpu_time_of_a_rebuild` has one seed, and needs a ratio above 1.1. It gave 1.099 at 59428df7, before the floor, and passes unchanged with it. The cause was not traced.
