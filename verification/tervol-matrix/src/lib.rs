@@ -11,4 +11,6 @@ pub use case::{Bottleneck, Case, CaseSelection, LoadPattern, NAMED_CASES, QueueD
 pub use false_failures::FalseFailures;
 pub use resource::{ResourceKind, ResourceUsage};
 pub use time_limit::{PACKET_HEADER_BYTES, RebuiltReplica, TimeLimit};
-pub use verdict::{Estimate, LatencyGroup, Phases, RunResult, WriteLatencies, compute_estimate_error, group_volumes};
+pub use verdict::{
+    Estimate, LatencyGroup, Phases, RunResult, WriteLatencies, compute_estimate_error, compute_quantile, group_volumes,
+};

@@ -71,7 +71,7 @@ impl WriteLatencies {
 }
 
 /// Returns the nearest-rank `quantile`, or NaN without `values`.
-fn compute_quantile(values: impl Iterator<Item = f64>, quantile: f64) -> f64 {
+pub fn compute_quantile(values: impl Iterator<Item = f64>, quantile: f64) -> f64 {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
     let rank = (quantile * values.len() as f64).ceil() as usize;

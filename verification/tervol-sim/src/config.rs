@@ -9,8 +9,8 @@ use tervol_protocol::{BLOCK_BYTES, REGION_BYTES, ShardOptions};
 use tervol_server::{ReplicationLimits, ScrubOptions};
 use tervol_storage::StoreOptions;
 
-use crate::DiskLimits;
 use crate::scheduler::sample_duration;
+use crate::{DiskLimits, Interference};
 
 #[derive(Clone, Debug)]
 pub struct SimulationConfig {
@@ -36,6 +36,7 @@ pub struct SimulationConfig {
     pub link_bytes_per_second: u64,
     pub fabric: Option<FabricConfig>,
     pub disk_limits: Option<DiskLimits>,
+    pub interference: Interference,
     /// Each server has one core, which its messages and disk requests occupy.
     pub has_cpu_costs: bool,
     /// The longest time for which a node batches inputs before it processes them.
@@ -120,6 +121,7 @@ impl SimulationConfig {
             link_bytes_per_second: 100 << 20,
             fabric: None,
             disk_limits: None,
+            interference: Interference::default(),
             has_cpu_costs: false,
             batch_delay: Duration::from_micros(20),
             audit_probability: 0.2,
@@ -223,6 +225,7 @@ impl SimulationConfig {
                 is_prioritized: queue_random.random(),
                 packet_bytes: choose(queue_random, &[1500, 9000]),
             }),
+            interference: Interference::default(),
             has_cpu_costs: false,
             disk_limits: queue_random.random_bool(0.25).then(|| DiskLimits {
                 bytes_per_second: choose(queue_random, &[5, 100]) << 20,

@@ -1,6 +1,7 @@
 //! Runs a range of seeds in parallel, replays one with a trace, or runs the flow-control matrix.
 
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
@@ -11,6 +12,7 @@ use indicatif::{ParallelProgressIterator, ProgressBar};
 use rayon::prelude::*;
 use tervol_allocator::{CachingAllocator, enable_thread_cache};
 use tervol_matrix::{Case, CaseSelection, RunResult};
+use tervol_sim::matrix::environment::{Environment, EnvironmentResult, MAX_TIME_RATIO};
 use tervol_sim::matrix::{self, MatrixOptions, is_simulated};
 use tervol_sim::{RARE_STATES, SimulationConfig, Statistics, run_seed};
 
@@ -46,6 +48,18 @@ enum Command {
     },
     /// Measures guests' latency and the rebuild time after a server fails, on simulated queues.
     Matrix(MatrixArguments),
+    /// Measures the same without any setting, on hardware that each seed draws. Fails if a rebuild takes three times its limit.
+    Environments {
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 100)]
+        seed_count: u64,
+        /// Each thread needs about 20 times as much memory
+        #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u16).range(4..))]
+        max_volume_mib: u16,
+        #[arg(long, default_value = "4")]
+        threads: NonZeroUsize,
+    },
 }
 
 #[derive(clap::Args)]
@@ -86,6 +100,19 @@ fn run_matrix(arguments: &MatrixArguments) -> bool {
         }
     }
     results.iter().flatten().all(Result::is_ok)
+}
+
+fn run_environments(seeds: Range<u64>, max_volume_bytes: u64) -> bool {
+    let measure_rebuild = |seed| (seed, Environment::generate(seed, max_volume_bytes).measure_rebuild());
+    let results: Vec<_> = Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(measure_rebuild).collect();
+    println!("{}", EnvironmentResult::TABLE_HEADER);
+    for (seed, result) in &results {
+        match result {
+            Ok(result) => println!("{result}"),
+            Err(violation) => eprintln!("seed={seed}: {violation}"),
+        }
+    }
+    results.iter().all(|(_, result)| result.as_ref().is_ok_and(|result| result.get_time_ratio() <= MAX_TIME_RATIO))
 }
 
 /// A `thread_count` of zero starts one thread per core.
@@ -145,6 +172,10 @@ fn main() -> ExitCode {
             create_pool(threads.unwrap_or(0)).install(|| run_seeds(first_seed, seed_count))
         }
         Command::Matrix(arguments) => create_pool(arguments.threads.get()).install(|| run_matrix(&arguments)),
+        Command::Environments { first_seed, seed_count, max_volume_mib, threads } => {
+            let seeds = first_seed..first_seed.saturating_add(seed_count);
+            create_pool(threads.get()).install(|| run_environments(seeds, u64::from(max_volume_mib) << 20))
+        }
         Command::Replay { seed, migrated } => replay_seed(seed, migrated),
     };
     if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -16,7 +16,7 @@ use tervol_server::SegmentCounts;
 
 use self::fabric::Fabric;
 use crate::scheduler::{compute_transfer_time, sample_duration};
-use crate::{MessageFaults, MessageKind, SimulationConfig};
+use crate::{Interference, MessageFaults, MessageKind, SimulationConfig};
 
 /// Servers and gateways are numbered from zero. All controllers share one address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Display)]
@@ -131,6 +131,8 @@ pub(crate) struct Network {
     idle_times: BTreeMap<Address, [Duration; 2]>,
     latency: Duration,
     bytes_per_second: u64,
+    interference: Interference,
+    seed: u64,
     pub fabric: Option<Fabric>,
     pub message_faults: MessageFaults,
 }
@@ -143,6 +145,8 @@ impl Network {
             idle_times: BTreeMap::new(),
             latency: config.network_latency,
             bytes_per_second: config.link_bytes_per_second,
+            interference: config.interference,
+            seed: config.seed,
             fabric: config.fabric.map(Fabric::new),
             message_faults: MessageFaults::default(),
         }
@@ -158,7 +162,9 @@ impl Network {
 
     /// Returns when `envelope` arrives if no fault affects it. Each lane delivers in order.
     pub fn compute_arrival(&mut self, random: &mut SmallRng, now: Duration, envelope: &Envelope) -> Duration {
-        let latency = self.sample_latency(random) + self.sample_impairment_delay(random, now, envelope);
+        let latency = self.sample_latency(random)
+            + self.sample_impairment_delay(random, now, envelope)
+            + self.interference.compute_delay(self.seed, now, envelope);
         let transfer_time = match self.fabric {
             Some(_) => Duration::ZERO,
             None => compute_transfer_time(envelope.estimate_size_bytes(), self.bytes_per_second),

@@ -18,6 +18,8 @@ fn run_small_case(bottleneck: Bottleneck, queue: QueueDiscipline, seed: u64, rat
         no_pacing: true,
         unknown_network: false,
         cpu_costs,
+        capacity_percent: 100,
+        interference: Default::default(),
     };
     run_case(case, options, seed).unwrap()
 }

@@ -357,13 +357,17 @@ impl Simulation {
 
     fn handle_wake(&mut self, address: Address) {
         let now = self.now;
+        let mut run_time = self.config.interference.find_next_run_time(self.config.seed, now, address);
         let process = self.get_process(address);
         let wake_time = process.wake_time.take_if(|time| *time == now);
         if wake_time.is_none() || process.is_paused {
             return;
         }
-        if process.is_throttled && slowdowns::find_next_run_time(now) > now {
-            return self.schedule_wake(address, slowdowns::find_next_run_time(now));
+        if process.is_throttled {
+            run_time = slowdowns::find_next_run_time(run_time);
+        }
+        if run_time > now {
+            return self.schedule_wake(address, run_time);
         }
         let inputs = std::mem::take(&mut process.inputs);
         let local_time = self.get_local_time(address);

@@ -1,5 +1,6 @@
 //! The flow-control matrix on simulated queues: production cores with default settings, and no noise.
 
+pub mod environment;
 mod guests;
 mod phase;
 
@@ -13,7 +14,7 @@ use tervol_matrix::{
 
 use self::guests::Guests;
 use self::phase::{Phase, PhasePlan, is_rebuilding, is_redundant};
-use crate::{Address, CrashKind, DiskLimits, FabricConfig, Simulation, SimulationConfig, Violation};
+use crate::{Address, CrashKind, DiskLimits, FabricConfig, Interference, Simulation, SimulationConfig, Violation};
 
 /// The rate of NICs and disks that are not the bottleneck. It bounds the data of a burst, all of which stays in memory.
 const AMPLE_BYTES_PER_SECOND: u64 = 250_000_000;
@@ -44,6 +45,11 @@ pub struct MatrixOptions {
     /// Give each server one core, which its messages and disk requests occupy
     #[arg(long)]
     pub cpu_costs: bool,
+    /// Multiplies the capacity of the bottleneck
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..))]
+    pub capacity_percent: u16,
+    #[command(flatten)]
+    pub interference: Interference,
 }
 
 struct MatrixRun {
@@ -71,7 +77,8 @@ pub fn is_simulated(case: Case) -> bool {
 }
 
 pub fn run_case(case: Case, options: MatrixOptions, seed: u64) -> Result<RunResult, Violation> {
-    let mut run = MatrixRun { case, options, seed, capacity: case.bottleneck.get_default_capacity() };
+    let capacity = case.bottleneck.get_default_capacity() * f64::from(options.capacity_percent) / 100.0;
+    let mut run = MatrixRun { case, options, seed, capacity };
     if case.load == LoadPattern::Heavy {
         let Incident { no_fault, floor, .. } = run.start_incident()?;
         // The rebuild restores the traffic of the lost replicas.
@@ -134,6 +141,7 @@ impl MatrixRun {
                 bytes_per_second: find_capacity(&[Bottleneck::Disk]).unwrap_or(AMPLE_BYTES_PER_SECOND),
                 operations_per_second: find_capacity(&[Bottleneck::Iops]).unwrap_or(AMPLE_OPERATIONS_PER_SECOND),
             }),
+            interference: options.interference,
             has_cpu_costs: options.cpu_costs,
             audit_probability: 0.0,
             ..SimulationConfig::new(self.seed)
