@@ -1,32 +1,36 @@
 //! The bulk bytes that a sender may have in flight to one peer, and the size of its chunks.
 //!
-//! A queue in the network delays every chunk, while busy threads and bursts of guests delay only some. So the window
-//! settles where a quarter of the chunks are timely, however late the others are. See `journal/path-windows.md`.
+//! The window never carries less than `FLOOR_SHARE` of the rate that the path has been seen to deliver. Above that floor, it
+//! settles where a quarter of the chunks are timely, however late the others are. See `journal/rebuild-floor.md`.
 
 use std::time::Duration;
 
+use tervol_protocol::Timestamp;
+
+use crate::path_model::{PathModel, Phase, SendMark};
+
+const FLOOR_SHARE: f64 = 0.5;
+/// Replaces `FLOOR_SHARE` during a probe.
+const PROBE_SHARE: f64 = 2.0;
 const MIN_CHUNK_BYTES: u64 = 4 << 10;
-/// Smaller chunks cost more CPU time than they save in queues, unless the path is slow.
+/// Smaller chunks cost more CPU time than they save in queues, unless they take longer than `SMALL_CHUNK_DURATION`.
 const EFFICIENT_CHUNK_BYTES: u64 = 32 << 10;
+const SMALL_CHUNK_DURATION: Duration = Duration::from_micros(500);
 const MAX_CHUNK_BYTES: u64 = 1 << 20;
 /// A chunk's own transmission counts as a queue, so it must be a fraction of the tolerated one.
 const CHUNKS_PER_QUEUE: f64 = 3.0;
-/// The smallest window is what the path has proved to deliver in this time, up to one efficient chunk.
-const MIN_WINDOW_DURATION: Duration = Duration::from_micros(800);
 /// A timely chunk adds its size over the first to the window. Any other removes its size over the second.
 const GROWTH_DIVISOR: u64 = 4;
 const SHRINK_DIVISOR: u64 = 12;
-/// At the smallest window, the best samples fade over this many chunks, because the path may have changed.
-const FADE_CHUNK_COUNT: u32 = 1024;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PathWindow {
-    size_bytes: u64,
+    model: PathModel,
+    pub path_count: usize,
+    /// The size that the timely chunks have set.
+    timely_bytes: u64,
     /// A chunk is timely if its round trip exceeds the least one by at most this, or by an eighth.
     queue_duration: Duration,
-    min_round_trip: Option<Duration>,
-    /// The highest quotient of one chunk's bytes and its round trip in seconds. No delay can raise it.
-    proved_rate: f64,
 }
 
 impl PathWindow {
@@ -36,42 +40,65 @@ impl PathWindow {
     pub fn set_queue_duration(&mut self, queue_duration: Duration) {
         let previous = std::mem::replace(&mut self.queue_duration, queue_duration);
         if queue_duration < previous {
-            self.size_bytes = (self.size_bytes as f64 * queue_duration.div_duration_f64(previous)) as u64;
+            let round_trip = self.model.get_min_round_trip();
+            let factor = (round_trip + queue_duration).div_duration_f64(round_trip + previous);
+            self.timely_bytes = (self.timely_bytes as f64 * factor) as u64;
         }
     }
 
-    fn get_min_bytes(&self) -> u64 {
-        let byte_count = (self.proved_rate * MIN_WINDOW_DURATION.as_secs_f64()) as u64;
+    fn get_min_chunk_bytes(&self) -> u64 {
+        let byte_count = (self.model.get_max_rate() * tune!("P_CHUNK", 500.0) * 1e-6) as u64;
         1 << byte_count.clamp(MIN_CHUNK_BYTES, EFFICIENT_CHUNK_BYTES).ilog2()
     }
 
+    /// Returns the size that carries `share` of the path's rate, unless `timely_bytes` is larger.
+    fn compute_size_bytes(&self, share: f64) -> u64 {
+        let mut byte_count = self.model.compute_pipe_bytes() * share;
+        if share < 1.0 {
+            let jitter = (self.model.get_round_trip() - self.model.get_min_round_trip()).as_secs_f64();
+            let excess = (jitter - tune!("P_SUB", 0.0) * 1e-6).max(0.0);
+            byte_count += self.model.get_max_rate() * (excess * tune!("P_JIT", 0.5) - jitter * share);
+            byte_count /= (self.path_count.max(1) as f64).powf(tune!("P_DIV", 0.0));
+            byte_count += tune!("P_ROUND", 0.0) * self.get_min_chunk_bytes() as f64;
+        }
+        let byte_count = byte_count as u64;
+        byte_count.max(self.timely_bytes).clamp(self.get_min_chunk_bytes(), Self::MAX_SIZE_BYTES)
+    }
+
     pub fn get_size_bytes(&self) -> u64 {
-        self.size_bytes.clamp(self.get_min_bytes(), Self::MAX_SIZE_BYTES)
+        match self.model.phase {
+            Phase::Drain => self.get_min_chunk_bytes(),
+            // Two chunks, because a window that cannot hold a further chunk would not raise the rate.
+            Phase::Probe { .. } => self.compute_size_bytes(tune!("P_PROBE", 2.0)).max(2 * self.get_min_chunk_bytes()),
+            Phase::Steady => self.compute_size_bytes(tune!("P_FLOOR", 0.5)),
+        }
     }
 
     /// Returns a power of two, which exceeds `max_bytes` only if that is less than a block.
     pub fn compute_chunk_bytes(&self, max_bytes: u64) -> u64 {
-        let round_trip = self.min_round_trip.unwrap_or_default() + self.queue_duration;
-        let queue_bytes = self.size_bytes as f64 * self.queue_duration.div_duration_f64(round_trip);
-        let byte_count = self.get_min_bytes().max((queue_bytes / CHUNKS_PER_QUEUE) as u64).min(max_bytes);
+        let queue_share = self.queue_duration.div_duration_f64(self.model.get_round_trip() + self.queue_duration);
+        let queue_bytes = self.get_size_bytes().min(self.compute_size_bytes(tune!("P_FLOOR", 0.5))) as f64 * queue_share;
+        let byte_count = self.get_min_chunk_bytes().max((queue_bytes / CHUNKS_PER_QUEUE) as u64).min(max_bytes);
         1 << byte_count.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES).ilog2()
     }
 
-    /// `is_limiting` tells that a larger window would have let another chunk leave.
-    pub fn record_receipt(&mut self, byte_count: u64, round_trip: Duration, is_limiting: bool) {
-        let size_bytes = self.get_size_bytes();
-        let mut min_round_trip = self.min_round_trip.unwrap_or(round_trip).min(round_trip);
-        if size_bytes == self.get_min_bytes() {
-            min_round_trip += (round_trip - min_round_trip) / FADE_CHUNK_COUNT;
-            self.proved_rate -= self.proved_rate / f64::from(FADE_CHUNK_COUNT);
+    /// `is_idle` tells that no other chunk is in flight.
+    pub fn record_send(&mut self, now: Timestamp, is_idle: bool) -> SendMark {
+        self.model.record_send(now, is_idle)
+    }
+
+    /// The peer has held the receipt for `delay`. `is_limiting` tells that a larger window would have let another chunk leave.
+    pub fn record_receipt(&mut self, now: Timestamp, mark: SendMark, byte_count: u64, delay: Duration, is_limiting: bool) {
+        let round_trip = (now - mark.send_time).saturating_sub(delay);
+        self.model.record_receipt(now, mark, byte_count, round_trip);
+        if self.model.phase == Phase::Steady {
+            let (size_bytes, min_round_trip) = (self.get_size_bytes(), self.model.get_min_round_trip());
+            let is_timely = round_trip <= min_round_trip + self.queue_duration.max(min_round_trip / 8);
+            self.timely_bytes = match is_timely && is_limiting {
+                true => size_bytes + byte_count / GROWTH_DIVISOR,
+                false => size_bytes.saturating_sub(byte_count / SHRINK_DIVISOR),
+            };
         }
-        self.min_round_trip = Some(min_round_trip);
-        self.proved_rate = self.proved_rate.max(byte_count as f64 / round_trip.as_secs_f64().max(1e-6));
-        let is_timely = round_trip <= min_round_trip + self.queue_duration.max(min_round_trip / 8);
-        self.size_bytes = match is_timely && is_limiting {
-            true => size_bytes + byte_count / GROWTH_DIVISOR,
-            false => size_bytes.saturating_sub(byte_count / SHRINK_DIVISOR),
-        };
     }
 }
 

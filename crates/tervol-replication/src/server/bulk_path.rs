@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tervol_flow::PathWindow;
+use tervol_flow::{PathWindow, SendMark};
 use tervol_protocol::{ChunkReceipt, Message, Timestamp, VolumeId};
 
 /// An older chunk may be lost, and must not block the other lanes. Its own lane still waits for it.
@@ -28,7 +28,7 @@ struct SentChunk {
     volume_id: VolumeId,
     sequence: u64,
     byte_count: u64,
-    send_time: Timestamp,
+    mark: SendMark,
     is_window_ignored: bool,
 }
 
@@ -43,11 +43,17 @@ pub(super) struct BulkPath {
     /// Ascending by time.
     sent_chunks: VecDeque<SentChunk>,
     last_send_time: Timestamp,
+    /// When a sent chunk last filled the window.
+    last_full_time: Timestamp,
 }
 
 impl BulkPath {
     pub fn push_chunk(&mut self, chunk: Chunk) {
         self.waiting_chunks.push_back(chunk);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.sent_chunks.is_empty() || !self.waiting_chunks.is_empty()
     }
 
     pub fn is_in_use(&self, now: Timestamp) -> bool {
@@ -56,7 +62,7 @@ impl BulkPath {
 
     /// Iterates over the chunks that occupy the window, the latest first.
     fn iter_in_flight(&self, now: Timestamp) -> impl Iterator<Item = &SentChunk> {
-        let recent_chunks = self.sent_chunks.iter().rev().take_while(move |sent| now - sent.send_time < WINDOW_TIMEOUT);
+        let recent_chunks = self.sent_chunks.iter().rev().take_while(move |sent| now - sent.mark.send_time < WINDOW_TIMEOUT);
         recent_chunks.filter(|sent| !sent.is_window_ignored)
     }
 
@@ -73,16 +79,20 @@ impl BulkPath {
     /// Returns when the window opens for a waiting chunk without a receipt.
     pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
         self.waiting_chunks.front()?;
-        self.iter_in_flight(now).last().map(|sent| sent.send_time + WINDOW_TIMEOUT)
+        self.iter_in_flight(now).last().map(|sent| sent.mark.send_time + WINDOW_TIMEOUT)
     }
 
     /// Requires [`Self::can_send`].
     pub fn pop_chunk(&mut self, now: Timestamp) -> Chunk {
         let chunk = self.waiting_chunks.pop_front().expect("a path that can send has a chunk");
         let Chunk { volume_id, sequence, byte_count, is_window_ignored, .. } = chunk;
-        while self.sent_chunks.pop_front_if(|sent| now - sent.send_time >= SAMPLE_TIMEOUT).is_some() {}
-        self.sent_chunks.push_back(SentChunk { volume_id, sequence, byte_count, send_time: now, is_window_ignored });
+        while self.sent_chunks.pop_front_if(|sent| now - sent.mark.send_time >= SAMPLE_TIMEOUT).is_some() {}
+        let mark = self.window.record_send(now, self.sent_chunks.is_empty());
+        self.sent_chunks.push_back(SentChunk { volume_id, sequence, byte_count, mark, is_window_ignored });
         self.last_send_time = now;
+        if self.is_window_full(now) {
+            self.last_full_time = now;
+        }
         chunk
     }
 
@@ -91,9 +101,11 @@ impl BulkPath {
         let is_received = |sent: &SentChunk| (sent.volume_id, sent.sequence) == (volume_id, receipt.sequence);
         let Some(index) = self.sent_chunks.iter().position(is_received) else { return };
         let delay = Duration::from_micros(receipt.delay_microseconds);
-        let is_limiting = self.is_window_full(now) && delay <= MAX_IDLE_LINK_DELAY;
+        // The receipts of one flight may arrive together, and only the first finds the window full.
+        let was_full = self.is_window_full(now) || tervol_flow::tune!("P_FULL", 1.0) > 0.0 && self.last_full_time >= self.sent_chunks[index].mark.send_time;
+        let is_limiting = was_full && delay <= MAX_IDLE_LINK_DELAY;
         let sent = self.sent_chunks.remove(index).expect("the index was just found");
-        self.window.record_receipt(sent.byte_count, (now - sent.send_time).saturating_sub(delay), is_limiting);
+        self.window.record_receipt(now, sent.mark, sent.byte_count, delay, is_limiting);
         self.is_peer_without_guests = !receipt.has_guest_traffic;
     }
 }

@@ -108,7 +108,9 @@ impl LinkShaper {
         self.capacity = capacity.filter(|_| has_guests && has_rebuild);
         self.max_chunk_bytes =
             capacity.map_or(u64::MAX, |rate| (rate as f64 * MAX_CHUNK_DURATION.as_secs_f64()) as u64);
+        let path_count = self.paths.values().filter(|path| path.is_busy()).count();
         for (key, path) in &mut self.paths {
+            path.window.path_count = path_count;
             let is_paced = is_yielding && !key.is_urgent && (has_guests || !path.is_peer_without_guests);
             path.window.set_queue_duration(match settings.link_bytes_per_second {
                 _ if !is_paced => UNPACED_QUEUE_DURATION,
