@@ -88,6 +88,7 @@ struct Jitter {
     /// Of the last intervals. Their median ignores the one in which a queue has formed.
     excesses: [Duration; 3],
     interval_count: u32,
+    mean_round_trip: Duration,
 }
 
 impl Jitter {
@@ -100,10 +101,10 @@ impl Jitter {
         self.round_trip_sum += round_trip;
         let min_round_trip = *self.min_round_trip.insert(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
         let excess = self.round_trip_sum / self.sample_count - min_round_trip;
-        if self.interval.has_reached(now, Duration::from_millis(tune!("P_INT", 50.0) as u64), INTERVAL_ROUND_COUNT) {
+        if self.interval.has_reached(now, Duration::from_millis((tune!("P_INT", 25.0) as u64) << self.interval_count.min(tune!("P_SHIFT", 3.0) as u32)), INTERVAL_ROUND_COUNT) {
             let excesses = [excess, self.excesses[0], self.excesses[1]];
-            let excesses = if self.interval_count == 0 && tune!("P_FIRST", 2.0) == 1.0 { [excess; 3] } else { excesses };
-            *self = Self { excesses, interval_count: self.interval_count.saturating_add(1), ..Self::default() };
+            let excesses = if self.interval_count == 0 { [excess; 3] } else { excesses };
+            *self = Self { excesses, mean_round_trip: excess + min_round_trip, interval_count: self.interval_count.saturating_add(1), ..Self::default() };
         }
     }
 
@@ -119,7 +120,7 @@ pub(crate) struct PathModel {
     phase_stopwatch: Stopwatch,
     /// The rate when the last probe started.
     probed_rate: f64,
-    was_jitter_probed: bool,
+    probed_interval_count: u32,
     /// The current one, and the previous one.
     periods: [Period; 2],
     min_round_trip_time: Timestamp,
@@ -132,7 +133,7 @@ impl Default for PathModel {
         Self {
             phase: Phase::Probe,
             probed_rate: 0.0,
-            was_jitter_probed: false,
+            probed_interval_count: 0,
             phase_stopwatch: Stopwatch::default(),
             periods: Default::default(),
             min_round_trip_time: Timestamp::default(),
@@ -160,6 +161,10 @@ impl PathModel {
     /// Returns the bandwidth-delay product.
     pub fn compute_pipe_bytes(&self) -> f64 {
         self.get_max_rate() * self.get_round_trip().as_secs_f64()
+    }
+
+    pub fn compute_probe_bytes(&self) -> f64 {
+        self.get_max_rate() * self.get_round_trip().max(self.jitter.mean_round_trip).as_secs_f64()
     }
 
     /// `is_idle` tells that no other chunk is in flight.
@@ -191,7 +196,7 @@ impl PathModel {
                 Phase::Drain => self.periods = [Period::default(), self.periods[0]],
                 Phase::Probe => {
                     self.probed_rate = self.get_max_rate();
-                    self.was_jitter_probed = self.jitter.interval_count >= tune!("P_FIRST", 2.0) as u32;
+                    self.probed_interval_count = self.jitter.interval_count;
                 }
                 Phase::Steady => {}
             }
@@ -202,7 +207,7 @@ impl PathModel {
         match self.phase {
             Phase::Drain => self.phase_stopwatch.has_reached(now, DRAIN_DURATION, DRAIN_ROUND_COUNT).then_some(Phase::Probe),
             _ if self.get_max_rate() > MIN_PROBE_GROWTH * self.probed_rate => Some(Phase::Probe),
-            Phase::Steady if !self.was_jitter_probed && self.jitter.interval_count >= tune!("P_FIRST", 2.0) as u32 => Some(Phase::Probe),
+            Phase::Steady if self.probed_interval_count < self.jitter.interval_count.min(tune!("P_FIRST", 2.0) as u32) => Some(Phase::Probe),
             Phase::Probe => (self.phase_stopwatch.round_count >= tune!("P_ROUNDS", 3.0) as u32).then_some(Phase::Steady),
             Phase::Steady => {
                 let duration = Duration::from_secs_f64(tune!("P_PERIOD", 4.0)).max(MIN_PERIOD_ROUND_COUNT * self.get_min_round_trip());

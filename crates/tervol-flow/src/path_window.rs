@@ -54,11 +54,13 @@ impl PathWindow {
     /// Returns the size that carries `share` of the path's rate, unless `timely_bytes` is larger.
     fn compute_size_bytes(&self, share: f64) -> u64 {
         let mut byte_count = self.model.compute_pipe_bytes() * share;
-        if share < 1.0 {
+        if share > 1.0 {
+            byte_count = self.model.compute_probe_bytes() * share;
+        } else {
             let jitter = (self.model.get_round_trip() - self.model.get_min_round_trip()).as_secs_f64();
             let excess = (jitter - tune!("P_SUB", 0.0) * 1e-6).max(0.0);
             byte_count += self.model.get_max_rate() * (excess * tune!("P_JIT", 0.5) - jitter * share);
-            byte_count /= (self.path_count.max(1) as f64).powf(tune!("P_DIV", 0.0));
+            byte_count /= (self.path_count.max(1) as f64).powf(tune!("P_DIV", 1.0));
             byte_count += tune!("P_ROUND", 0.0) * self.get_min_chunk_bytes() as f64;
         }
         let byte_count = byte_count as u64;
