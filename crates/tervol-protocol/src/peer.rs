@@ -209,6 +209,8 @@ pub struct ChunkReceipt {
     /// The time for which the learner delayed the receipt.
     pub delay_microseconds: u64,
     pub has_guest_traffic: bool,
+    /// The servers from which the learner's shard is receiving chunks. Zero if it is unknown.
+    pub path_count: u32,
 }
 
 /// What a base lane has recently waited for most.

@@ -14,7 +14,7 @@ use tervol_protocol::{
     RebuildSettings, ServerId, Timestamp,
 };
 
-use super::bulk_path::{BulkPath, Chunk};
+use super::bulk_path::{BulkPath, Chunk, WINDOW_TIMEOUT};
 use super::lane_counter::LaneCounter;
 use super::operator_limit::OperatorLimit;
 
@@ -75,6 +75,8 @@ pub(crate) struct LinkShaper {
     turn_count: u64,
     receipts: Scheduler<ServerId, QueuedReceipt>,
     urgent_receipt_count: usize,
+    /// When the last chunk of each active sender arrived.
+    arrival_times: BTreeMap<ServerId, Timestamp>,
     nic_bytes_per_second: Arc<AtomicU64>,
     /// Bytes per second. While it is `None`, no message is counted or delayed.
     capacity: Option<u64>,
@@ -92,6 +94,7 @@ impl LinkShaper {
             turn_count: 0,
             receipts: Scheduler::new(BLOCK_BYTES as u32),
             urgent_receipt_count: 0,
+            arrival_times: BTreeMap::new(),
             nic_bytes_per_second,
             capacity: None,
             max_chunk_bytes: u64::MAX,
@@ -99,7 +102,7 @@ impl LinkShaper {
         }
     }
 
-    pub fn apply_settings(&mut self, settings: &RebuildSettings, has_guests: bool, has_rebuild: bool) {
+    pub fn apply_settings(&mut self, now: Timestamp, settings: &RebuildSettings, has_guests: bool, has_rebuild: bool) {
         let nic_share =
             self.nic_bytes_per_second.load(Ordering::Relaxed) / u64::from(settings.host_server_count.max(1));
         let is_yielding = settings.is_pacing_enabled && !settings.has_priority_queues;
@@ -108,9 +111,9 @@ impl LinkShaper {
         self.capacity = capacity.filter(|_| has_guests && has_rebuild);
         self.max_chunk_bytes =
             capacity.map_or(u64::MAX, |rate| (rate as f64 * MAX_CHUNK_DURATION.as_secs_f64()) as u64);
-        let path_count = self.paths.values().filter(|path| path.is_busy()).count();
+        let path_count = self.paths.values().filter(|path| path.is_busy(now)).count();
         for (key, path) in &mut self.paths {
-            path.window.path_count = path_count;
+            path.window.path_count = path_count.max(path.peer_path_count * tervol_flow::tune!("P_PEER", 1.0) as usize);
             let is_paced = is_yielding && !key.is_urgent && (has_guests || !path.is_peer_without_guests);
             path.window.set_queue_duration(match settings.link_bytes_per_second {
                 _ if !is_paced => UNPACED_QUEUE_DURATION,
@@ -170,6 +173,8 @@ impl LinkShaper {
     }
 
     pub fn push_receipt(&mut self, queued: QueuedReceipt) {
+        self.arrival_times.retain(|_, time| queued.arrival_time - *time < WINDOW_TIMEOUT);
+        self.arrival_times.insert(queued.destination, queued.arrival_time);
         self.urgent_receipt_count += usize::from(queued.is_urgent);
         let class = if queued.is_urgent { Class::Guest } else { Class::Bulk };
         self.receipts.push(class, queued.destination, queued.chunk_bytes, queued);
@@ -211,7 +216,7 @@ impl LinkShaper {
             self.count_chunk(now, &self.ingress, INGRESS_SHARE, queued.chunk_bytes, queued.is_urgent);
             let Fenced { volume_id, replica_id, session, body } = queued.receipt;
             let delay_microseconds = (now - queued.arrival_time).as_micros() as u64;
-            let body = FollowerMessage::BaseChunkReceived(ChunkReceipt { delay_microseconds, ..body });
+            let body = FollowerMessage::BaseChunkReceived(ChunkReceipt { delay_microseconds, path_count: self.arrival_times.len() as u32, ..body });
             let message = Message::Follower(Fenced { volume_id, replica_id, session, body });
             send(NetworkOutput::Send {
                 destination: NodeId::Server(queued.destination),
@@ -244,7 +249,7 @@ mod tests {
         {
             limits.set_nic_speed(nic_speed);
             let settings = RebuildSettings { link_bytes_per_second, host_server_count: 4, ..Default::default() };
-            shaper.apply_settings(&settings, true, true);
+            shaper.apply_settings(START_TIME, &settings, true, true);
             assert_eq!(shaper.capacity, expected);
         }
     }
@@ -303,7 +308,7 @@ mod tests {
         (1..=3).for_each(|volume_id| push_chunk(&mut shaper, VolumeId(volume_id), false, false));
         assert_eq!(send_chunks(&mut shaper, START_TIME).0, [VolumeId(1)]);
         for (server_id, volume_id, expected) in [(2, 1, None), (1, 2, None), (1, 1, Some(VolumeId(2))), (1, 1, None)] {
-            let receipt = ChunkReceipt { sequence: 0, delay_microseconds: u64::MAX, has_guest_traffic: true };
+            let receipt = ChunkReceipt { sequence: 0, delay_microseconds: u64::MAX, has_guest_traffic: true, path_count: 0 };
             let message =
                 Message::Follower(fence_body(VolumeId(volume_id), FollowerMessage::BaseChunkReceived(receipt)));
             shaper.record_received_message(START_TIME, NodeId::Server(ServerId(server_id)), &message);

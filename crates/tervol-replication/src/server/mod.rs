@@ -177,7 +177,7 @@ impl ServerState {
     /// Passes the chunks and receipts that may leave to `send`, and returns when the next one may.
     pub fn send_bulk_messages(&mut self, send: impl FnMut(NetworkOutput)) -> Option<Timestamp> {
         let (has_guests, has_rebuild) = (self.has_guest_traffic(), self.activity.has_rebuild(self.now));
-        self.link_shaper.apply_settings(&self.environment.settings, has_guests, has_rebuild);
+        self.link_shaper.apply_settings(self.now, &self.environment.settings, has_guests, has_rebuild);
         self.link_shaper.send_due_messages(self.now, send)
     }
 
