@@ -13,15 +13,15 @@ macro_rules! tune {
 
 mod link_budget;
 mod pacer;
+mod path_model;
 mod path_window;
-mod rate_probe;
-mod round_trips;
 mod scheduler;
 mod thread_priority;
 mod throughput_window;
 
 pub use link_budget::LinkBudget;
 pub use pacer::Pacer;
+pub use path_model::SendMark;
 pub use path_window::PathWindow;
 pub use scheduler::{Class, Scheduler};
 pub use thread_priority::lower_thread_priority;

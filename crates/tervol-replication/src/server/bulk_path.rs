@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tervol_flow::PathWindow;
+use tervol_flow::{PathWindow, SendMark};
 use tervol_protocol::{ChunkReceipt, Message, Timestamp, VolumeId};
 
 /// An older chunk may be lost, and must not block the other lanes. Its own lane still waits for it.
@@ -28,7 +28,7 @@ struct SentChunk {
     volume_id: VolumeId,
     sequence: u64,
     byte_count: u64,
-    send_time: Timestamp,
+    mark: SendMark,
     is_window_ignored: bool,
 }
 
@@ -64,14 +64,14 @@ impl BulkPath {
 
     /// Iterates over the chunks that occupy the window, the latest first.
     fn iter_in_flight(&self, now: Timestamp) -> impl Iterator<Item = &SentChunk> {
-        let recent_chunks = self.sent_chunks.iter().rev().take_while(move |sent| now - sent.send_time < WINDOW_TIMEOUT);
+        let recent_chunks = self.sent_chunks.iter().rev().take_while(move |sent| now - sent.mark.send_time < WINDOW_TIMEOUT);
         recent_chunks.filter(|sent| !sent.is_window_ignored)
     }
 
     fn is_window_full(&self, now: Timestamp) -> bool {
         let in_flight_bytes: u64 = self.iter_in_flight(now).map(|sent| sent.byte_count).sum();
         let next_bytes = self.waiting_chunks.front().map_or(1, |chunk| chunk.byte_count);
-        !self.window.can_send(in_flight_bytes, next_bytes)
+        in_flight_bytes > 0 && in_flight_bytes + next_bytes > self.window.get_size_bytes()
     }
 
     pub fn can_send(&self, now: Timestamp) -> bool {
@@ -81,16 +81,16 @@ impl BulkPath {
     /// Returns when the window opens for a waiting chunk without a receipt.
     pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
         self.waiting_chunks.front()?;
-        self.iter_in_flight(now).last().map(|sent| sent.send_time + WINDOW_TIMEOUT)
+        self.iter_in_flight(now).last().map(|sent| sent.mark.send_time + WINDOW_TIMEOUT)
     }
 
     /// Requires [`Self::can_send`].
     pub fn pop_chunk(&mut self, now: Timestamp) -> Chunk {
         let chunk = self.waiting_chunks.pop_front().expect("a path that can send has a chunk");
         let Chunk { volume_id, sequence, byte_count, is_window_ignored, .. } = chunk;
-        while self.sent_chunks.pop_front_if(|sent| now - sent.send_time >= SAMPLE_TIMEOUT).is_some() {}
-        self.window.record_send(now, byte_count);
-        self.sent_chunks.push_back(SentChunk { volume_id, sequence, byte_count, send_time: now, is_window_ignored });
+        while self.sent_chunks.pop_front_if(|sent| now - sent.mark.send_time >= SAMPLE_TIMEOUT).is_some() {}
+        let mark = self.window.record_send(now, self.sent_chunks.is_empty());
+        self.sent_chunks.push_back(SentChunk { volume_id, sequence, byte_count, mark, is_window_ignored });
         self.last_send_time = now;
         if self.is_window_full(now) {
             self.last_full_time = now;
@@ -104,10 +104,10 @@ impl BulkPath {
         let Some(index) = self.sent_chunks.iter().position(is_received) else { return };
         let delay = Duration::from_micros(receipt.delay_microseconds);
         // The receipts of one flight may arrive together, and only the first finds the window full.
-        let was_full = self.is_window_full(now) || tervol_flow::tune!("P_FULL", 1.0) > 0.0 && self.last_full_time >= self.sent_chunks[index].send_time;
+        let was_full = self.is_window_full(now) || tervol_flow::tune!("P_FULL", 1.0) > 0.0 && self.last_full_time >= self.sent_chunks[index].mark.send_time;
         let is_limiting = was_full && delay <= MAX_IDLE_LINK_DELAY;
         let sent = self.sent_chunks.remove(index).expect("the index was just found");
-        self.window.record_receipt(now, sent.send_time, sent.byte_count, delay, is_limiting);
+        self.window.record_receipt(now, sent.mark, sent.byte_count, delay, is_limiting);
         self.is_peer_without_guests = !receipt.has_guest_traffic;
         self.peer_path_count = receipt.path_count as usize;
     }
