@@ -53,3 +53,9 @@ One run each, on a heavily loaded machine, with all changes together. The earlie
 | The greatest estimate of a storm with a slow target | Up to 15 million seconds | 313 s, for a storm of 46 s |
 | 18 new volumes after three servers join six | 18 replicas on each new server | At most 12 |
 | A replica of 240 MiB fits on no server | Blocked | Healthy |
+
+## The backoff of a session that has copied
+
+At first, only a proof beyond the earlier ones also reset the backoff between sessions. A copy whose connections were reset twice a second proves little, so each retry
+soon waited 5 s. `leak_nothing_over_hundreds_of_aborted_rebuilds` then took minutes, and failed because some volumes finished while the others waited.
+Any copied byte now resets the backoff, as in 0.3.1. The failures still add up toward a replacement.

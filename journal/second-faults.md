@@ -120,3 +120,10 @@ The waits include the start of the server. A replacement reads the image twice, 
 `resume_rebuild_after_link_cuts` failed once in four runs, and sent 39 MB again. Its logs show that the backup's connection to the learner closed 50 ms into a session.
 Only the primary's disconnect ended a lane, so the likely cause is a lost chunk: the backup kept sending, and nothing after that chunk counted as copied before the timeout of 5 s.
 A backup now gives up its lane at a disconnect (`take_over_base_lane_after_disconnect_of_backup`).
+
+## A test that dropped the next session's chunks
+
+`resume_rebuild_after_primary_crashes` failed once, with 43 MB sent again. Its proxy dropped every chunk from the crash until the test's next poll, up to 100 ms later.
+The new primary's session no longer waits for a commit, so it starts after about 20 ms and could lose its first chunks, which a TCP connection cannot.
+A lane's copied position never passes a lost chunk, so the next session repeated all of it. The proxy now drops only the crashed session's chunks.
+With the poll delayed by 80 ms, the old rule failed in one of three runs, and the new one in none.

@@ -10,7 +10,7 @@ use tervol_harness::process::map_in_parallel;
 use tervol_harness::status::Health;
 use tervol_harness::volume::BLOCK_SIZE;
 use tervol_harness::{CheckedVolume, wait_until};
-use tervol_protocol::Lsn;
+use tervol_protocol::{Fenced, Lsn, Message, Session};
 
 use crate::messages::find_base_chunk;
 use crate::scenario::*;
@@ -33,6 +33,10 @@ struct BaseLaneTrace {
     /// The block at which to interrupt, and the process to kill.
     trigger: Option<(u64, Option<Pid>)>,
     is_interrupted: bool,
+    /// The session that has reached the last trigger.
+    interrupted_session: Option<Session>,
+    /// `duplicate_bytes` at each trigger.
+    duplicate_totals: Vec<u64>,
 }
 
 fn check_resumption(interruption: Interruption) -> Result<()> {
@@ -42,28 +46,31 @@ fn check_resumption(interruption: Interruption) -> Result<()> {
     let proxy_trace = trace.clone();
     let _rule = scenario.get_proxy().drop_messages(move |envelope| {
         let (Some(chunk), mut trace) = (find_base_chunk(envelope), proxy_trace.lock().unwrap()) else { return false };
+        let Message::Primary(Fenced { session, .. }) = envelope.message else { return false };
         for run in chunk.runs.iter().filter(|run| run.has_data) {
             for block in run.first_block..run.first_block + u64::from(run.block_count) {
                 trace.duplicate_bytes += BLOCK_SIZE * u64::from(!trace.sent_versions.insert((block, run.stamp)));
                 if let Some((_, pid)) = trace.trigger.take_if(|trigger| block >= trigger.0) {
                     pid.inspect(|pid| kill_process(*pid, Signal::KILL).expect("the failed node is running"));
-                    trace.is_interrupted = true;
+                    let duplicate_bytes = trace.duplicate_bytes;
+                    trace.duplicate_totals.push(duplicate_bytes);
+                    (trace.is_interrupted, trace.interrupted_session) = (true, Some(session));
                 }
             }
         }
+        // The next primary's session can start before the test notices the crash, and its connection loses nothing.
         trace.is_interrupted
+            && (interruption != Interruption::PrimaryCrash || trace.interrupted_session == Some(session))
     });
     scenario.limit_rebuild_rate(Some(16 * MIB))?;
     scenario.kill_node(&scenario.backups[1])?;
 
-    let mut duplicate_totals = Vec::new();
     for percentage in [30, 60, 95] {
         let (primary, mark) = (scenario.get_primary()?, scenario.mark_events()?);
         let failed_node = if interruption == Interruption::PrimaryCrash { &primary } else { learner };
         let pid = scenario.find_running_pid(failed_node)?.filter(|_| interruption != Interruption::LinkCut);
         trace.lock().unwrap().trigger = Some((RESUMED_VOLUME_BYTES / BLOCK_SIZE * percentage / 100, pid));
         wait_for_condition("the base lane reaches the trigger", || Ok(trace.lock().unwrap().is_interrupted))?;
-        duplicate_totals.push(trace.lock().unwrap().duplicate_bytes);
         match interruption {
             Interruption::PrimaryCrash => {
                 trace.lock().unwrap().is_interrupted = false;
@@ -87,6 +94,7 @@ fn check_resumption(interruption: Interruption) -> Result<()> {
         }
     }
     scenario.wait_for_replacement(&scenario.backups[1])?;
+    let mut duplicate_totals = trace.lock().unwrap().duplicate_totals.clone();
     duplicate_totals.push(trace.lock().unwrap().duplicate_bytes);
     let duplicate_bytes: Vec<_> = duplicate_totals.windows(2).map(|totals| totals[1] - totals[0]).collect();
     eprintln!("interruption={interruption:?} duplicate_bytes={duplicate_bytes:?} of {RESUMED_VOLUME_BYTES}");

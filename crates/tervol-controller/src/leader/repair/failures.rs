@@ -79,12 +79,19 @@ impl Repair {
         let (now, timeouts) = (view.now, &view.timeouts);
         let progress = session.and_then(|session| self.find_progress(session));
         let proved_bytes = progress.map_or(0, |progress| progress.report.state.proved_bytes);
+        let has_copied = progress.is_some_and(|progress| progress.report.state.transferred_bytes > 0);
         let failures = self.failures.entry(replica_id).or_default();
         let is_disk_full = *reason == SessionEndReason::LearnerDiskFull;
         // These never remove a former member, so they can repeat forever, each time after some copying.
         let is_repeatable = reason.is_failed_proof() && !matches!(reason, SessionEndReason::DigestMismatch { .. });
-        if proved_bytes > failures.max_proved_bytes && !is_disk_full && !is_repeatable {
-            *failures = SessionFailures::default();
+        if !is_disk_full && !is_repeatable {
+            if proved_bytes > failures.max_proved_bytes {
+                *failures = SessionFailures::default();
+            }
+            // The next session keeps what this one has copied, so a longer `backoff` would only delay the rebuild.
+            if has_copied {
+                failures.backoff = Duration::ZERO;
+            }
         }
         failures.max_proved_bytes = failures.max_proved_bytes.max(proved_bytes);
         if failures.failure_count == 0 {
