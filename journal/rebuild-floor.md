@@ -114,3 +114,14 @@ Commits d6f1189a, 08d06ec0, 28b2e5b3 and 71d9762f have the rejected designs. The
   It needs larger volumes, or a bound on the rate of the copy alone. Seeds 123 and 7003 (32 MiB) miss it, at 3.03 and 3.04.
 - **Under a CPU quota, background work can get less than a tenth.** Guests use the credit while the background scheduler defers its turn. A separate model gave 1.7 to 6.7% for quotas of 0.3 to 1 core.
 - `delay_guests_by_the_cpu_time_of_a_rebuild` has one seed, and needs a ratio above 1.1. It gave 1.099 at 59428df7, before the floor, and passes unchanged with it. The cause was not traced.
+
+## After the last two changes
+
+Three alternating runs of 1636a0f1 and 5d5b333d, as medians. The [manual](../docs/performance.md#on-one-machine) lists each run. `storm-default` was not repeated.
+
+| Case | p99 ratio (ms) at 5d5b333d | At 1636a0f1 | Seconds at 5d5b333d; 1636a0f1 |
+|---|---|---|---|
+| `storm-fifo` | 1.47 (3.92) | 1.41 (3.68) | 17.4; 17.1 |
+| `storm-priority` | 1.23 (3.34) | **1.32 (3.51)** | 14.2; 12.8 |
+
+The queue of 3 ms has not undone the loss with priority queues. The rebuild is a tenth faster, and its guests pay for that.
