@@ -488,7 +488,8 @@ pub struct Heartbeat {
     pub space: crate::SpaceReport,
     #[n(6)]
     pub is_disk_stalled: bool,
-    /// Only the volumes that this server leads and that are not serving, are throttled or converting, or have an unreachable member or a rebuild.
+    /// Only the volumes that this server leads and that are not serving, are throttled or converting, or have a rebuild
+    /// or an unreachable, replaying or pinned member.
     #[n(7)]
     pub volumes: Vec<VolumeReport>,
     /// The volumes whose member on this server would send a `SealReport` without `is_confirmed`.
@@ -496,6 +497,9 @@ pub struct Heartbeat {
     pub unconfirmed_volumes: Vec<VolumeId>,
     #[n(9)]
     pub telemetry: Option<Box<crate::Telemetry>>,
+    /// `None` if this boot has verified every replica, and found no damage in doing so.
+    #[n(10)]
+    pub verification: Option<Box<crate::VerificationReport>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -526,6 +530,14 @@ pub struct VolumeReport {
     #[n(22)]
     #[cbor(default)]
     pub unconfirming_learners: Vec<ReplicaId>,
+    /// The members for which the primary keeps a backlog, from their silence until they have the whole log. They count in no
+    /// commit. A silent one is also in `unreachable_members`. Empty below cluster version 8.
+    #[cbor(n(23), default, skip_if = "crate::encoding::is_default")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaying_members: Vec<ReplicaId>,
+    /// The backup that every commit needs, until it has acknowledged the release.
+    #[n(24)]
+    pub pinned_member: Option<ReplicaId>,
 }
 
 #[derive(

@@ -48,6 +48,8 @@ pub(crate) fn send_heartbeat(
     let is_abnormal = |report: &VolumeReport| {
         !report.is_serving
             || !report.unreachable_members.is_empty()
+            || !report.replaying_members.is_empty()
+            || report.pinned_member.is_some()
             || !report.detached_learners.is_empty()
             || report.throttle.is_some()
             || report.checksum_conversion.is_some()
@@ -66,6 +68,7 @@ pub(crate) fn send_heartbeat(
         telemetry: set.telemetry.take_telemetry(&set.server, performance, set.effects.replica_delays.drain().collect()),
         volumes: reports.filter(is_abnormal).collect(),
         unconfirmed_volumes: unconfirmed_members.map(|(volume_id, _)| *volume_id).collect(),
+        verification: None,
     };
     set.effects.send_to_controller(ControlRequest::Heartbeat(heartbeat));
 }

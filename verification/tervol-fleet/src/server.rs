@@ -261,6 +261,8 @@ impl SimulatedServer {
                 detached_learners: Vec::new(),
                 requires_former_member: false,
                 unconfirming_learners: Vec::new(),
+                replaying_members: Vec::new(),
+                pinned_member: None,
                 volume_id: config.volume_id,
                 epoch: config.epoch,
                 is_serving,
@@ -283,6 +285,7 @@ impl SimulatedServer {
             },
             is_disk_stalled: false,
             unconfirmed_volumes: Vec::new(),
+            verification: None,
             telemetry: None,
             volumes: self.iter_watched_replicas().filter_map(|replica| build_report(&replica.config)).collect(),
         }

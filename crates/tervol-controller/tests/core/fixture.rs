@@ -275,6 +275,7 @@ impl Fixture {
             is_disk_stalled: *is_disk_stalled,
             volumes: reports.clone(),
             unconfirmed_volumes: Vec::new(),
+            verification: None,
             telemetry: None,
         }
     }
@@ -379,6 +380,8 @@ impl Fixture {
             detached_learners: Vec::new(),
             requires_former_member: false,
             unconfirming_learners: Vec::new(),
+            replaying_members: Vec::new(),
+            pinned_member: None,
             volume_id: config.volume_id,
             epoch: config.epoch,
             is_serving: true,

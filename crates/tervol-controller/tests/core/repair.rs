@@ -203,6 +203,8 @@ fn admit_fewest_survivors_first_within_slots() {
         detached_learners: Vec::new(),
         requires_former_member: false,
         unconfirming_learners: Vec::new(),
+        replaying_members: Vec::new(),
+        pinned_member: None,
         volume_id: critical.volume_id,
         epoch: critical.epoch,
         is_serving: false,

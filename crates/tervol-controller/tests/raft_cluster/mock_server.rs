@@ -21,6 +21,7 @@ pub async fn run_mock_server(name: &'static str, mut network: Network) {
                        boot_id, has_assignments: false, config_fingerprint, wal_positions: 0.into(),
                        space: SpaceReport { capacity_bytes, free_bytes, ..SpaceReport::default() },
                        is_disk_stalled: false, volumes: Vec::new(), unconfirmed_volumes: Vec::new(),
+                       verification: None,
         telemetry: None, holdings: Default::default(),
                    })),
                }

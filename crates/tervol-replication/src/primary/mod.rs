@@ -587,6 +587,8 @@ impl Primary {
             detached_learners: self.membership.former_backups.list_detached_ids(),
             requires_former_member: self.divergence_monitor.requires_former_member(local),
             unconfirming_learners: self.unconfirming_learners.iter().map(|location| location.replica_id).collect(),
+            replaying_members: Vec::new(),
+            pinned_member: None,
             throttle: self.throttle_monitor.get_throttle(),
             checksum_conversion: self.conversion.get_progress(local),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),

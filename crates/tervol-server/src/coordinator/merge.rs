@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use enum_map::enum_map;
 use tervol_protocol::{
     Heartbeat, Holdings, Inventory, MAX_REPORTED_VOLUME_COUNT, MAX_STALE_SESSION_REPORTS, MeanDelay, PerformanceReport,
-    Registration, ShardBoots, SpaceReport, Telemetry, TrafficLoad,
+    Registration, ShardBoots, SpaceReport, Telemetry, TrafficLoad, VerificationReport,
 };
 
 fn merge_options<T>(first: Option<T>, second: Option<T>, merge_values: impl FnMut(T, T) -> T) -> Option<T> {
@@ -41,6 +41,18 @@ pub(super) fn merge_heartbeats(mut merged: Heartbeat, part: Heartbeat) -> Heartb
         telemetry: merge_options(merged.telemetry, part.telemetry, |merged, part| {
             merge_telemetry(*merged, *part).into()
         }),
+        verification: merge_options(merged.verification, part.verification, |merged, part| {
+            merge_verification_reports(*merged, *part).into()
+        }),
+    }
+}
+
+fn merge_verification_reports(merged: VerificationReport, part: VerificationReport) -> VerificationReport {
+    VerificationReport {
+        unverified_volumes: concatenate_lists(merged.unverified_volumes, part.unverified_volumes),
+        damaged_volumes: concatenate_lists(merged.damaged_volumes, part.damaged_volumes),
+        remaining_bytes: merged.remaining_bytes + part.remaining_bytes,
+        is_overdue: merged.is_overdue || part.is_overdue,
     }
 }
 
