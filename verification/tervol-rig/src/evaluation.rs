@@ -32,7 +32,11 @@ pub struct Incident {
 
 impl Incident {
     fn is_affected(&self, volume: &str) -> bool {
-        self.failed_servers.iter().any(|server| self.initial_placements.has_replica(volume, server))
+        self.count_lost_replicas(volume) > 0
+    }
+
+    fn count_lost_replicas(&self, volume: &str) -> usize {
+        self.failed_servers.iter().filter(|server| self.initial_placements.has_replica(volume, server)).count()
     }
 }
 
@@ -117,10 +121,14 @@ impl Evaluation<'_> {
     fn evaluate_rebuild(&self, incident: &Incident) -> RebuildResult {
         let Incident { phases, initial_placements: initial, survivors, stored_bytes, .. } = incident;
         let lost_replicas = stored_bytes.iter().filter(|(name, _)| incident.is_affected(name));
-        let replicas = Vec::from_iter(lost_replicas.clone().map(|(name, size_bytes)| RebuiltReplica {
-            server: initial.list_targets(&incident.final_placements, name).pop().unwrap_or_default(),
-            size_bytes: *size_bytes as f64,
-            write_bytes_per_second: self.compute_write_rate(name),
+        let replicas = Vec::from_iter(lost_replicas.clone().flat_map(|(name, size_bytes)| {
+            let mut targets = initial.list_targets(&incident.final_placements, name);
+            targets.retain(|server| !incident.failed_servers.contains(server));
+            (0..incident.count_lost_replicas(name)).map(move |_| RebuiltReplica {
+                server: targets.pop().unwrap_or_default(),
+                size_bytes: *size_bytes as f64,
+                write_bytes_per_second: self.compute_write_rate(name),
+            })
         }));
         let limit_seconds = compute_time_limits(self.case, self.link_rate, phases, survivors, &replicas);
         let (&busiest_resource, limit) =
@@ -139,6 +147,10 @@ impl Evaluation<'_> {
         RebuildResult {
             is_finished: incident.is_finished,
             replica_count: replicas.len(),
+            lost_replica_counts: lost_replicas
+                .clone()
+                .map(|(name, _)| (name.clone(), incident.count_lost_replicas(name)))
+                .collect(),
             source_counts: survivors.iter().map(count_sources).collect(),
             target_counts: survivors.iter().map(count_targets).collect(),
             mb_per_second: byte_count / 1e6 / phases.rebuild.seconds,

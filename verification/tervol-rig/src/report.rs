@@ -58,6 +58,8 @@ pub struct Report {
 pub struct RebuildResult {
     pub is_finished: bool,
     pub replica_count: usize,
+    /// By affected volume.
+    pub lost_replica_counts: BTreeMap<String, usize>,
     /// By survivor: of how many lost replicas it has a copy, and how many of them it receives.
     pub source_counts: Vec<usize>,
     pub target_counts: Vec<usize>,

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
-use tervol_api::{Event, EventKind};
+use tervol_api::Event;
 use tervol_harness::LoadReport;
 use tervol_harness::report::{Latencies, Sample};
 use tervol_harness::volume::Operation;
 
 use self::statistics::{FinishTimes, Utilization, format_shares};
 pub use self::timeline::FaultClock;
-use self::timeline::ReplicaTimeline;
+use self::timeline::{LostReplica, ReplicaTimeline};
 use crate::case::{Case, LinkLimit};
 use crate::latency::LatencyGroup;
 use crate::phase::Poll;
@@ -55,15 +55,14 @@ impl<'a> TimeTable<'a> {
         let rebuild = report.rebuild.as_ref().filter(|rebuild| rebuild.is_finished);
         let rebuild = rebuild.context("--time-table needs a finished rebuild: raise --rebuild-timeout")?;
         events.retain(|event| clock.get_event_seconds(event) >= 0.0);
-        let is_lost = |event: &&Event| {
-            event.kind == EventKind::Eviction
-                && event.server.as_ref().is_some_and(|it| report.failed_servers.contains(it))
-        };
-        let polls = &report.phases.rebuild.polls;
-        let replicas = events.iter().filter(is_lost).map(|it| ReplicaTimeline::new(it, &events, polls, &clock));
+        let (polls, failed_servers) = (&report.phases.rebuild.polls[..], &report.failed_servers[..]);
+        let losses = rebuild.lost_replica_counts.iter().flat_map(|(volume, &count)| {
+            (0..count).map(move |index| LostReplica { volume, failed_servers, index, is_last: index + 1 == count })
+        });
+        let replicas = losses.map(|loss| ReplicaTimeline::new(loss, &events, polls, &clock));
         let mut replicas = replicas.collect::<Result<Vec<_>>>()?;
-        if replicas.is_empty() || replicas.len() != rebuild.replica_count {
-            bail!("eviction_count={} differs from replica_count={}", replicas.len(), rebuild.replica_count);
+        if replicas.is_empty() {
+            bail!("the failed servers had no replica");
         }
         replicas.sort_by(|left, right| left.proof_seconds.total_cmp(&right.proof_seconds));
         let start_seconds = replicas.iter().map(|replica| replica.placement_seconds).fold(f64::INFINITY, f64::min);
@@ -139,7 +138,8 @@ impl<'a> TimeTable<'a> {
     fn list_failover_rows(&self) -> Vec<Row> {
         let elections = self.replicas.iter().filter_map(|replica| replica.election.as_ref());
         let elections = Vec::from_iter(elections.map(|(server, seconds)| (server.as_str(), *seconds)));
-        let evictions = Vec::from_iter(self.replicas.iter().map(|it| (it.target.as_str(), it.eviction_seconds)));
+        let evictions =
+            Vec::from_iter(self.replicas.iter().filter_map(|it| Some((it.target.as_str(), it.eviction_seconds?))));
         vec![
             ("Detection and election of a new primary".into(), format_phase(&elections)),
             ("Eviction of the lost replica".into(), format_phase(&evictions)),
@@ -243,7 +243,7 @@ impl<'a> TimeTable<'a> {
         let server_waits =
             servers.values().flat_map(|replicas| polls.iter().flat_map(|poll| weigh_waits(replicas, poll)));
         let replica_waits = polls.iter().flat_map(|poll| {
-            let replicas = self.replicas.iter().filter(|replica| poll.rebuilds.contains_key(&replica.volume));
+            let replicas = self.replicas.iter().filter(|replica| replica.is_missing(poll));
             replicas.map(|replica| (replica.describe_session(poll).unwrap_or_else(|| "no session".into()), 1.0))
         });
         vec![
@@ -318,7 +318,7 @@ impl<'a> TimeTable<'a> {
 fn weigh_waits(replicas: &[&ReplicaTimeline], poll: &Poll) -> Vec<(String, f64)> {
     let waits = Vec::from_iter(replicas.iter().filter_map(|replica| replica.describe_session(poll)));
     if waits.is_empty() {
-        let has_work = replicas.iter().any(|replica| poll.rebuilds.contains_key(&replica.volume));
+        let has_work = replicas.iter().any(|replica| replica.is_missing(poll));
         return vec![(if has_work { "no session" } else { "the other servers" }.to_owned(), 1.0)];
     }
     let weight = 1.0 / waits.len() as f64;
