@@ -128,9 +128,9 @@ impl ControllerCore {
         self.leader = None;
     }
 
-    /// Returns the value of `ClusterInfo::server_count`.
-    pub fn count_servers(&mut self) -> Option<usize> {
-        self.leader.as_mut()?.count_servers(&self.state)
+    /// Returns the value of `ClusterInfo::server_roster`.
+    pub fn compute_server_roster(&mut self) -> Option<tervol_protocol::ServerRoster> {
+        self.leader.as_mut()?.compute_server_roster(&self.state)
     }
 
     pub fn is_leading(&self) -> bool {

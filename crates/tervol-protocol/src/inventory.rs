@@ -78,9 +78,9 @@ pub struct Inventory {
     /// The holder and `min_serial` of each that the server enforces. The leader commits them separately, so this is empty in a Raft command.
     #[cbor(n(3), default, skip_if = "Vec::is_empty")]
     pub revocations: Vec<(String, u64)>,
-    /// The stored `ClusterInfo::server_count`. The leader removes it below cluster version 8.
+    /// The stored `ClusterInfo::server_roster`. The leader removes it below cluster version 8.
     #[cbor(n(4), skip_if = "crate::encoding::is_default")]
-    pub server_count: Option<usize>,
+    pub server_roster: Option<crate::ServerRoster>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -121,7 +121,7 @@ pub struct ClusterInfo {
     /// The servers that are not removed, or still run. A server reports it to a controller recovery, which otherwise could not
     /// tell whether one is absent. Controllers that may not know all servers send `None`.
     #[cbor(n(3), skip_if = "crate::encoding::is_default")]
-    pub server_count: Option<usize>,
+    pub server_roster: Option<crate::ServerRoster>,
 }
 
 impl ClusterInfo {
@@ -133,7 +133,7 @@ impl ClusterInfo {
     pub fn merge_update(&mut self, update: Self) -> bool {
         let previous = self.clone();
         self.version = update.version.or(self.version);
-        self.server_count = update.server_count.or(self.server_count);
+        self.server_roster = update.server_roster.or(self.server_roster);
         if update.is_partial {
             let addresses = &mut self.controller_addresses;
             addresses.extend(
@@ -154,7 +154,7 @@ mod tests {
     #[test]
     fn keep_addresses_that_partial_update_omits() {
         let build_info = |addresses: &[&str], is_partial| ClusterInfo {
-            server_count: None,
+            server_roster: None,
             version: None,
             controller_addresses: addresses.iter().map(ToString::to_string).collect(),
             is_partial,

@@ -225,7 +225,7 @@ impl Assignments {
                 generation,
                 replicas,
                 revocations: Vec::new(),
-                server_count: None,
+                server_roster: None,
             };
             set.effects.send_to_controller(ControlRequest::Inventory(inventory));
         }

@@ -159,8 +159,8 @@ impl Leader {
         self.gate.has_authority()
     }
 
-    pub fn count_servers(&mut self, state: &ClusterState) -> Option<usize> {
-        self.has_authority().then(|| self.server_counter.count_servers(state, &self.servers))?
+    pub fn compute_server_roster(&mut self, state: &ClusterState) -> Option<tervol_protocol::ServerRoster> {
+        self.has_authority().then(|| self.server_counter.compute_roster(state, &self.servers))?
     }
 
     pub fn is_locked(&self) -> bool {

@@ -181,7 +181,7 @@ impl ServerGate {
                         entry.uncommitted_snapshot_ids.clear();
                     }
                     inventory
-                        .server_count
+                        .server_roster
                         .take_if(|_| state.get_cluster_version() < tervol_protocol::ClusterVersion::V8);
                     outbox.propose(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
                 }

@@ -72,7 +72,7 @@ pub(super) async fn drive_core(
             let recovery = context.recovery.lock();
             (recovery.list_authority_reports(context.timeouts.retry_interval), recovery.list_answer_times())
         };
-        let (deadline, is_leading, version, is_recovered, server_count) = {
+        let (deadline, is_leading, version, is_recovered, server_roster) = {
             let (mut locked, now) = shared.lock();
             let LockedCore { core, admin_waiters } = &mut *locked;
             core.set_peer_reports(peer_reports);
@@ -129,7 +129,7 @@ pub(super) async fn drive_core(
                 core.is_leading(),
                 is_initialized.then(|| core.get_state().get_cluster_version()),
                 core.get_state().get_revision().get_generation() > 0,
-                core.count_servers(),
+                core.compute_server_roster(),
             )
         };
 
@@ -151,7 +151,7 @@ pub(super) async fn drive_core(
         let is_new_term = std::mem::replace(&mut published_term, leader_term) != leader_term;
         let controller_addresses = context.members.list_node_addresses();
         let is_partial = is_recovered && controller_addresses.len() < context.members.get_membership().nodes().count();
-        let cluster_info = Some(ClusterInfo { version, controller_addresses, is_partial, server_count })
+        let cluster_info = Some(ClusterInfo { version, controller_addresses, is_partial, server_roster })
             .filter(|info| *info != published_info);
         published_info = cluster_info.clone().unwrap_or(published_info);
         if is_new_term || cluster_info.is_some() || !outputs.is_empty() {

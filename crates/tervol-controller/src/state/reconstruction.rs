@@ -5,6 +5,7 @@
 //! the operator discards it.
 
 mod access;
+mod former_servers;
 mod history;
 mod membership;
 mod migration;
@@ -154,7 +155,7 @@ pub(super) struct Reconstruction {
     revoked_gateways: BTreeSet<GatewayId>,
     /// Needs cluster version 8.
     #[cbor(n(17), default, skip_if = "tervol_protocol::encoding::is_default")]
-    former_servers: access::FormerServers,
+    former_servers: former_servers::FormerServers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -423,9 +424,9 @@ impl Transaction<'_> {
         let server =
             state.servers.get_mut(&server_id).filter(|server| server.registration.boot_id == inventory.boot_id)?;
         let reconstruction = &mut state.reconstruction;
-        // Otherwise these controllers may have sent the count themselves.
-        if let Some(server_count) = inventory.server_count.filter(|_| may_lack_volumes) {
-            reconstruction.former_servers.record_report(server_id, server_count);
+        // Otherwise these controllers may have sent the roster themselves.
+        if let Some(roster) = inventory.server_roster.filter(|_| may_lack_volumes) {
+            reconstruction.former_servers.record_report(server_id, roster);
         }
         server.mode = reconstruction.surviving_modes.remove(&server.registration.name).unwrap_or(server.mode);
         let is_unclaimed = |entry: &&InventoryEntry| {

@@ -75,7 +75,7 @@ fn recover_fixture(mut fixture: Fixture, entries: &[InventoryEntry], imports: Ve
         });
         let replicas = vec![InventoryEntry { replica_id: ReplicaId(id), ..entry.clone() }];
         let inventory =
-            Inventory { boot_id, generation: GENERATION, replicas, revocations: Vec::new(), server_count: None };
+            Inventory { boot_id, generation: GENERATION, replicas, revocations: Vec::new(), server_roster: None };
         commands.push(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
     commands.iter().for_each(|command| fixture.core.apply(fixture.now, command));
@@ -273,7 +273,7 @@ fn measure_reconstruction_at_fleet_size() {
             generation: GENERATION,
             replicas,
             revocations: Vec::new(),
-            server_count: None,
+            server_roster: None,
         };
         let start_time = std::time::Instant::now();
         fixture.core.apply(fixture.now, &Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));

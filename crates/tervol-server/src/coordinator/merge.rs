@@ -63,7 +63,7 @@ pub(super) fn merge_inventories(merged: Inventory, part: Inventory) -> Inventory
         generation: merged.generation.min(part.generation),
         replicas: concatenate_lists(merged.replicas, part.replicas),
         revocations: part.revocations,
-        server_count: part.server_count,
+        server_roster: part.server_roster,
     }
 }
 

@@ -207,7 +207,7 @@ pub async fn run_server(
                            {
                                let revocations = network.list_enforced_revocations().into_iter();
                                inventory.revocations = revocations.map(|entry| (entry.holder, entry.min_serial)).collect();
-        inventory.server_count = network.watch_cluster_info().borrow().server_count;
+        inventory.server_roster = network.watch_cluster_info().borrow().server_roster;
                            }
                            coordinator.handle_shard_message(shard, message);
                        }

@@ -50,7 +50,7 @@ impl Network {
     }
 
     pub(super) fn send_initial_info(&mut self, index: usize) {
-        let exceeds_hello = |info: &ClusterInfo| !info.controller_addresses.is_empty() || info.server_count.is_some();
+        let exceeds_hello = |info: &ClusterInfo| !info.controller_addresses.is_empty() || info.server_roster.is_some();
         if exceeds_hello(&self.connector.cluster_info.borrow()) {
             self.send_cluster_info(index);
         }

@@ -1,46 +1,15 @@
 //! A volume that is not reconstructed yet may still have a guest. A gateway that loses its access meanwhile must not keep it.
 
-use std::collections::BTreeSet;
-
-use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 use tervol_api::EventKind;
-use tervol_protocol::{GatewayId, ServerId, VolumeId, WriterRecord};
+use tervol_protocol::{GatewayId, VolumeId, WriterRecord};
 
+use super::former_servers::FormerServers;
 use crate::state::{ClusterState, Transaction, VolumeRecord};
-
-/// What the inventories show about the servers of the lost controllers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub(super) struct FormerServers {
-    /// The highest `Inventory::server_count`.
-    #[n(0)]
-    server_count: usize,
-    /// The servers that have reported a count. A new server or an empty disk has none.
-    #[n(1)]
-    reported_ids: BTreeSet<ServerId>,
-}
-
-impl FormerServers {
-    pub(super) fn new(server_count: usize) -> Self {
-        Self { server_count, reported_ids: BTreeSet::new() }
-    }
-
-    /// Returns `server_count`, or 0 if all have reported.
-    pub(super) fn get_awaited_count(&self) -> usize {
-        if self.reported_ids.len() < self.server_count { self.server_count } else { 0 }
-    }
-
-    pub(super) fn record_report(&mut self, server_id: ServerId, server_count: usize) {
-        self.server_count = self.server_count.max(server_count);
-        self.reported_ids.insert(server_id);
-    }
-}
 
 impl ClusterState {
     /// Counts the former servers that have not reported, unless a current directory has listed their volumes.
     pub(crate) fn count_unreported_servers(&self) -> usize {
-        let FormerServers { server_count, reported_ids } = &self.reconstruction.former_servers;
-        server_count.saturating_sub(reported_ids.len())
+        self.reconstruction.former_servers.count_unreported()
     }
 
     /// Returns whether servers that have not reported may serve volumes of which this state has no record.

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{Revision, TimelineId};
+use tervol_protocol::{Revision, ServerRoster, TimelineId};
 
 use super::RecoveryCommand;
-use super::access::FormerServers;
+use super::former_servers::FormerServers;
 use crate::state::access::AccessState;
 use crate::state::{ClusterState, Transaction, VolumeRecord};
 use tervol_api::{RebuildLimits, RetentionSettings, ServerMode, SpaceLimits, TenantQuota};
@@ -39,9 +39,9 @@ pub struct SurvivingSettings {
     revision: Revision,
     #[cbor(n(10), default, skip_if = "tervol_protocol::encoding::is_default")]
     has_lost_tokens: bool,
-    /// Nonzero if the survivor's own recovery still waits for some of that many servers. Needs cluster version 8.
-    #[cbor(n(11), default, skip_if = "tervol_protocol::encoding::is_default")]
-    awaited_server_count: usize,
+    /// The roster for which the survivor's own recovery still waits. Needs cluster version 8.
+    #[cbor(n(11), skip_if = "tervol_protocol::encoding::is_default")]
+    awaited_roster: Option<ServerRoster>,
 }
 
 impl RecoveryCommand {
@@ -74,7 +74,7 @@ impl ClusterState {
             attach_only_names: self.reconstruction.attach_only_names.clone(),
             timeline_ends: self.iter_timeline_ends().collect(),
             has_lost_tokens: self.expired_tokens.is_incomplete,
-            awaited_server_count: self.reconstruction.former_servers.get_awaited_count(),
+            awaited_roster: self.reconstruction.former_servers.find_awaited_roster(),
         };
         // The volumes that an earlier recovery left unresolved still have their names.
         let records: Vec<_> =
@@ -93,7 +93,7 @@ impl Transaction<'_> {
         self.state.space_limits = settings.space_limits;
         self.state.retention.settings = settings.retention;
         self.state.limits_version += 1;
-        self.state.reconstruction.former_servers = FormerServers::new(settings.awaited_server_count);
+        self.state.reconstruction.former_servers = FormerServers::new(settings.awaited_roster);
         self.state.reconstruction.surviving_revision = settings.revision;
         self.state.reconstruction.surviving_modes = settings.server_modes.clone();
         self.state.reconstruction.surviving_timeline_ends = settings.timeline_ends.iter().copied().collect();

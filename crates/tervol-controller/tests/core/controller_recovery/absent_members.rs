@@ -131,7 +131,7 @@ fn keep_holder_of_accepted_volume_without_lost_write() {
             generation: GENERATION,
             replicas,
             revocations: Vec::new(),
-            server_count: None,
+            server_roster: None,
         };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
@@ -165,7 +165,7 @@ fn wait_beside_server_without_replicas_only_for_absent_primary() {
                 generation: GENERATION,
                 replicas,
                 revocations: Vec::new(),
-                server_count: None,
+                server_roster: None,
             };
             fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
         }

@@ -42,7 +42,7 @@ fn apply_recovery(mut commands: Vec<RecoveryCommand>, entries: Vec<InventoryEntr
             generation: GENERATION,
             replicas: vec![entry],
             revocations: Vec::new(),
-            server_count: None,
+            server_roster: None,
         };
         commands.push(RecoveryCommand::RecordInventory { server_id, inventory });
     }

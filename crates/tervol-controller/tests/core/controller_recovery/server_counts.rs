@@ -20,7 +20,7 @@ fn recover_three_servers(survivor: Option<&ClusterState>, server_count: usize) -
             generation: GENERATION,
             replicas: Vec::new(),
             revocations: Vec::new(),
-            server_count: Some(server_count),
+            server_roster: Some(Fixture::new(server_count).servers.keys().copied().collect()),
         };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
@@ -33,6 +33,10 @@ fn recover_three_servers(survivor: Option<&ClusterState>, server_count: usize) -
     fixture
 }
 
+fn count_servers(fixture: &mut Fixture) -> Option<usize> {
+    fixture.core.compute_server_roster().map(|roster| roster.server_count)
+}
+
 fn count_unreported_servers(fixture: &Fixture) -> usize {
     fixture.core.read_status(fixture.now).unwrap().get_controller_recovery().unreported_server_count
 }
@@ -40,9 +44,9 @@ fn count_unreported_servers(fixture: &Fixture) -> usize {
 #[test]
 fn count_absent_servers_of_a_current_directory() {
     let mut first = recover_three_servers(Some(Fixture::new(6).core.get_state()), 6);
-    assert_eq!(first.core.count_servers(), Some(6));
+    assert_eq!(count_servers(&mut first), Some(6));
     let mut second = recover_three_servers(Some(first.core.get_state()), 6);
-    assert_eq!(second.core.count_servers(), Some(6));
+    assert_eq!(count_servers(&mut second), Some(6));
 }
 
 #[test]
@@ -50,7 +54,7 @@ fn wait_for_unreported_servers_after_a_second_recovery_with_a_current_directory(
     let first = recover_three_servers(None, 6);
     assert_eq!(count_unreported_servers(&first), 3);
     let mut second = recover_three_servers(Some(first.core.get_state()), 6);
-    assert_eq!((count_unreported_servers(&second), second.core.count_servers()), (3, None));
+    assert_eq!((count_unreported_servers(&second), count_servers(&mut second)), (3, None));
 }
 
 /// Its report would otherwise count in place of an absent server's.
@@ -59,8 +63,8 @@ fn count_removed_server_while_it_runs() {
     let (mut fixture, members) = Fixture::with_volume(4);
     let spare = *fixture.servers.keys().find(|server_id| !members.contains(server_id)).unwrap();
     set_mode(&mut fixture, spare, ServerMode::Removed).unwrap();
-    assert_eq!(fixture.core.count_servers(), Some(4));
+    assert_eq!(count_servers(&mut fixture), Some(4));
     fixture.kill_server(spare);
     fixture.run_for(TIMEOUT * 3);
-    assert_eq!(fixture.core.count_servers(), Some(3));
+    assert_eq!(count_servers(&mut fixture), Some(3));
 }

@@ -28,7 +28,7 @@ fn recover_with_unconfirmed_volume() -> Fixture {
             generation: GENERATION,
             replicas,
             revocations: Vec::new(),
-            server_count: None,
+            server_roster: None,
         };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
