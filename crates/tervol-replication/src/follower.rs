@@ -110,11 +110,6 @@ impl Follower {
         }
     }
 
-    /// Keeps the current session from completing.
-    pub fn abandon_repairs(&mut self) {
-        self.has_unrepaired_damage |= self.learner.is_some();
-    }
-
     pub fn handle_disconnect(&mut self, local: &LocalState, server_id: ServerId) {
         if let Some(lane) = &mut self.delegated_lane {
             lane.handle_disconnect(server_id);

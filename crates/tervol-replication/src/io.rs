@@ -83,7 +83,7 @@ pub enum Job {
         blocks: Range<u64>,
         stamps: RangeInclusive<Lsn>,
     },
-    /// Like `ReadVersions` for all stamps. During a checksum conversion, it has the priority of a guest's read.
+    /// Like `ReadVersions` for all stamps.
     ReadVersionsForPeer(Range<u64>),
     /// Omits tombstones and damaged versions, and so never fails.
     ReadIntactVersions(Range<u64>),
@@ -109,13 +109,6 @@ pub enum SnapshotQuery {
 
 pub enum JobOutput {
     Blocks(Payload),
-    /// Replaces `Blocks` during a checksum conversion. `stamps` has each block and the stamp of its data, or zero.
-    StampedBlocks {
-        payload: Payload,
-        stamps: Vec<(u64, Lsn)>,
-    },
-    /// No other member has confirmed the blocks. That is no damage, and the read must be repeated.
-    Unconfirmed,
     Allocation(Vec<AllocationRun>),
     Versions {
         versions: BlockVersions,

@@ -5,7 +5,6 @@
 
 mod context;
 mod counters;
-mod cross_checks;
 mod follower;
 mod hedged_reads;
 mod inspection;

@@ -3,7 +3,6 @@
 mod forced_recovery;
 mod held_regions;
 mod stored_config;
-pub(crate) mod unconfirmed_versions;
 
 use rangemap::RangeSet;
 use tervol_protocol::mutation::{self, Mutation};
@@ -34,7 +33,8 @@ pub(crate) struct LocalState {
     pub read_regions: RangeSet<u64>,
     /// When `read_regions` has last grown.
     pub read_progress_time: Timestamp,
-    pub unconfirmed_versions: unconfirmed_versions::UnconfirmedVersions,
+    /// This process has cloned the replica from one that was not [`Self::is_uncompared`].
+    pub has_compared_origin: bool,
 }
 
 impl LocalState {
@@ -57,9 +57,20 @@ impl LocalState {
         session_id == Some(self.coverage.session.id) && !self.log.is_recovering()
     }
 
+    /// Returns whether a block may be stale although it has a valid checksum. See `primary/conversion.rs`.
+    pub fn is_uncompared(&self) -> bool {
+        self.log.get_applied_state().checksum_phase.is_in_progress()
+    }
+
+    /// A former member may confirm a sole member's blocks, so its copies of them must be its own.
+    pub fn is_data_withheld_from(&self, learner_id: ReplicaId) -> bool {
+        self.is_uncompared() && self.config.find_learner(learner_id).is_none_or(|learner| learner.was_member)
+    }
+
     /// Returns whether a peer's current versions may be merged into this replica.
     pub fn is_repairable(&self) -> bool {
-        self.is_readable() || self.has_current_session() && !mutation::is_enabled(Mutation::SkipLearnerRepair)
+        !self.is_uncompared()
+            && (self.is_readable() || self.has_current_session() && !mutation::is_enabled(Mutation::SkipLearnerRepair))
     }
 
     /// A member that is evicted reads all its blocks again, so `read_regions` ends with a promotion.

@@ -11,7 +11,6 @@ use tervol_protocol::{
 };
 
 use crate::local_state::LocalState;
-use crate::local_state::unconfirmed_versions::has_withheld_data;
 use crate::read_back::ReadBackHistory;
 use crate::rebuild::{versions, watermarks};
 use crate::server::repair_budget::{Admission, RepairKey};
@@ -363,13 +362,9 @@ impl Repairer {
                     .start_job(JobTag::RepairRead { requester, blocks, current_lsn: None, known_lsns: None }, job);
             }
             (JobTag::RepairRead { requester, blocks, current_lsn, known_lsns }, output) => {
-                let learner = local.config.learners.iter().find(|learner| learner.location.server_id == requester);
-                let last_withheld_stamp = learner.and_then(|learner| local.find_last_withheld_stamp(learner));
                 let (versions, end_block) = match output {
                     JobOutput::Versions { versions, end_block }
-                        if !versions.runs.is_empty()
-                            && !has_withheld_data(&versions, last_withheld_stamp)
-                            && local.can_repair_from(local.replica_id, &blocks) =>
+                        if !versions.runs.is_empty() && local.can_repair_from(local.replica_id, &blocks) =>
                     {
                         (versions, end_block)
                     }

@@ -7,12 +7,11 @@ use std::ops::Range;
 
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    BLOCKS_PER_REGION, Epoch, Fenced, FollowerMessage, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody,
-    InventoryEntry, NodeId, PrimaryMessage, REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaId, ServerId,
-    SnapshotId, StoredReplica, VolumeConfig, VolumeReport, mutation,
+    Epoch, Fenced, FollowerMessage, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody, InventoryEntry,
+    NodeId, PrimaryMessage, REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaId, ServerId, SnapshotId,
+    StoredReplica, VolumeConfig, VolumeReport, mutation,
 };
 
-use crate::cross_checks::CrossChecks;
 use crate::follower::Follower;
 use crate::inspection::Inspection;
 use crate::local_state::LocalState;
@@ -36,7 +35,6 @@ pub struct Replica {
     /// An `Open` that has overtaken the config which elects this replica. A refusal would cost its gateway a retry delay.
     early_open: Option<Box<(GatewayShard, GuestRequest)>>,
     repairer: Repairer,
-    cross_checks: CrossChecks,
     inspection: Option<Inspection>,
     snapshot_reads: SnapshotReads,
     divergence_report_interval: Option<u64>,
@@ -62,7 +60,7 @@ impl Replica {
             has_found_damage: false,
             read_regions: Default::default(),
             read_progress_time: context.server.now,
-            unconfirmed_versions: Default::default(),
+            has_compared_origin: false,
         };
         let role = Role::Follower(Box::new(Follower::new(context.server.now)));
         let mut replica = Self {
@@ -70,7 +68,6 @@ impl Replica {
             role,
             early_open: None,
             repairer: Repairer::default(),
-            cross_checks: CrossChecks::default(),
             inspection: None,
             snapshot_reads: SnapshotReads::default(),
             divergence_report_interval: None,
@@ -118,8 +115,14 @@ impl Replica {
         let snapshot = self.local.log.get_applied_state().catalog.find_content(id);
         snapshot.is_some()
             && self.is_readable()
+            && !self.local.is_uncompared()
             && !self.local.has_held_regions()
             && self.local.config.recovery.is_none()
+    }
+
+    /// Records that the replica is a new clone of one with [`Self::has_intact_snapshot`], so it needs no comparison.
+    pub fn mark_origin_compared(&mut self) {
+        self.local.has_compared_origin = true;
     }
 
     /// Returns whether the replica has no timer that needs a resolution finer than a quarter of the failure timeout.
@@ -218,13 +221,7 @@ impl Replica {
         }
         // The damage may lie in a region that the proof has passed. The primary repeats this message.
         if matches!(message.body, PrimaryMessage::CompleteRebuild) && self.repairer.has_pending_repair() {
-            // In a conversion, the primary may withhold those blocks. The next session reads what another peer has restored.
-            let is_refused = self.local.find_last_unconverted_stamp().is_some()
-                && self.repairer.is_unrepairable(&(0..u64::MAX), context.server.timeouts.max_repair_backoff);
-            match &mut self.role {
-                Role::Follower(follower) if is_refused => follower.abandon_repairs(),
-                _ => return,
-            }
+            return;
         }
         if let Role::Follower(follower) = &mut self.role {
             // An append may apply earlier records.
@@ -292,7 +289,6 @@ impl Replica {
 
     pub fn handle_repair_message(&mut self, context: &mut Context, source: ServerId, message: RepairMessage) {
         let is_readable = self.is_readable();
-        self.cross_checks.handle_message(&self.local, context.server.now, source, &message);
         self.repairer.handle_message(&self.local, context, source, message, is_readable);
     }
 
@@ -388,27 +384,6 @@ impl Replica {
         {
             context.server.counters.disk_read_latency.record_latency(context.server.now - start_time);
         }
-        let result = match output {
-            JobOutput::StampedBlocks { payload, stamps } if !matches!(tag, JobTag::HedgedRead { .. }) => {
-                self.cross_checks.start_check(&self.local, tag, payload, stamps)
-            }
-            output => Some((tag, output)),
-        };
-        if let Some((tag, output)) = result {
-            self.dispatch_job_result(context, tag, output);
-        }
-    }
-
-    fn advance_cross_checks(&mut self, context: &mut Context) {
-        while let Some((tag, output)) = self.cross_checks.poll_result(&self.local, context) {
-            if let (Role::Primary(primary), JobOutput::Damaged(blocks)) = (&mut self.role, &output) {
-                primary.request_comparison(context.server.now, blocks.start / BLOCKS_PER_REGION);
-            }
-            self.dispatch_job_result(context, tag, output);
-        }
-    }
-
-    fn dispatch_job_result(&mut self, context: &mut Context, tag: JobTag, output: JobOutput) {
         match (&mut self.role, tag) {
             (_, tag @ JobTag::SnapshotRead { .. }) => self.snapshot_reads.handle_job_result(context, tag, output),
             (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite { .. } | JobTag::RepairReadBack { .. })) => {
@@ -439,12 +414,10 @@ impl Replica {
     pub fn run_due_work(&mut self, context: &mut Context) -> bool {
         // The header precedes the commit of a new epoch's records in the WAL.
         self.local.log.store_history(context, &mut self.local.header);
-        self.local.track_checksum_phase();
         self.repairer.track_overwrites(&self.local);
         if self.repairer.has_pending_repair() {
             self.local.damage_deadline = context.server.now + context.server.timeouts.failure;
         }
-        self.advance_cross_checks(context);
         // Its chunks alone would not keep the disk unpaced: they pause while it is paced, and during the proof.
         if self.local.has_current_session() && is_rebuild_urgent(&self.local.config) {
             context.server.record_urgent_rebuild();

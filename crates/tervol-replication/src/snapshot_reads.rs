@@ -57,6 +57,7 @@ impl SnapshotReads {
         let is_available = (is_readable || has_intact_snapshot(local, snapshot_id))
             && !local.is_snapshot_damaged(snapshot_id)
             && !is_base_damaged
+            && !local.is_uncompared()
             && local.config.readers.contains(&gateway.gateway_id)
             && local.config.find_member(local.replica_id).is_some()
             && self.attempts.len() < MAX_STREAM_REQUESTS

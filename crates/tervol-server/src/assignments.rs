@@ -360,6 +360,7 @@ impl Assignments {
         }
         let recovered = self.recovered.remove(&replica_id);
         let is_confirmed = recovered.as_ref().is_none_or(|stored| self.has_stop_record(stored));
+        let is_new_clone = recovered.is_none() && is_cloned_member(replica_id, &config);
         let stored = match recovered {
             Some(stored) => stored,
             None => match create_stored_replica(set, replica_id, &config) {
@@ -368,9 +369,17 @@ impl Assignments {
             },
         };
         set.insert_replica(ReplicaKey { volume_id, replica_id }, |context| {
-            Replica::new(context, stored, is_confirmed, config)
+            let mut replica = Replica::new(context, stored, is_confirmed, config);
+            if is_new_clone {
+                replica.mark_origin_compared();
+            }
+            replica
         });
     }
+}
+
+fn is_cloned_member(replica_id: ReplicaId, config: &VolumeConfig) -> bool {
+    config.is_new && config.origin.is_some() && config.find_member(replica_id).is_some()
 }
 
 /// An empty replica is complete only while its volume has never had a primary. Its creation is durable before
@@ -385,7 +394,7 @@ fn create_stored_replica(set: &mut ReplicaSet, replica_id: ReplicaId, config: &V
         ..ReplicaHeader::default()
     };
     let is_complete = config.is_new && config.find_member(replica_id).is_some();
-    if is_complete && config.origin.is_some() {
+    if is_cloned_member(replica_id, config) {
         let clone = clone_stored_replica(set, replica_id, config, header);
         set.server.counters.cloned_replicas += u64::from(clone.is_some());
         return clone;

@@ -130,12 +130,8 @@ impl ReplicaIo for ReplicaEffects<'_> {
     fn start_job(&mut self, tag: JobTag, job: Job) {
         let store = self.effects.store.clone();
         let id = self.key.replica_id;
-        let create_stamped_output = |(payload, stamps)| JobOutput::StampedBlocks { payload, stamps };
         let create_versions_output = |(versions, end_block)| JobOutput::Versions { versions, end_block };
         match job {
-            Job::ReadBlocks(blocks) if store.is_conversion_in_progress(id) => {
-                self.spawn_job(tag, store.read_stamped_blocks(id, None, blocks), create_stamped_output)
-            }
             Job::ReadBlocks(blocks) => self.spawn_job(tag, store.read_blocks(id, blocks), JobOutput::Blocks),
             Job::ReadAllocation(blocks) => {
                 self.spawn_job(tag, store.read_allocation(id, blocks), JobOutput::Allocation)
@@ -155,9 +151,6 @@ impl ReplicaIo for ReplicaEffects<'_> {
                 self.spawn_job(tag, store.read_intact_versions(id, blocks), create_versions_output)
             }
             Job::ReadSnapshot { snapshot_id, query, blocks } => match (query, Some(snapshot_id)) {
-                (SnapshotQuery::Blocks, target) if store.is_conversion_in_progress(id) => {
-                    self.spawn_job(tag, store.read_stamped_blocks(id, target, blocks), create_stamped_output)
-                }
                 (SnapshotQuery::Blocks, target) => {
                     self.spawn_job(tag, store.read_blocks_at(id, target, blocks), JobOutput::Blocks)
                 }

@@ -129,7 +129,8 @@ impl MemberComparison {
     fn record_mismatch(&mut self, local: &mut LocalState, context: &mut Context, mismatch: &Mismatch) {
         let is_divergence = mismatch.is_divergence();
         context.server.counters.digest_mismatches += u64::from(is_divergence);
-        local.hold_ranges(context, mismatch.find_divergent_range());
+        let unconfirmed_range = mismatch.find_unconfirmed_range().filter(|_| local.is_uncompared());
+        local.hold_ranges(context, mismatch.find_divergent_range().or(unconfirmed_range));
         self.first_difference_lsn.get_or_insert(mismatch.lsn);
         if mismatch.answers.iter().any(|(_, digest)| digest.is_none()) {
             self.has_found_damage = true;

@@ -1,42 +1,34 @@
-//! Takes a migrated volume through the phases of its checksum conversion. Each server converts its replica by itself.
-
-use std::time::Duration;
+//! Compares the members of a converted volume.
+//!
+//! A conversion computes a checksum from what the disk returns, so a stale block with the right CRC32C gets a valid one.
+//! Invariant: while [`LocalState::is_uncompared`], no block reaches a guest, a reader, a clone, a repair or a former member.
+//! That phase ends when each readable block is equal on two members and contradicted by none, or is held for the operator.
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{ChecksumConversion, ChecksumPhase, Lsn, REGION_BYTES, RecordBody, Timestamp, VerifyOutcome};
+use tervol_protocol::{ChecksumConversion, ChecksumPhase, Lsn, REGION_BYTES, RecordBody, VerifyOutcome};
 
 use super::Peer;
 use super::comparison::{ComparisonScope, MemberComparison};
+use super::comparison_retries::ComparisonRetries;
+use super::divergence::are_backups_healthy;
 use crate::Context;
 use crate::local_state::LocalState;
 use crate::rebuild::proof::Prover;
 
-/// The delay after a comparison without a match doubles within these bounds.
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_hours(1);
-
 pub(super) struct ConversionDriver {
     /// As of the last sequenced record.
     phase: ChecksumPhase,
-    /// The highest count of any member.
-    unconverted_region_count: u64,
     comparison: Option<Box<MemberComparison>>,
-    retry_time: Timestamp,
-    retry_delay: Duration,
+    is_comparison_finished: bool,
 }
 
 impl ConversionDriver {
-    /// Must precede the first write of the epoch, so that digests cover the full checksum of each.
+    /// Must precede the sessions of the epoch, so that their proofs cover full checksums. A replica computes those that it lacks.
     pub fn new(local: &mut LocalState, context: &mut Context, epoch_start_lsn: Lsn) -> Self {
-        let mut driver = Self {
-            phase: local.log.compute_state(epoch_start_lsn).checksum_phase,
-            unconverted_region_count: context.io.count_unconverted_regions(),
-            comparison: None,
-            retry_time: context.server.now,
-            retry_delay: MIN_RETRY_DELAY,
-        };
-        if driver.phase == ChecksumPhase::Migrated {
-            driver.set_phase(local, context, ChecksumPhase::Converting { last_crc_lsn: epoch_start_lsn });
+        let phase = local.log.compute_state(epoch_start_lsn).checksum_phase;
+        let mut driver = Self { phase, comparison: None, is_comparison_finished: false };
+        if phase.is_in_progress() && phase != ChecksumPhase::Comparing {
+            driver.set_phase(local, context, ChecksumPhase::Comparing);
         }
         driver
     }
@@ -50,54 +42,67 @@ impl ConversionDriver {
         self.comparison.as_mut().map(|comparison| &mut comparison.prover)
     }
 
-    pub fn get_progress(&self, local: &LocalState) -> Option<ChecksumConversion> {
-        let phase = local.log.get_applied_state().checksum_phase;
-        let remaining_bytes = self.unconverted_region_count.saturating_mul(REGION_BYTES);
-        phase
-            .is_in_progress()
-            .then_some(ChecksumConversion { remaining_bytes, is_comparing: phase == ChecksumPhase::Comparing })
-    }
-
     /// The epoch must be committed, and no handover may be pending.
-    pub fn advance_conversion(&mut self, local: &mut LocalState, context: &mut Context, peers: &[Peer]) {
-        match self.phase {
-            ChecksumPhase::Converting { .. } => {
-                let backups = peers.iter().filter(|peer| peer.rebuild.is_none());
-                let counts = backups.map(|peer| peer.link.unconverted_region_count.unwrap_or(1));
-                self.unconverted_region_count = counts.fold(context.io.count_unconverted_regions(), u64::max);
-                if self.unconverted_region_count == 0 && can_compare_members(local, context, peers) {
-                    self.set_phase(local, context, ChecksumPhase::Comparing);
-                }
-            }
-            ChecksumPhase::Comparing if mutation::is_enabled(Mutation::SkipConversionComparison) => {
-                self.set_phase(local, context, ChecksumPhase::Converted)
-            }
-            ChecksumPhase::Comparing => self.advance_comparison(local, context, peers),
-            ChecksumPhase::Native | ChecksumPhase::Migrated | ChecksumPhase::Converted => {}
+    pub fn advance_conversion(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        peers: &[Peer],
+        retries: &mut ComparisonRetries,
+    ) {
+        if self.phase != ChecksumPhase::Comparing {
+            return;
+        }
+        let is_comparison_required = !local.has_compared_origin
+            && !is_sole_member_accepted(local)
+            && !mutation::is_enabled(Mutation::SkipConversionComparison);
+        if is_comparison_required && !self.is_comparison_finished {
+            self.advance_comparison(local, context, peers, retries);
+        }
+        // The next primary must know the held regions.
+        if (self.is_comparison_finished || !is_comparison_required) && local.header.unreported_regions.is_empty() {
+            self.comparison = None;
+            self.set_phase(local, context, ChecksumPhase::Converted);
         }
     }
 
-    fn advance_comparison(&mut self, local: &mut LocalState, context: &mut Context, peers: &[Peer]) {
-        if self.comparison.is_none()
-            && context.server.now >= self.retry_time
-            && !local.has_held_regions()
-            && can_compare_members(local, context, peers)
-        {
+    fn advance_comparison(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        peers: &[Peer],
+        retries: &mut ComparisonRetries,
+    ) {
+        if self.comparison.is_none() && local.config.members.len() >= 2 && are_backups_healthy(context, peers) {
             let scope = ComparisonScope::Metadata { is_table_scanned: true };
             self.comparison = Some(Box::new(MemberComparison::new(local, context, scope)));
         }
         let Some(comparison) = &mut self.comparison else { return };
-        let Some(outcome) = comparison.advance_comparison(local, context, peers) else { return };
-        self.comparison = None;
-        if let VerifyOutcome::Identical { .. } = outcome {
-            return self.set_phase(local, context, ChecksumPhase::Converted);
+        let outcome = comparison.advance_comparison(local, context, peers);
+        // The retry follows this phase, so its read starts the repair.
+        for scope in comparison.take_damaged_scopes() {
+            retries.insert_scope(context.server.now, scope, false);
         }
-        self.retry_time = context.server.now + self.retry_delay;
-        self.retry_delay = (2 * self.retry_delay).min(MAX_RETRY_DELAY);
+        let Some(outcome) = outcome else { return };
+        self.comparison = None;
+        self.is_comparison_finished = outcome != VerifyOutcome::Interrupted;
     }
 }
 
-/// A learner converts during its proof only if the phase precedes its session. A later member is compared by its barrier.
-fn can_compare_members(local: &LocalState, context: &Context, peers: &[Peer]) -> bool {
-    local.config.members.len() >= 2 && peers.iter().all(|peer| peer.is_healthy_backup(context.server))
+/// A forced recovery and a resolution accept the content of the replica that they keep.
+fn is_sole_member_accepted(local: &LocalState) -> bool {
+    let config = &local.config;
+    config.members.len() == 1 && (config.recovery.is_some() || config.is_replica_chosen(local.replica_id))
+}
+
+/// Returns whether only a former member may join, because it has its own copy of the sole member's blocks.
+pub(super) fn requires_former_member(local: &LocalState) -> bool {
+    local.is_uncompared() && local.config.members.len() == 1 && !is_sole_member_accepted(local)
+}
+
+pub(super) fn find_progress(local: &LocalState, peers: &[Peer]) -> Option<ChecksumConversion> {
+    local.is_uncompared().then(|| {
+        let region_count = peers.iter().filter_map(|peer| peer.link.unconverted_region_count).max().unwrap_or(0);
+        ChecksumConversion { remaining_bytes: region_count.saturating_mul(REGION_BYTES), is_comparing: true }
+    })
 }

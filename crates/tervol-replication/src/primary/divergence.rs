@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ControlRequest, HeldRange, HeldRegions, Lane, Lsn, PrimaryMessage, REPLICA_COUNT, ReplicaId, Timestamp,
-    VerifyOutcome,
+    ControlRequest, HeldRange, HeldRegions, Lane, PrimaryMessage, REPLICA_COUNT, ReplicaId, Timestamp, VerifyOutcome,
 };
 
+use super::Peer;
 use super::comparison::{ComparisonScope, MemberComparison};
 use super::comparison_retries::ComparisonRetries;
-use super::{Peer, Primary};
 use crate::local_state::LocalState;
 use crate::rebuild::proof::Prover;
 use crate::{Context, ServerState};
@@ -34,8 +33,7 @@ pub(super) struct DivergenceMonitor {
     pub retries: ComparisonRetries,
     next_metadata_time: Timestamp,
     had_failed_proof: bool,
-    had_differing_read: bool,
-    /// The members whose metadata was compared since a retirement or a promotion has needed that.
+    /// The members whose metadata was compared since a retirement has needed that.
     compared_ids: Vec<ReplicaId>,
     queued_ranges: Vec<HeldRange>,
     /// The held regions when `queued_ranges` was last filled.
@@ -54,7 +52,6 @@ impl DivergenceMonitor {
             retries: ComparisonRetries::default(),
             next_metadata_time: now + ELECTION_DELAY + jitter,
             had_failed_proof: false,
-            had_differing_read: false,
             compared_ids: Vec::new(),
             queued_ranges: Vec::new(),
             last_queued_regions: HeldRegions::default(),
@@ -76,21 +73,7 @@ impl DivergenceMonitor {
             || mutation::is_enabled(Mutation::RetireWithoutComparison)
     }
 
-    /// A copy of a member whose unconverted block is stale would confirm the reads of that block.
-    pub fn allows_promotion(&self, local: &LocalState) -> bool {
-        !is_unconverted_pair(local) || self.are_members_compared(local) && local.header.unreported_regions.is_empty()
-    }
-
-    /// Returns whether only a former member may join. A new replica would copy the sole member's unconverted blocks, which no
-    /// other replica has confirmed. A forced recovery accepts them.
-    pub fn requires_former_member(&self, local: &LocalState) -> bool {
-        local.config.members.len() == 1
-            && is_unconverted(local)
-            && !self.are_members_compared(local)
-            && local.config.recovery.is_none()
-    }
-
-    pub fn are_members_compared(&self, local: &LocalState) -> bool {
+    fn are_members_compared(&self, local: &LocalState) -> bool {
         local.config.members.iter().all(|member| self.compared_ids.contains(&member.location.replica_id))
     }
 
@@ -131,10 +114,6 @@ impl DivergenceMonitor {
             self.retries.insert_scope(now, scope, matches!(purpose, Purpose::Retry(_)));
         }
         match (&*purpose, outcome) {
-            // The data of an unconverted volume may differ in a region that the comparison has not reached.
-            (Purpose::Metadata { .. }, Some(VerifyOutcome::Interrupted))
-                if local.config.members.len() > REPLICA_COUNT && has_crc_digests(local)
-                    || is_unconverted_pair(local) => {}
             // A member that stays healthy without answering has a stalled disk, which must not prevent its retirement.
             (Purpose::Metadata { start_time }, Some(_)) if are_backups_healthy(context, peers) => {
                 context.server.counters.metadata_comparisons += 1;
@@ -165,14 +144,12 @@ impl DivergenceMonitor {
     ) -> Option<(ComparisonScope, Purpose)> {
         let (config, now) = (&local.config, context.server.now);
         let is_retiring = config.members.len() > REPLICA_COUNT;
-        if !(is_retiring || config.members.len() < REPLICA_COUNT && is_unconverted(local)) {
+        if !is_retiring {
             self.compared_ids.clear();
         }
         let has_session = peers.iter().any(|peer| peer.rebuild.is_some());
-        let is_required =
-            (is_retiring || has_session && is_unconverted_pair(local)) && !self.are_members_compared(local);
+        let is_required = is_retiring && !self.are_members_compared(local);
         let has_work = is_retiring
-            || is_required
             || now >= self.next_metadata_time
             || !config.held_regions.is_empty()
             || !self.retries.is_empty();
@@ -194,42 +171,11 @@ impl DivergenceMonitor {
             return Some((scope.clone(), Purpose::Retry(scope)));
         }
         let is_due = is_required || now >= self.next_metadata_time && !is_disk_full && !has_session;
-        let scope = match (is_retiring || is_unconverted_pair(local)) && has_crc_digests(local) {
-            true => ComparisonScope::AllData,
-            false => ComparisonScope::Metadata { is_table_scanned: false },
-        };
-        is_due.then_some((scope, Purpose::Metadata { start_time: now }))
+        is_due.then_some((ComparisonScope::Metadata { is_table_scanned: false }, Purpose::Metadata { start_time: now }))
     }
 }
 
-impl Primary {
-    /// A read has found that the members differ in `region`. The comparison holds it. That of all data follows, because the
-    /// operator's choice of a replica applies to every region.
-    pub fn request_comparison(&mut self, now: Timestamp, region: u64) {
-        let monitor = &mut self.divergence_monitor;
-        if !std::mem::replace(&mut monitor.had_differing_read, true) {
-            monitor.retries.insert_scope(now, ComparisonScope::AllData, false);
-        }
-        monitor.retries.insert_scope(now, ComparisonScope::Regions(region..region + 1), false);
-    }
-}
-
-/// Returns whether a barrier covers only the CRC32C of some versions. The digests of `AllData` always cover full checksums.
-fn has_crc_digests(local: &LocalState) -> bool {
-    local.log.get_applied_state().checksum_phase.get_last_crc_lsn() > Lsn(0)
-}
-
-fn is_unconverted(local: &LocalState) -> bool {
-    local.log.get_applied_state().checksum_phase.is_in_progress()
-}
-
-/// Returns whether the set has two members, which the conversion has not compared yet. A sole member has no peer to compare
-/// with, and a set of three is compared before it loses one to a move.
-fn is_unconverted_pair(local: &LocalState) -> bool {
-    local.config.members.len() == 2 && is_unconverted(local)
-}
-
-fn are_backups_healthy(context: &Context, peers: &[Peer]) -> bool {
+pub(super) fn are_backups_healthy(context: &Context, peers: &[Peer]) -> bool {
     peers.iter().all(|peer| peer.rebuild.is_some() || peer.is_healthy_backup(context.server))
 }
 

@@ -185,7 +185,11 @@ impl Frontend {
         // Two backups can save a rollback before it is applied here, and a partial write needs its content.
         let is_rolling_back =
             || local.log.iter_unapplied().any(|record| matches!(record.body, RecordBody::Rollback { .. }));
-        if stream.state == StreamState::Opening && saved_lsn >= self.attachment_lsn && !is_rolling_back() {
+        if stream.state == StreamState::Opening
+            && saved_lsn >= self.attachment_lsn
+            && !is_rolling_back()
+            && !local.is_uncompared()
+        {
             stream.state = StreamState::Open;
             stream.send(context, GuestReplyBody::Opened);
         }

@@ -361,10 +361,8 @@ impl Primary {
         let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
         self.update_bypass(context.server);
         self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local, context.server);
-        self.membership.is_promotion_allowed = self.divergence_monitor.allows_promotion(local);
-        self.membership.requires_former_member = self.divergence_monitor.requires_former_member(local);
-        local.unconfirmed_versions.compared_epoch =
-            self.divergence_monitor.are_members_compared(local).then_some(local.header.sealed_epoch);
+        self.membership.requires_former_member = conversion::requires_former_member(local);
+        self.membership.is_promotion_allowed = !local.is_uncompared() || self.membership.requires_former_member;
         self.end_unconfirming_sessions(local, context);
         self.membership.propose_due_change(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
         self.commit_records(local, context);
@@ -385,8 +383,15 @@ impl Primary {
         }
         let is_rebuild_waiting = self.advance_proofs(local, context);
         if self.handover.is_none() && self.is_epoch_committed(local) {
-            self.conversion.advance_conversion(local, context, &self.peers);
-            self.divergence_monitor.advance_comparisons(local, context, &self.peers);
+            match local.is_uncompared() {
+                true => self.conversion.advance_conversion(
+                    local,
+                    context,
+                    &self.peers,
+                    &mut self.divergence_monitor.retries,
+                ),
+                false => self.divergence_monitor.advance_comparisons(local, context, &self.peers),
+            }
         }
         self.divergence_monitor.announce_regions(local, context, &self.peers, is_heartbeat);
         let probe_sequence = self.frontend.reads.take_probe_sequence();
@@ -411,10 +416,7 @@ impl Primary {
 
     /// A sole member has no peer to compare with, so a withheld copy would never continue.
     fn end_unconfirming_sessions(&mut self, local: &LocalState, context: &mut Context) {
-        let find_learner = |replica_id| {
-            let learner = local.config.find_learner(replica_id)?;
-            local.find_last_withheld_stamp(learner).filter(|_| local.config.members.len() == 1).map(|_| learner)
-        };
+        let find_learner = |id| local.config.find_learner(id).filter(|_| conversion::requires_former_member(local));
         self.unconfirming_learners.retain(|location| find_learner(location.replica_id).is_some());
         for Peer { link, rebuild, .. } in &mut self.peers {
             if let Some(rebuild) = rebuild.as_mut().filter(|rebuild| rebuild.is_copy_withheld)
@@ -582,15 +584,16 @@ impl Primary {
             epoch: local.header.sealed_epoch,
             is_serving: self.saved_lsn >= self.epoch_start_lsn
                 && self.membership.is_redundant()
+                && !local.is_uncompared()
                 && self.can_commit(local, server),
             unreachable_members: unreachable.map(|peer| peer.link.endpoint.replica_id).collect(),
             detached_learners: self.membership.former_backups.list_detached_ids(),
-            requires_former_member: self.divergence_monitor.requires_former_member(local),
+            requires_former_member: conversion::requires_former_member(local),
             unconfirming_learners: self.unconfirming_learners.iter().map(|location| location.replica_id).collect(),
             replaying_members: Vec::new(),
             pinned_member: None,
             throttle: self.throttle_monitor.get_throttle(),
-            checksum_conversion: self.conversion.get_progress(local),
+            checksum_conversion: conversion::find_progress(local, &self.peers),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),
         }
     }

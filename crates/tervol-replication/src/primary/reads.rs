@@ -34,7 +34,6 @@ impl DamageRetry {
     /// Returns `None` after `Timeouts::damaged_read`, which each successful repair restarts while its own may be queued.
     /// The delay doubles with each attempt.
     pub fn schedule(previous: Option<Self>, server: &ServerState, output: &JobOutput) -> Option<Self> {
-        let previous = previous.filter(|_| !matches!(output, JobOutput::Unconfirmed));
         let first_failure_time = previous.map_or(server.now, |retry| retry.first_failure_time);
         let elapsed = server.get_elapsed(first_failure_time);
         let retry_time = server.now + elapsed.clamp(Self::MIN_DELAY, Self::MAX_DELAY);
@@ -176,10 +175,6 @@ impl ReadQueue {
     /// Sends each late read to a backup that holds every committed record. Returns true while a read may yet become late.
     pub fn hedge_late_reads(&mut self, local: &LocalState, context: &mut Context, peers: &[Peer]) -> bool {
         let commit_lsn = local.log.get_commit_lsn();
-        // The blocks of one backup alone may be stale although they have the right CRC32C.
-        if local.log.get_applied_state().checksum_phase.is_in_progress() {
-            self.examined_read_id = self.read_count;
-        }
         while self.examined_read_id < self.read_count && context.server.limits.hedged_read_percent > 0 {
             let read_id = self.examined_read_id + 1;
             let read =

@@ -1,6 +1,6 @@
 //! The answers to a digest record that are not all equal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tervol_protocol::{BlockDigest, Digest, END_REGION, HeldRange, HoldCause, Lsn, ReplicaId};
@@ -33,6 +33,21 @@ impl Mismatch {
     pub fn find_divergent_range(&self) -> Option<HeldRange> {
         let cause = HoldCause::Divergence { replica_groups: self.group_divergent_replicas() };
         Some(HeldRange { regions: self.regions.clone().filter(|_| self.is_divergence())?, cause })
+    }
+
+    /// Returns the range if one of its blocks is intact on exactly one replica. Each such replica forms a group.
+    pub fn find_unconfirmed_range(&self) -> Option<HeldRange> {
+        let block_count = self.block_answers.iter().map(|(_, blocks)| blocks.len()).max()?;
+        let find_sole_holder = |index: usize| {
+            let mut answers = self.block_answers.iter();
+            let mut find_holder =
+                || answers.find(|(_, blocks)| matches!(blocks.get(index), Some(BlockDigest::Intact(_))));
+            find_holder().filter(|_| find_holder().is_none()).map(|(replica_id, _)| *replica_id)
+        };
+        let holder_ids: BTreeSet<_> = (0..block_count).filter_map(find_sole_holder).collect();
+        let regions = self.regions.clone().filter(|_| !holder_ids.is_empty())?;
+        let replica_groups = holder_ids.into_iter().map(|replica_id| vec![replica_id]).collect();
+        Some(HeldRange { regions, cause: HoldCause::Divergence { replica_groups } })
     }
 
     fn iter_block_digests(&self, replica_id: ReplicaId) -> impl Iterator<Item = BlockDigest> {

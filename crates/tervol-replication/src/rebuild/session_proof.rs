@@ -49,7 +49,7 @@ impl SessionProof {
             learner_id,
             was_member,
             is_exhaustive,
-            has_withheld_versions: local.find_last_withheld_stamp(learner).is_some(),
+            has_withheld_versions: local.is_data_withheld_from(learner.location.replica_id),
             verified_watermarks: Vec::new(),
             copied_watermarks: Vec::new(),
             repair_wait: RepairWait::default(),

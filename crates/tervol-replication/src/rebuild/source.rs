@@ -16,7 +16,6 @@ use super::session_proof::{ProofDecision, SessionProof};
 use super::watchdog::Watchdog;
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
-use crate::local_state::unconfirmed_versions::has_withheld_data;
 use crate::{Context, JobOutput, ServerState};
 
 /// Under an operator's rate limit, a lane may wait for this much of the server's other lanes.
@@ -59,7 +58,7 @@ pub(crate) struct Rebuild {
     pub proof: SessionProof,
     pacer: SessionPacer,
     copy_wait: RepairWait,
-    /// The learner lacks data that [`LocalState::find_last_withheld_stamp`] covers, so its copy waits.
+    /// The learner lacks data, and its copy waits while [`LocalState::is_data_withheld_from`].
     pub is_copy_withheld: bool,
     base_progress: BaseProgress,
     peak_retained_bytes: u64,
@@ -284,10 +283,11 @@ impl Rebuild {
         {
             if let JobOutput::Versions { versions, .. } = &output
                 && !lane.sends_only_trims
-                && has_withheld_data(versions, find_last_withheld_stamp(local, &lane.endpoint))
+                && local.is_data_withheld_from(lane.endpoint.replica_id)
+                && versions.runs.iter().any(|run| run.has_data)
             {
                 self.is_copy_withheld = true;
-                output = JobOutput::Unconfirmed;
+                output = JobOutput::Unrepairable;
             }
             lane.handle_read_result(first_block, output);
         }
@@ -366,7 +366,7 @@ impl Rebuild {
             self.quota_delay_time = context.server.now;
         }
         let was_withheld = self.is_copy_withheld;
-        self.is_copy_withheld = was_withheld && find_last_withheld_stamp(local, &link.endpoint).is_some();
+        self.is_copy_withheld = was_withheld && local.is_data_withheld_from(link.endpoint.replica_id);
         let is_retry_due = self.copy_wait.poll_retry(context.server.now) || was_withheld;
         match copy.get_local_lane() {
             _ if self.is_copy_withheld => {}
@@ -463,10 +463,6 @@ impl Rebuild {
             },
         })
     }
-}
-
-fn find_last_withheld_stamp(local: &LocalState, learner: &FollowerEndpoint) -> Option<Lsn> {
-    local.find_last_withheld_stamp(local.config.find_learner(learner.replica_id)?)
 }
 
 /// What the primary's log can do at the moment.

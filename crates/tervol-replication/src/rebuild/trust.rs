@@ -9,8 +9,7 @@ use crate::local_state::LocalState;
 pub(crate) fn can_trust_old_data(local: &LocalState, context: &Context) -> bool {
     let LocalState { config, coverage, header, .. } = local;
     let is_disk_current = config.find_learner(local.replica_id).is_some_and(|learner| learner.is_disk_current);
-    let is_converted =
-        !local.log.get_applied_state().checksum_phase.is_in_progress() && context.io.count_unconverted_regions() == 0;
+    let is_converted = !local.is_uncompared() && context.io.count_unconverted_regions() == 0;
     context.server.limits.skips_old_blocks
         && (coverage.is_complete || coverage.is_old_data_trusted)
         && (is_disk_current || mutation::is_enabled(Mutation::TrustOldDisk))

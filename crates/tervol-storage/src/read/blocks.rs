@@ -131,13 +131,9 @@ impl View {
         self.load_blocks(&entries, IoClass::Guest).await.verify(self.lineage_id, &entries, get_block)
     }
 
-    /// Also returns each block and the stamp of its data, which is zero if it has none.
-    pub async fn read_stamped_blocks(
-        &self,
-        stamps: &StampSet,
-        blocks: Range<u64>,
-        class: IoClass,
-    ) -> Result<(Payload, Vec<(u64, Lsn)>), ReadError> {
+    /// Like [`Self::read_blocks`], as background I/O.
+    pub async fn read_bulk_blocks(&self, stamps: &StampSet, blocks: Range<u64>) -> Result<Payload, ReadError> {
+        let class = IoClass::Bulk;
         let mut entries = Vec::new();
         for region in get_regions(&blocks) {
             let indexes = get_indexes(&intersect_region(&blocks, region));
@@ -147,9 +143,7 @@ impl View {
             entries.extend(self.load_region(region, class, policy).await.find_visible_versions(stamps, &indexes));
         }
         let loaded_blocks = self.load_blocks(&entries, class).await;
-        let payload = loaded_blocks.verify(self.lineage_id, &entries, |position| blocks.start + position as u64)?;
-        let data_stamps = entries.iter().map(|entry| if entry.has_data() { entry.stamp } else { Lsn(0) });
-        Ok((payload, blocks.zip(data_stamps).collect()))
+        loaded_blocks.verify(self.lineage_id, &entries, |position| blocks.start + position as u64)
     }
 
     /// Flags the blocks in `regions` that have data in `stamps`, or with `base_stamps` those whose versions differ. All

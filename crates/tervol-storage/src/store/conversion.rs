@@ -9,13 +9,6 @@ use super::Store;
 use crate::error::ReadError;
 
 impl Store {
-    /// Returns whether the members of the volume have yet to be compared by their full checksums.
-    pub fn is_conversion_in_progress(&self, id: ReplicaId) -> bool {
-        self.find_replica(id).is_some_and(|replica| {
-            replica.read_state(|state| state.metadata.volume_state.checksum_phase.is_in_progress())
-        })
-    }
-
     /// Returns the number of regions in which a live version, own or inherited, may have only a CRC32C.
     pub fn count_unconverted_regions(&self, id: ReplicaId) -> u64 {
         self.find_replica(id).map_or(0, |replica| replica.read_state(|state| state.map.count_unconverted_regions()))

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tervol_protocol::{AllocationRun, LayerId, Lsn, Payload, ReplicaId, SnapshotRef, StampSet};
+use tervol_protocol::{AllocationRun, LayerId, Payload, ReplicaId, SnapshotRef, StampSet};
 
 use super::Store;
 use crate::error::ReadError;
@@ -51,29 +51,9 @@ impl Store {
         async move {
             let view = view?;
             view.check_deletion(match snapshot {
-                Some(_) => {
-                    Box::pin(view.read_stamped_blocks(&*stamps?, blocks, IoClass::Bulk)).await.map(|read| read.0)
-                }
+                Some(_) => Box::pin(view.read_bulk_blocks(&*stamps?, blocks)).await,
                 None => view.read_blocks(&*stamps?, blocks).await,
             })
-        }
-    }
-
-    /// Like [`Self::read_blocks_at`]. Also returns each block and the stamp of its data, which is zero if it has none.
-    pub fn read_stamped_blocks(
-        &self,
-        id: ReplicaId,
-        snapshot: Option<SnapshotRef>,
-        blocks: Range<u64>,
-    ) -> impl Future<Output = Result<(Payload, Vec<(u64, Lsn)>), ReadError>> + use<> {
-        if snapshot.is_none() {
-            self.engine.context.throttle.record_foreground_request();
-        }
-        let class = if snapshot.is_some() { IoClass::Bulk } else { IoClass::Guest };
-        let (view, stamps) = (self.capture_view(id, blocks.clone(), true), self.find_stamps(id, snapshot));
-        async move {
-            let view = view?;
-            view.check_deletion(view.read_stamped_blocks(&*stamps?, blocks, class).await)
         }
     }
 

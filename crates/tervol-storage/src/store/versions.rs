@@ -61,18 +61,18 @@ impl Store {
         }
     }
 
-    /// Like [`Self::read_version_prefix`] for all stamps and one region of data. During a checksum conversion, a peer's guest
-    /// waits for the result, so this is guest I/O and uses the page cache.
+    /// Like [`Self::read_version_prefix`] for all stamps and one region of data.
     pub fn read_versions_for_peer(
         &self,
         id: ReplicaId,
         blocks: Range<u64>,
     ) -> impl Future<Output = Result<(BlockVersions, u64), ReadError>> + use<> {
-        let class = if self.is_conversion_in_progress(id) { IoClass::Guest } else { IoClass::Bulk };
         let view = self.capture_view(id, blocks.clone(), true);
         async move {
             let view = view?;
-            view.check_deletion(view.read_versions(blocks, Lsn(0)..=Lsn(u64::MAX), REGION_BLOCK_COUNT, class).await)
+            view.check_deletion(
+                view.read_versions(blocks, Lsn(0)..=Lsn(u64::MAX), REGION_BLOCK_COUNT, IoClass::Bulk).await,
+            )
         }
     }
 

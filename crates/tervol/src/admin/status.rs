@@ -175,7 +175,7 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
         volume.throttle.iter().map(|throttle| format!("Throttled by:\t{} ({})", throttle.cause, throttle.server)),
     );
     lines.extend(volume.checksum_conversion.map(|conversion| match conversion.is_comparing {
-        true => "Checksums:\tconverted; the replicas have yet to match".into(),
+        true => "Checksums:\tconverted; I/O waits until the replicas are compared".into(),
         false => format!("Checksums:\tconverting, {} left", format_bytes(conversion.remaining_bytes)),
     }));
     lines.extend(volume.placement_error.iter().map(|error| format!("Placement:\t{error}")));

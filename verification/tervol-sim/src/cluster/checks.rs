@@ -97,9 +97,7 @@ impl Simulation {
 
     /// Sees every message at the instant at which it is sent.
     pub(super) fn observe_message(&mut self, envelope: &Envelope) {
-        if !self.is_cross_check_request(envelope) {
-            self.observe_rebuild_message(envelope);
-        }
+        self.observe_rebuild_message(envelope);
         match &envelope.message {
             Message::GuestReply(reply) => {
                 if let GuestReplyBody::Completed { result: Ok(OperationOutput::Saved(position)), .. } = reply.body

@@ -5,14 +5,13 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use tervol_protocol::{
-    BLOCK_SIZE, BlockVersions, Lsn, Message, Payload, Record, RecordBody, RepairMessage, ReplicaId, VolumeConfig,
-    VolumeId, get_region_blocks,
+    BLOCK_SIZE, BlockVersions, Lsn, Payload, Record, RecordBody, ReplicaId, VolumeConfig, VolumeId, get_region_blocks,
 };
 use tervol_storage::{FileName, Store};
 
 use super::Simulation;
 use crate::audit::Audit;
-use crate::{Address, CrashKind, Envelope, Violation};
+use crate::{CrashKind, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_COUNT: usize = 60_000;
@@ -80,6 +79,15 @@ impl Simulation {
         self.resolve_store_future(self.get_replica_store(server, volume).0.truncate_checksums())
     }
 
+    /// Converts each region of the replica that has no damage, like `tervol-migrate`. The server's own conversion must be disabled.
+    pub fn convert_checksums(&mut self, server: usize, volume: usize) -> Result<(), Violation> {
+        let (store, replica_id) = self.get_replica_store(server, volume);
+        for _ in 0..=store.count_unconverted_regions(replica_id) {
+            self.resolve_store_future(store.clone().convert_next_region(replica_id)).map(drop)?;
+        }
+        Ok(())
+    }
+
     /// Runs the workload for a while, truncates all checksums, and restarts the servers, whose conversion must be disabled.
     pub(crate) fn migrate_cluster(&mut self, conversion_bytes_per_second: u64) -> Result<(), Violation> {
         self.start_workload();
@@ -93,17 +101,6 @@ impl Simulation {
         self.config.scrub.conversion_bytes_per_second = conversion_bytes_per_second;
         (0..self.servers.len()).for_each(|server| self.restart_server(server, CrashKind::Process));
         Ok(())
-    }
-
-    /// Reads that start during a conversion send repair requests too. Only a replica with a pending repair has found damage.
-    pub(super) fn is_cross_check_request(&self, envelope: &Envelope) -> bool {
-        let (Address::Server(server), Message::Repair(RepairMessage::Request { volume_id, .. })) =
-            (envelope.source, &envelope.message)
-        else {
-            return false;
-        };
-        let mut replicas = self.servers[server].core.iter().flat_map(|core| core.inspect_replicas());
-        !replicas.any(|replica| replica.header.volume_id == *volume_id && replica.has_pending_repair)
     }
 
     /// Records the blocks whose data a misdirected write has replaced before the conversion. All generated blocks have one CRC32C.

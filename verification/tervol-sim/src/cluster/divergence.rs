@@ -23,6 +23,10 @@ impl Simulation {
         self.resolve_store_future(store.checkpoint(replica_id))
     }
 
+    pub fn tolerate_held_regions(&mut self) {
+        self.checker.has_injected_divergence = true;
+    }
+
     /// No fault of the fault model may cost the guest a region.
     pub(super) fn check_held_regions(&mut self, config: &VolumeConfig) {
         if !config.held_regions.is_empty() && !self.checker.has_injected_divergence {

@@ -1,12 +1,11 @@
-//! A volume whose blocks have only a CRC32C, as after a migration.
+//! A volume whose blocks have had only a CRC32C, and whose members have yet to be compared.
 
 use tervol_api::{BaseSource, ServerMode, WriteLoss};
 use tervol_controller::SnapshotCommandKind;
-use tervol_known_issue::expect_known_failure;
 use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion, REGION_BYTES};
 use tervol_sim::{
-    Address, Client, CrashKind, MessageKind, OperationId, RuleAction, Simulation, SimulationConfig, SnapshotQuery,
-    Violation,
+    Address, Client, CrashKind, MessageKind, OperationId, RuleAction, RuleId, Simulation, SimulationConfig,
+    SnapshotQuery, Violation,
 };
 use tervol_storage::{DiskOperation, FileName};
 
@@ -19,15 +18,15 @@ use crate::support::*;
 
 define_tests!(
     convert_snapshots_and_clones_through_crashes,
+    serve_nothing_until_members_are_compared,
+    serve_clone_of_compared_volume_without_comparison,
     rebuild_from_members_at_different_stages,
     hold_block_that_was_wrong_before_its_conversion,
+    hold_all_differing_regions_before_the_first_request,
     compare_member_that_missed_the_conversion,
     repair_damage_that_the_conversion_finds,
-    refuse_stale_block_before_its_conversion,
-    refuse_stale_block_that_only_the_primary_has_converted,
-    hold_all_differing_regions_after_one_differing_read,
+    serve_volume_beside_block_that_is_damaged_on_all_members,
     refuse_stale_block_of_snapshot,
-    refuse_snapshot_read_whose_region_becomes_held,
     read_unconverted_snapshot_once_a_second_member_returns,
     keep_drained_member_that_differs_before_its_conversion,
     hold_stale_block_before_promoting_its_copy,
@@ -35,58 +34,76 @@ define_tests!(
     refuse_stale_block_of_sole_member,
     restore_three_members_once_a_former_member_confirms_the_sole_member,
     accept_unconfirmed_sole_member_by_forced_recovery,
+    refuse_stale_block_that_is_damaged_on_the_former_member,
     promote_copy_of_sole_member_that_was_compared,
     refuse_stale_block_that_the_former_member_has_missed,
-    refuse_stale_block_that_is_damaged_on_the_former_member,
-    promote_former_member_whose_damage_another_one_has_restored,
     catch_up_former_member_once_two_members_are_compared,
     force_recovery_beside_former_member_that_has_missed_a_block,
     promote_former_member_after_restart_during_last_comparison,
     refuse_stale_block_that_has_repaired_the_other_member,
+    accept_unconfirmed_block_by_resolution,
     read_unconverted_block_beside_slow_backup,
     refuse_stale_block_that_only_a_slow_backup_contradicts,
     drain_member_before_its_conversion,
-    read_unconverted_blocks_after_loss_of_requests_to_peers,
 );
 
-/// Returns with all members stopped. Their disks are full, so none converts anything before [`start_conversion`].
-fn migrate_cluster(simulation: &mut Simulation, members: [usize; 3]) -> Outcome {
+/// Returns with all members stopped.
+fn truncate_checksums(simulation: &mut Simulation, members: &[usize]) -> Outcome {
     simulation.run_for(TIMEOUT / 10)?;
-    let free_bytes = simulation.get_config().store.reserve_margin_bytes;
-    members.into_iter().for_each(|server| simulation.set_free_space(server, Some(free_bytes)));
-    simulation.run_for(TIMEOUT / 10)?;
-    members.into_iter().try_for_each(|server| simulation.truncate_checksums(server, 0))?;
-    for server in members {
-        assert!(simulation.count_crc_only_versions(server, 0)? >= INITIAL_BLOCKS.len());
-    }
-    members.into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    members.iter().try_for_each(|server| simulation.truncate_checksums(*server, 0))?;
+    members.iter().for_each(|server| simulation.crash_server(*server, CrashKind::Process));
     Ok(())
 }
 
-/// The members run, but cannot convert.
-fn start_migrated_cluster(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
-    let (mut simulation, client, mut members) = start_without_audits(seed, 3)?;
-    migrate_cluster(&mut simulation, members)?;
-    members.into_iter().for_each(|server| simulation.start_server(server));
+/// No server converts by itself, and the primary sends each base image.
+fn start_without_conversion(seed: u64, server_count: usize) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let mut config = SimulationConfig { server_count, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    config.scrub.conversion_bytes_per_second = 0;
+    start_cluster_with_source(config, BaseSource::Primary)
+}
+
+/// Restarts `members` with only CRC32Cs, and moves the primary to their front. Their comparison waits for the end of the rule.
+fn restart_uncompared(simulation: &mut Simulation, members: &mut [usize]) -> Outcome<RuleId> {
+    truncate_checksums(simulation, members)?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Digest);
+    members.iter().for_each(|server| simulation.start_server(*server));
     simulation.run_for(TIMEOUT / 10)?;
     members.sort_by_key(|server| simulation.find_primary(0) != Some(*server));
-    assert!(find_conversion(&simulation).is_some_and(|conversion| conversion.remaining_bytes > 0));
-    Ok((simulation, client, members))
+    assert!(find_conversion(simulation, 0).is_some());
+    Ok(rule)
 }
 
-fn start_conversion(simulation: &mut Simulation, servers: &[usize]) {
-    servers.iter().for_each(|server| simulation.set_free_space(*server, None));
+/// A fourth server is spare. The snapshot "base" has the same blocks as the head.
+fn start_uncompared_cluster(seed: u64) -> Outcome<(Simulation, Client, [usize; 3], RuleId)> {
+    let (mut simulation, client, mut members) = start_without_conversion(seed, 4)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
+    let rule = restart_uncompared(&mut simulation, &mut members)?;
+    Ok((simulation, client, members, rule))
 }
 
-fn find_conversion(simulation: &Simulation) -> Option<ChecksumConversion> {
-    simulation.inspect_replica(simulation.find_primary(0)?, 0)?.primary_report?.checksum_conversion
+/// With an odd seed, the members are converted offline, which gives each stale block a valid checksum.
+fn allow_comparison(simulation: &mut Simulation, rule: RuleId) -> Outcome {
+    if simulation.get_config().seed % 2 == 1 {
+        simulation.list_members(0).into_iter().try_for_each(|server| simulation.convert_checksums(server, 0))?;
+    }
+    simulation.disable_rule(rule);
+    wait_for_comparison(simulation, 0)
 }
 
-fn wait_for_conversion(simulation: &mut Simulation, volume: usize) -> Outcome {
-    simulation.wait_until(TIMEOUT, "the volume is converted", |simulation| {
+fn find_conversion(simulation: &Simulation, volume: usize) -> Option<ChecksumConversion> {
+    simulation.inspect_replica(simulation.find_primary(volume)?, volume)?.primary_report?.checksum_conversion
+}
+
+fn wait_for_comparison(simulation: &mut Simulation, volume: usize) -> Outcome {
+    simulation.wait_until(TIMEOUT, "the members are compared", |simulation| {
         let primary = simulation.find_primary(volume).and_then(|server| simulation.inspect_replica(server, volume));
         primary.and_then(|primary| primary.primary_report).is_some_and(|report| report.checksum_conversion.is_none())
-    })?;
+    })
+}
+
+fn wait_for_full_checksums(simulation: &mut Simulation, volume: usize) -> Outcome {
+    wait_for_comparison(simulation, volume)?;
+    simulation.run_for(TIMEOUT)?;
     for server in simulation.list_members(volume) {
         assert_eq!(simulation.count_crc_only_versions(server, volume)?, 0, "server={server} volume={volume}");
     }
@@ -97,8 +114,7 @@ fn convert_snapshots_and_clones_through_crashes(seed: u64) -> Outcome {
     let (mut simulation, client, members) = start_without_audits(seed, 3)?;
     simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
     simulation.write_blocks(client, INITIAL_BLOCKS)?;
-    migrate_cluster(&mut simulation, members)?;
-    start_conversion(&mut simulation, &members);
+    truncate_checksums(&mut simulation, &members)?;
     members.into_iter().for_each(|server| simulation.start_server(server));
     for step in 0..9 {
         simulation.run_for(SETTLE_DURATION / 50 * (1 + (seed as u32 + 7 * step) % 30))?;
@@ -107,60 +123,92 @@ fn convert_snapshots_and_clones_through_crashes(seed: u64) -> Outcome {
     simulation.write_block(client, 1)?;
     simulation.wait_until_healthy(TIMEOUT)?;
     let clone = simulation.clone_volume(0, "base")?;
-    [0, clone].into_iter().try_for_each(|volume| wait_for_conversion(&mut simulation, volume))?;
+    [0, clone].into_iter().try_for_each(|volume| wait_for_full_checksums(&mut simulation, volume))?;
     simulation.finish()?;
     assert_eq!(simulation.find_cluster_status().unwrap().converting_volume_count, 0);
     Ok(())
 }
 
-/// A cannot convert, B has, and the emptied C receives full checksums. A spare server would get the replica of the full A.
+/// With an odd seed, the request is a write. A read of a snapshot waits too.
+fn serve_nothing_until_members_are_compared(seed: u64) -> Outcome {
+    let (mut simulation, client, _, rule) = start_uncompared_cluster(seed)?;
+    let submit_request = [Simulation::submit_read, Simulation::submit_write][seed as usize % 2];
+    let request = submit_request(&mut simulation, client, 0..2 * REGION_BYTES);
+    simulation.start_reader(0, 0, "base", vec![SnapshotQuery::Read(0..1)]);
+    simulation.run_for(TIMEOUT / 30)?;
+    assert_eq!((simulation.get_result(request), simulation.get_count("compared_snapshot_reads")), (None, 0));
+    assert_eq!(simulation.find_cluster_status().unwrap().converting_volume_count, 1);
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(simulation.get_result(request), None);
+    allow_comparison(&mut simulation, rule)?;
+    simulation.wait_for_success(TIMEOUT / 10, request)?;
+    simulation.read_back_snapshots(0)?;
+    simulation.check_history()
+}
+
+/// No digest is answered, so a comparison of the clone would never end.
+fn serve_clone_of_compared_volume_without_comparison(seed: u64) -> Outcome {
+    let (mut simulation, _, _, rule) = start_uncompared_cluster(seed)?;
+    allow_comparison(&mut simulation, rule)?;
+    simulation.intercept_kind(RuleAction::Drop, MessageKind::Digest);
+    let clone = simulation.clone_volume(0, "base")?;
+    wait_for_comparison(&mut simulation, clone)
+}
+
+/// Only B has full checksums, and the emptied C receives them.
 fn rebuild_from_members_at_different_stages(seed: u64) -> Outcome {
-    let (mut simulation, _, [a, b, c]) = start_migrated_cluster(seed)?;
-    start_conversion(&mut simulation, &[b]);
-    simulation.run_for(TIMEOUT / 10)?;
+    let (mut simulation, _, mut members) = start_without_conversion(seed, 3)?;
+    let rule = restart_uncompared(&mut simulation, &mut members)?;
+    let [a, b, c] = members;
+    simulation.convert_checksums(b, 0)?;
     evict_server(&mut simulation, c)?;
     simulation.wipe_disk(c);
     simulation.start_server(c);
+    simulation.disable_rule(rule);
     crate::proof::promote_without_mismatch(&mut simulation, c)?;
-    simulation.run_for(TIMEOUT / 6)?;
     for (server, expected) in [(a, INITIAL_BLOCKS.len()), (b, 0), (c, 0)] {
         assert_eq!(simulation.count_crc_only_versions(server, 0)?, expected);
     }
-    assert!(find_conversion(&simulation).is_some_and(|conversion| !conversion.is_comparing));
-    assert_eq!(simulation.find_cluster_status().unwrap().converting_volume_count, 1);
-    start_conversion(&mut simulation, &[a]);
-    wait_for_conversion(&mut simulation, 0)?;
     simulation.finish().map(drop)
 }
 
 pub fn hold_block_that_was_wrong_before_its_conversion(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_migrated_cluster(seed)?;
+    let (mut simulation, client, [a, b, _], rule) = start_uncompared_cluster(seed)?;
     simulation.inject_crc_collision(a, 0, 0);
-    start_conversion(&mut simulation, &[a, b, c]);
-    simulation.run_for(TIMEOUT / 3)?;
+    allow_comparison(&mut simulation, rule)?;
     // A read alone would not show a missing hold: a handover or a hedged read can let a correct member serve it.
     wait_for_held_regions(&mut simulation, 0, &[0])?;
     assert_region_held(&mut simulation, client)?;
-    assert!(find_conversion(&simulation).is_some_and(|conversion| conversion.is_comparing));
     resolve_divergence(&mut simulation, 0, b)?;
     wait_for_held_regions(&mut simulation, 0, &[])?;
-    wait_for_conversion(&mut simulation, 0)?;
     simulation.read_block(client, 0)?;
     simulation.finish().map(drop)
 }
 
-/// With an odd seed, C has a wrong block that its CRC32C does not reveal.
+/// A read, or with some seeds a partial write, waits during the comparison. The operator must know of B's block before choosing B.
+fn hold_all_differing_regions_before_the_first_request(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _], rule) = start_uncompared_cluster(seed)?;
+    simulation.inject_crc_collision(a, 0, 0);
+    simulation.inject_crc_collision(b, 0, 2 * BLOCKS_PER_REGION);
+    let submit_request = [Simulation::submit_read, Simulation::submit_write][seed as usize / 2 % 2];
+    let request = submit_request(&mut simulation, client, 0..512);
+    allow_comparison(&mut simulation, rule)?;
+    assert_eq!(simulation.get_volume_config(0).held_regions.iter_ranges().count(), 2);
+    expect_io_error(&mut simulation, request)?;
+    wait_for_held_regions(&mut simulation, 0, &[0, 2])
+}
+
+/// With some seeds, C has a wrong block that its CRC32C does not reveal.
 fn compare_member_that_missed_the_conversion(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_migrated_cluster(seed)?;
-    let is_wrong = seed % 2 == 1;
+    let (mut simulation, client, mut members) = start_without_conversion(seed, 3)?;
+    let rule = restart_uncompared(&mut simulation, &mut members)?;
+    let ([a, _, c], is_wrong) = (members, seed / 2 % 2 == 1);
     if is_wrong {
         simulation.inject_crc_collision(c, 0, 0);
     }
-    start_conversion(&mut simulation, &[a, b]);
     evict_server(&mut simulation, c)?;
-    wait_for_conversion(&mut simulation, 0)?;
+    allow_comparison(&mut simulation, rule)?;
     simulation.write_block(client, BLOCKS_PER_REGION + 1)?;
-    start_conversion(&mut simulation, &[c]);
     simulation.start_server(c);
     if is_wrong {
         wait_for_held_regions(&mut simulation, 0, &[0])?;
@@ -174,100 +222,46 @@ fn compare_member_that_missed_the_conversion(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
+/// Each member has another damaged block, of which the two others have equal copies.
 fn repair_damage_that_the_conversion_finds(seed: u64) -> Outcome {
-    let (mut simulation, _, members) = start_migrated_cluster(seed)?;
-    let server = members[seed as usize % 3];
-    assert!(simulation.corrupt_block(server, 0, 0));
-    start_conversion(&mut simulation, &members);
-    wait_for_conversion(&mut simulation, 0)?;
-    assert!(simulation.get_server_counters(server).repairs > 0);
+    let (mut simulation, _, members) = start_without_audits(seed, 3)?;
+    truncate_checksums(&mut simulation, &members)?;
+    for (server, block) in members.into_iter().zip(INITIAL_BLOCKS) {
+        assert!(simulation.corrupt_block(server, 0, block));
+        simulation.start_server(server);
+    }
+    wait_for_full_checksums(&mut simulation, 0)?;
+    let repair_counts = members.map(|server| simulation.get_server_counters(server).repairs);
+    assert!(!repair_counts.contains(&0), "repair_counts={repair_counts:?}");
     simulation.finish().map(drop)
 }
 
-/// No server ever converts. The snapshot "base" has the same blocks as the head, and the primary sends each base image.
-fn start_without_conversion(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
-    let mut config = SimulationConfig { server_count: 4, audit_probability: 0.0, ..SimulationConfig::new(seed) };
-    config.scrub.conversion_bytes_per_second = 0;
-    let (mut simulation, client, mut members) = start_cluster_with_source(config, BaseSource::Primary)?;
-    simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
-    simulation.run_for(TIMEOUT / 10)?;
-    members.into_iter().try_for_each(|server| simulation.truncate_checksums(server, 0))?;
-    members.into_iter().for_each(|server| simulation.restart_server(server, CrashKind::Process));
-    simulation.run_for(TIMEOUT / 10)?;
-    members.sort_by_key(|server| simulation.find_primary(0) != Some(*server));
-    Ok((simulation, client, members))
-}
-
-/// With an odd seed, a partial write is the first request.
-fn refuse_stale_block_before_its_conversion(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, _]) = start_without_conversion(seed)?;
-    simulation.inject_crc_collision(a, 0, 0);
-    if seed % 2 == 1 {
-        let write = simulation.submit_write(client, 0..512);
-        expect_io_error(&mut simulation, write)?;
-    }
-    assert_region_held(&mut simulation, client)?;
-    wait_for_held_regions(&mut simulation, 0, &[0])?;
-    resolve_divergence(&mut simulation, 0, b)?;
-    wait_for_held_regions(&mut simulation, 0, &[])?;
+fn serve_volume_beside_block_that_is_damaged_on_all_members(seed: u64) -> Outcome {
+    let (mut simulation, client, members, rule) = start_uncompared_cluster(seed)?;
+    members.into_iter().for_each(|server| assert!(simulation.corrupt_block(server, 0, 0)));
+    allow_comparison(&mut simulation, rule)?;
+    simulation.read_block(client, BLOCKS_PER_REGION)?;
+    simulation.write_block(client, 0)?;
     simulation.read_block(client, 0).map(drop)
 }
 
-fn refuse_stale_block_that_only_the_primary_has_converted(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, _]) = start_migrated_cluster(seed)?;
-    simulation.inject_crc_collision(a, 0, 0);
-    start_conversion(&mut simulation, &[a, b]);
-    simulation.run_for(TIMEOUT / 6)?;
-    assert_eq!(simulation.count_crc_only_versions(a, 0)?, 0);
-    let read = simulation.submit_read(client, 0..512);
-    expect_io_error(&mut simulation, read)
-}
-
-/// No read shows B's stale block, which the operator must know of before choosing B.
-fn hold_all_differing_regions_after_one_differing_read(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, _]) = start_without_conversion(seed)?;
-    simulation.inject_crc_collision(a, 0, 0);
-    simulation.inject_crc_collision(b, 0, 2 * BLOCKS_PER_REGION);
-    let read = simulation.submit_read(client, 0..512);
-    expect_io_error(&mut simulation, read)?;
-    wait_for_held_regions(&mut simulation, 0, &[0, 2])
-}
-
 fn refuse_stale_block_of_snapshot(seed: u64) -> Outcome {
-    let (mut simulation, _, [a, ..]) = start_without_conversion(seed)?;
-    simulation.read_back_snapshots(0)?;
+    let (mut simulation, _, [a, ..], rule) = start_uncompared_cluster(seed)?;
     simulation.inject_crc_collision(a, 0, 0);
-    assert_snapshot_refused(simulation.read_back_snapshots(0));
-    Ok(())
-}
-
-fn assert_snapshot_refused(outcome: Outcome) {
+    allow_comparison(&mut simulation, rule)?;
+    let outcome = simulation.read_back_snapshots(0);
     let expected = tervol_gateway::IoError::Unreadable.to_string();
     let is_refused =
         matches!(&outcome, Err(Violation::SnapshotDiffers { difference, .. }) if difference.ends_with(&expected));
     assert!(is_refused, "outcome={outcome:?}");
-}
-
-fn refuse_snapshot_read_whose_region_becomes_held(seed: u64) -> Outcome {
-    let (mut simulation, _, [a, ..]) = start_without_conversion(seed)?;
-    simulation.inject_crc_collision(a, 0, 0);
-    simulation.stall_disk(a, |operation| matches!(operation, DiskOperation::Read { file: FileName::Data { .. }, .. }));
-    simulation.start_reader(0, 0, "base", vec![SnapshotQuery::Read(0..1)]);
-    simulation.wait_until(TIMEOUT, "A reads", |simulation| simulation.get_server_counters(a).snapshot_reads > 0)?;
-    simulation.run_for(SETTLE_DURATION / 30)?;
-    // Later reads pass, and the stalled one stays.
-    simulation.stall_disk(a, |_| false);
-    assert!(simulation.request_verification(0));
-    wait_for_held_regions(&mut simulation, 0, &[0])?;
-    simulation.resume_disk(a);
-    assert_snapshot_refused(simulation.run_for(TIMEOUT));
     Ok(())
 }
 
 /// Nothing can confirm the blocks of a sole member.
 fn read_unconverted_snapshot_once_a_second_member_returns(seed: u64) -> Outcome {
-    let (mut simulation, _, [a, b, _]) = start_without_conversion(seed)?;
+    let (mut simulation, _, [a, b, _], rule) = start_uncompared_cluster(seed)?;
     (0..4).filter(|server| *server != a).for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.disable_rule(rule);
     simulation.start_reader(0, 0, "base", vec![SnapshotQuery::Read(0..1)]);
     simulation.run_for(TIMEOUT / 30)?;
     assert_eq!(simulation.get_count("compared_snapshot_reads"), 0);
@@ -277,20 +271,24 @@ fn read_unconverted_snapshot_once_a_second_member_returns(seed: u64) -> Outcome 
 
 /// The new member is a copy of the wrong primary, so B has one of the two right copies.
 fn keep_drained_member_that_differs_before_its_conversion(seed: u64) -> Outcome {
-    let (mut simulation, _, [a, b, _]) = start_without_conversion(seed)?;
+    let (mut simulation, _, [a, b, _], rule) = start_uncompared_cluster(seed)?;
     simulation.inject_crc_collision(a, 0, 0);
     simulation.request_server_mode(b, ServerMode::Draining);
+    simulation.run_for(TIMEOUT / 6)?;
+    simulation.disable_rule(rule);
     wait_for_promotion_of_wrong_copy(&mut simulation);
     simulation.run_for(TIMEOUT)?;
     assert!(simulation.list_members(0).contains(&b));
-    wait_for_held_regions(&mut simulation, 0, &[0])
+    // The second range includes the new member.
+    wait_for_held_regions(&mut simulation, 0, &[0, 0])
 }
 
-/// The new member is a copy of the wrong primary, and would confirm its reads once B is lost too.
+/// The new member is a copy of the wrong primary, and would confirm it once B is lost too.
 fn hold_stale_block_before_promoting_its_copy(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    let (mut simulation, client, [a, b, c], rule) = start_uncompared_cluster(seed)?;
     simulation.inject_crc_collision(a, 0, 0);
     simulation.replace_backup(c)?;
+    simulation.disable_rule(rule);
     wait_for_promotion_of_wrong_copy(&mut simulation);
     simulation.crash_server(b, CrashKind::PowerLoss);
     simulation.run_for(TIMEOUT / 20)?;
@@ -299,10 +297,11 @@ fn hold_stale_block_before_promoting_its_copy(seed: u64) -> Outcome {
 
 /// The comparison takes longer than a session may be without progress.
 fn keep_session_while_unconverted_members_are_compared(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    let (mut simulation, client, [a, b, c], comparison_rule) = start_uncompared_cluster(seed)?;
     let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
         envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::Digest
     });
+    simulation.disable_rule(comparison_rule);
     let d = simulation.replace_backup(c)?;
     simulation.run_for(TIMEOUT)?;
     assert!(!simulation.list_members(0).contains(&d));
@@ -312,7 +311,15 @@ fn keep_session_while_unconverted_members_are_compared(seed: u64) -> Outcome {
     simulation.read_block(client, 0).map(drop)
 }
 
-fn hold_digests(simulation: &mut Simulation, server: usize) -> tervol_sim::RuleId {
+/// The returning member differs from the sole one, so the volume waits for the operator.
+fn expect_hold_without_answer(simulation: &mut Simulation, read: OperationId) -> Outcome {
+    wait_for_held_regions(simulation, 0, &[0])?;
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(simulation.get_result(read), None);
+    Ok(())
+}
+
+fn hold_digests(simulation: &mut Simulation, server: usize) -> RuleId {
     simulation.add_rule(RuleAction::Hold, move |envelope| {
         envelope.source == Address::Server(server) && envelope.get_kind() == MessageKind::Digest
     })
@@ -320,11 +327,12 @@ fn hold_digests(simulation: &mut Simulation, server: usize) -> tervol_sim::RuleI
 
 /// Returns once the spare server has copied A, which has a stale block if `is_stale`. The others are down.
 fn copy_sole_member(seed: u64, is_stale: bool) -> Outcome<(Simulation, Client, [usize; 3])> {
-    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    let (mut simulation, client, [a, b, c], rule) = start_uncompared_cluster(seed)?;
     if is_stale {
         simulation.inject_crc_collision(a, 0, 0);
     }
     [b, c].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.disable_rule(rule);
     simulation.run_for(2 * TIMEOUT)?;
     assert_eq!(simulation.list_members(0), [a]);
     assert_eq!(simulation.get_server_counters(a).rebuilds_started, 1);
@@ -341,8 +349,7 @@ fn refuse_stale_block_of_sole_member(seed: u64) -> Outcome {
     // The checker would report the copy at its promotion, which follows the hold.
     hold_digests(&mut simulation, 6 - a - b - c);
     simulation.start_server([b, c][seed as usize % 2]);
-    expect_io_error(&mut simulation, read)?;
-    wait_for_held_regions(&mut simulation, 0, &[0])
+    expect_hold_without_answer(&mut simulation, read)
 }
 
 fn restore_three_members_once_a_former_member_confirms_the_sole_member(seed: u64) -> Outcome {
@@ -361,35 +368,11 @@ fn accept_unconfirmed_sole_member_by_forced_recovery(seed: u64) -> Outcome {
     simulation.read_back_snapshots(0)
 }
 
-/// The comparison with B has confirmed A.
-fn promote_copy_of_sole_member_that_was_compared(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
-    let d = 6 - a - b - c;
-    let rule = hold_digests(&mut simulation, d);
-    simulation.replace_backup(c)?;
-    simulation.wait_until(TIMEOUT, "A and B are compared", |simulation| {
-        simulation.get_server_counters(a).metadata_comparisons > 0
-    })?;
-    simulation.destroy_server(b);
-    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_members(0) == [a])?;
-    simulation.disable_rule(rule);
-    simulation.wait_for_promotion(d)?;
-    simulation.read_block(client, 0).map(drop)
-}
-
-/// C was evicted before the last write of block 0 and the migration, so it could only copy that version. It is down.
-fn start_pair_after_missed_write(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
-    let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
-    config.scrub.conversion_bytes_per_second = 0;
-    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
-    evict_server(&mut simulation, c)?;
-    simulation.write_block(client, 0)?;
-    simulation.run_for(TIMEOUT / 10)?;
-    [a, b].into_iter().try_for_each(|server| simulation.truncate_checksums(server, 0))?;
-    [a, b].into_iter().for_each(|server| simulation.restart_server(server, CrashKind::Process));
-    simulation.run_for(TIMEOUT / 10)?;
-    let members = if simulation.find_primary(0) == Some(a) { [a, b, c] } else { [b, a, c] };
-    Ok((simulation, client, members))
+fn refuse_stale_block_that_is_damaged_on_the_former_member(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = copy_sole_member(seed, true)?;
+    assert!(simulation.corrupt_block(b, 0, 0));
+    simulation.start_server(b);
+    expect_unconfirmed_read(&mut simulation, client, a).map(drop)
 }
 
 /// Returns the pending read of block 0, once no former member that runs has a session any more.
@@ -403,70 +386,66 @@ fn expect_unconfirmed_read(simulation: &mut Simulation, client: Client, member: 
     Ok(read)
 }
 
+/// The comparison with B has confirmed A.
+fn promote_copy_of_sole_member_that_was_compared(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c], comparison_rule) = start_uncompared_cluster(seed)?;
+    let d = 6 - a - b - c;
+    simulation.replace_backup(c)?;
+    let rule = hold_digests(&mut simulation, d);
+    simulation.disable_rule(comparison_rule);
+    wait_for_comparison(&mut simulation, 0)?;
+    simulation.destroy_server(b);
+    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_members(0) == [a])?;
+    simulation.disable_rule(rule);
+    simulation.wait_for_promotion(d)?;
+    simulation.read_block(client, 0).map(drop)
+}
+
+/// C was evicted before the last write of block 0 and the conversion, so it could only copy that version. It is down.
+fn start_pair_after_missed_write(seed: u64) -> Outcome<(Simulation, Client, [usize; 3], RuleId)> {
+    let (mut simulation, client, mut members) = start_without_conversion(seed, 3)?;
+    evict_server(&mut simulation, members[2])?;
+    simulation.write_block(client, 0)?;
+    let rule = restart_uncompared(&mut simulation, &mut members[..2])?;
+    Ok((simulation, client, members, rule))
+}
+
 /// With an odd seed, C's first session starts while A and B are being compared.
 fn refuse_stale_block_that_the_former_member_has_missed(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_pair_after_missed_write(seed)?;
+    let (mut simulation, client, [a, b, c], rule) = start_pair_after_missed_write(seed)?;
     simulation.inject_crc_collision(a, 0, 0);
+    simulation.start_server(c);
     if seed % 2 == 1 {
-        let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
-            envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::Digest
-        });
-        simulation.start_server(c);
         simulation.run_for(TIMEOUT / 6)?;
-        simulation.crash_server(b, CrashKind::Process);
-        simulation.disable_rule(rule);
-    } else {
-        simulation.crash_server(b, CrashKind::Process);
-        simulation.start_server(c);
     }
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.disable_rule(rule);
     let read = expect_unconfirmed_read(&mut simulation, client, a)?;
     // The checker would report C's copy of A at its promotion, which follows the hold.
     hold_digests(&mut simulation, c);
     simulation.start_server(b);
-    expect_io_error(&mut simulation, read)?;
-    wait_for_held_regions(&mut simulation, 0, &[0])
-}
-
-fn refuse_stale_block_that_is_damaged_on_the_former_member(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, _]) = copy_sole_member(seed, true)?;
-    assert!(simulation.corrupt_block(b, 0, 0));
-    simulation.start_server(b);
-    expect_unconfirmed_read(&mut simulation, client, a).map(drop)
-}
-
-/// C has no session, and lacks a later write of that region, so its reply restores B's block without ending the repair.
-fn promote_former_member_whose_damage_another_one_has_restored(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
-    evict_server(&mut simulation, c)?;
-    simulation.write_block(client, 1)?;
-    simulation.crash_server(6 - a - b - c, CrashKind::Process);
-    simulation.crash_server(b, CrashKind::Process);
-    assert!(simulation.corrupt_block(b, 0, 0));
-    let rule = hold_digests(&mut simulation, c);
-    simulation.start_server(c);
-    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_members(0) == [a])?;
-    simulation.start_server(b);
-    simulation.wait_until(TIMEOUT / 4, "B is a member", |simulation| simulation.list_members(0).contains(&b))?;
-    simulation.disable_rule(rule);
-    simulation.read_block(client, 0).map(drop)
+    expect_hold_without_answer(&mut simulation, read)
 }
 
 /// With an odd seed, C returns while B is down.
 fn catch_up_former_member_once_two_members_are_compared(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_pair_after_missed_write(seed)?;
+    let (mut simulation, client, [a, b, c], rule) = start_pair_after_missed_write(seed)?;
     simulation.start_server(c);
     if seed % 2 == 1 {
         simulation.crash_server(b, CrashKind::Process);
+        simulation.disable_rule(rule);
         expect_unconfirmed_read(&mut simulation, client, a)?;
         simulation.start_server(b);
     }
+    simulation.disable_rule(rule);
     simulation.wait_until(TIMEOUT, "the set has three members", |simulation| simulation.list_members(0).len() == 3)?;
     simulation.read_block(client, 0).map(drop)
 }
 
 fn force_recovery_beside_former_member_that_has_missed_a_block(seed: u64) -> Outcome {
-    let (mut simulation, _, [a, b, c]) = start_pair_after_missed_write(seed)?;
+    let (mut simulation, _, [a, b, c], rule) = start_pair_after_missed_write(seed)?;
     simulation.destroy_server(b);
+    simulation.disable_rule(rule);
     simulation.start_server(c);
     simulation.run_for(TIMEOUT)?;
     assert_eq!(simulation.list_members(0), [a]);
@@ -475,16 +454,13 @@ fn force_recovery_beside_former_member_that_has_missed_a_block(seed: u64) -> Out
     simulation.wait_until(TIMEOUT, "the set has two members", |simulation| simulation.list_members(0).len() == 2)
 }
 
-/// A known issue: after its restart, the primary takes the write that C has missed for one from before the conversion.
+/// The guest's write waits, so C misses none.
 fn promote_former_member_after_restart_during_last_comparison(seed: u64) -> Outcome {
-    let (mut simulation, client, members @ [a, b, c]) = start_migrated_cluster(seed)?;
-    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Digest);
-    start_conversion(&mut simulation, &members);
-    simulation.wait_until(TIMEOUT, "the members are being compared", |simulation| {
-        find_conversion(simulation).is_some_and(|conversion| conversion.is_comparing)
-    })?;
+    let (mut simulation, client, mut members) = start_without_conversion(seed, 3)?;
+    let rule = restart_uncompared(&mut simulation, &mut members)?;
+    let [a, b, c] = members;
     evict_server(&mut simulation, c)?;
-    simulation.write_block(client, 1)?;
+    let write = simulation.submit_write(client, get_block_bytes(1));
     simulation.run_for(TIMEOUT / 2)?;
     [a, b].into_iter().for_each(|server| simulation.restart_server(server, CrashKind::Process));
     simulation.run_for(TIMEOUT / 10)?;
@@ -492,67 +468,69 @@ fn promote_former_member_after_restart_during_last_comparison(seed: u64) -> Outc
     simulation.crash_server(a + b - primary, CrashKind::Process);
     simulation.disable_rule(rule);
     simulation.start_server(c);
-    let outcome = simulation.wait_until(TIMEOUT, "C is a member", |simulation| simulation.list_members(0).contains(&c));
-    let report = simulation.get_replica(primary).primary_report.expect("no election has occurred");
-    assert!(outcome.is_ok() || !report.unconfirming_learners.is_empty(), "{report:?}");
-    expect_known_failure("timeout: C is a member", || outcome.map_err(|violation| anyhow::anyhow!("{violation}")))
-        .unwrap();
-    Ok(())
+    simulation.wait_until(TIMEOUT, "C is a member", |simulation| simulation.list_members(0).contains(&c))?;
+    simulation.wait_for_success(TIMEOUT, write)
 }
 
-/// A known issue: B is repaired from A, and then confirms it.
+/// If B were repaired from A, it would confirm A's stale block.
 fn refuse_stale_block_that_has_repaired_the_other_member(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    let (mut simulation, client, [a, b, c], rule) = start_uncompared_cluster(seed)?;
     simulation.crash_server(6 - a - b - c, CrashKind::Process);
     evict_server(&mut simulation, c)?;
     simulation.inject_crc_collision(a, 0, 0);
     assert!(simulation.corrupt_block(b, 0, 0));
     let read = simulation.submit_read(client, 0..512);
-    let outcome = simulation.run_for(TIMEOUT / 6).map_err(|violation| anyhow::anyhow!("{violation}"));
-    expect_known_failure("corrupt read", || outcome.map(|()| assert_eq!(simulation.get_result(read), None))).unwrap();
-    Ok(())
+    simulation.run_for(TIMEOUT / 6)?;
+    assert_eq!(simulation.get_result(read), None);
+    allow_comparison(&mut simulation, rule)?;
+    expect_io_error(&mut simulation, read)?;
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    assert_eq!(simulation.get_server_counters(b).repairs, 0);
+    assert_region_held(&mut simulation, client)
 }
 
-/// A known issue: C has confirmed the block, but the read also waits for B's disk.
+/// Only A has the block, which is right.
+fn accept_unconfirmed_block_by_resolution(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c], rule) = start_uncompared_cluster(seed)?;
+    [b, c].into_iter().for_each(|server| assert!(simulation.corrupt_block(server, 0, 0)));
+    simulation.tolerate_held_regions();
+    allow_comparison(&mut simulation, rule)?;
+    assert_region_held(&mut simulation, client)?;
+    resolve_divergence(&mut simulation, 0, a)?;
+    wait_for_held_regions(&mut simulation, 0, &[])?;
+    simulation.read_block(client, 0)?;
+    simulation.finish().map(drop)
+}
+
 fn read_unconverted_block_beside_slow_backup(seed: u64) -> Outcome {
-    let (mut simulation, client, [_, b, _]) = start_without_conversion(seed)?;
+    let (mut simulation, client, [_, b, _], rule) = start_uncompared_cluster(seed)?;
     simulation.add_rule(RuleAction::Hold, move |envelope| {
         envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::Repair
     });
+    simulation.disable_rule(rule);
+    wait_for_comparison(&mut simulation, 0)?;
+    simulation.stall_disk(b, |operation| matches!(operation, DiskOperation::Read { file: FileName::Data { .. }, .. }));
     let read = simulation.submit_read(client, get_block_bytes(0));
-    let outcome = simulation.wait_for_success(TIMEOUT, read).map_err(|violation| anyhow::anyhow!("{violation}"));
-    expect_known_failure("timeout: operation=", || outcome).unwrap();
-    Ok(())
+    simulation.wait_for_success(TIMEOUT / 10, read)
 }
 
 /// C has A's stale block, as after a rebuild by an earlier release.
 fn refuse_stale_block_that_only_a_slow_backup_contradicts(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_without_conversion(seed)?;
+    let (mut simulation, client, [a, b, c], comparison_rule) = start_uncompared_cluster(seed)?;
     [a, c].into_iter().for_each(|server| simulation.inject_crc_collision(server, 0, 0));
-    let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
-        envelope.source == Address::Server(b) && envelope.get_kind() == MessageKind::Repair
-    });
+    let rule = hold_digests(&mut simulation, b);
+    simulation.disable_rule(comparison_rule);
     let read = simulation.submit_read(client, 0..512);
-    simulation.run_for(TIMEOUT / 6)?;
-    simulation.disable_rule(rule);
+    simulation.run_for(TIMEOUT)?;
+    allow_comparison(&mut simulation, rule)?;
     expect_io_error(&mut simulation, read)
 }
 
 fn drain_member_before_its_conversion(seed: u64) -> Outcome {
-    let (mut simulation, client, [_, b, _]) = start_without_conversion(seed)?;
+    let (mut simulation, client, [_, b, _], rule) = start_uncompared_cluster(seed)?;
     simulation.request_server_mode(b, ServerMode::Draining);
+    simulation.run_for(TIMEOUT / 6)?;
+    allow_comparison(&mut simulation, rule)?;
     simulation.wait_until(TIMEOUT, "B has left the set", |simulation| !simulation.list_members(0).contains(&b))?;
     simulation.read_block(client, 0).map(drop)
-}
-
-/// A read that no peer confirms must wait for longer than a read of damaged blocks, instead of failing.
-fn read_unconverted_blocks_after_loss_of_requests_to_peers(seed: u64) -> Outcome {
-    let (mut simulation, client, _) = start_without_conversion(seed)?;
-    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Repair);
-    let read = simulation.submit_read(client, 0..2 * REGION_BYTES);
-    simulation.run_for(TIMEOUT)?;
-    assert_eq!(simulation.get_result(read), None);
-    simulation.disable_rule(rule);
-    simulation.wait_for_success(TIMEOUT / 10, read)?;
-    simulation.check_history()
 }
