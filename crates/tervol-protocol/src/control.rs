@@ -618,6 +618,11 @@ pub struct SealReport {
     /// False if the replica restarted and no primary has since confirmed that it holds what it acknowledged.
     #[n(5)]
     pub is_confirmed: bool,
+    /// The replica was the pinned backup at the end of the previous epoch, so it has every committed record. See
+    /// [`crate::RecordBody::PinBackup`].
+    #[cbor(n(6), default, skip_if = "crate::encoding::is_default")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pinned: bool,
 }
 
 /// Accepted only if `epoch` and `config_version` are current, the primary is in `members`, and each joining

@@ -89,6 +89,9 @@ pub struct Append {
     pub round: u64,
     pub probe_sequence: u64,
     pub is_reply_requested: bool,
+    /// The follower is a member that has been absent, and counts in no commit until it has the whole log.
+    #[serde(with = "crate::wire::field_since_v8")]
+    pub is_replay: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -184,6 +187,9 @@ pub struct Acknowledgment {
     pub is_copy_paused: bool,
     /// The regions in which a version may have only a CRC32C. Zero outside the conversion of the volume.
     pub unconverted_region_count: u64,
+    /// The follower's process, which a [`crate::PinnedBackup`] names. `None` from a follower of release 0.3.1.
+    #[serde(with = "crate::wire::field_since_v8")]
+    pub boot_id: Option<crate::BootId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -48,6 +48,18 @@ pub enum RecordBody {
     CloseGaps { known_lsn: Lsn },
     /// Sets [`SnapshotCatalog::frees_shadowed_versions`]. Needs cluster version 7.
     FreeShadowedVersions,
+    /// Every later commit and read probe of this epoch needs the named backup, until it has acknowledged the next such record
+    /// or has left the config. `None` only releases it. Needs cluster version 8.
+    #[serde(with = "crate::wire::variant_since_v8")]
+    PinBackup(Option<PinnedBackup>),
+}
+
+/// A pin applies to one process and session, because a restart or a reset may lose records that the backup has acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PinnedBackup {
+    pub replica_id: ReplicaId,
+    pub session_id: SessionId,
+    pub boot_id: crate::BootId,
 }
 
 /// The followers that answer a digest record, in addition to the primary.

@@ -47,6 +47,14 @@ pub struct Counters {
     pub failovers_during_proof: u64,
     pub failovers_during_promotion: u64,
     pub retention_overflows: u64,
+    /// The absences of backups that have stayed members.
+    pub absences_started: u64,
+    pub replays_completed: u64,
+    pub pins_logged: u64,
+    pub backlog_bytes_written: u64,
+    pub backlog_bytes_read: u64,
+    /// Backlogs that have reached their limit, lacked space or had a damaged frame.
+    pub backlogs_lost: u64,
     #[add_assign(skip)]
     pub peak_retained_log_bytes: u64,
     pub paced_writes: u64,

@@ -29,6 +29,8 @@ pub(crate) struct Follower {
     liveness: Liveness,
     is_primary_disconnected: bool,
     has_seen_primary: bool,
+    /// See [`Append::is_replay`].
+    pub is_replaying: bool,
     released_lsn: Lsn,
     probe_sequence: u64,
     acknowledged_lsn: Lsn,
@@ -61,6 +63,7 @@ impl Follower {
             liveness: Liveness::new(now),
             is_primary_disconnected: false,
             has_seen_primary: false,
+            is_replaying: false,
             released_lsn: Lsn(0),
             probe_sequence: 0,
             acknowledged_lsn: Lsn(0),
@@ -205,6 +208,7 @@ impl Follower {
         }
         self.is_reply_requested |= append.is_reply_requested || append.probe_sequence > self.probe_sequence;
         self.probe_sequence = self.probe_sequence.max(append.probe_sequence);
+        self.is_replaying = append.is_replay;
         // A primary never sends beyond the window, but copies of its old appends can arrive in any number.
         let is_window_full =
             local.log.count_bytes_after(local.log.get_durable_lsn()) >= context.server.limits.window_bytes;
@@ -261,6 +265,7 @@ impl Follower {
             context.server.record_guest_traffic();
         }
         context.count_reserve_use(&record);
+        local.follow_pin(&record, get_current_session(local).id, context.server.boot_id);
         local.log.append(context, record);
         true
     }
@@ -306,15 +311,7 @@ impl Follower {
             learner.reads.read_ahead(local, context, has_pending_repair);
         }
         self.hedged_reads.start_reads(local, context);
-        // An incomplete learner's log may lack payloads, so it is never kept for another replica. A complete one may
-        // already be a member.
-        let is_over_budget = is_over_budget(local.log.get_retained_bytes(), context.server);
-        let may_be_member = local
-            .config
-            .find_learner(local.replica_id)
-            .is_none_or(|learner| learner.can_rejoin || self.learner.is_some());
-        let is_log_useful = local.can_vote() && !is_over_budget && may_be_member;
-        local.log.release_through(if is_log_useful { self.released_lsn } else { Lsn(u64::MAX) });
+        self.release_log(local, context);
         self.report_to_controller(local, context);
         if self.learner.is_some() {
             return false;
@@ -324,6 +321,31 @@ impl Follower {
             self.delegated_lane = None;
             false
         })
+    }
+
+    /// Keeps what another member may lack, in case this one is elected. A pinned backup does so on its disk.
+    fn release_log(&self, local: &mut LocalState, context: &mut Context) {
+        // An incomplete learner's log may lack payloads, so it is never kept for another replica. A complete one may
+        // already be a member.
+        let may_be_member = local
+            .config
+            .find_learner(local.replica_id)
+            .is_none_or(|learner| learner.can_rejoin || self.learner.is_some());
+        let is_log_useful = local.can_vote() && may_be_member;
+        let is_pinned = local.pinned_epoch == Some(local.header.sealed_epoch);
+        let log = &mut local.log;
+        log.release_through(if is_log_useful { self.released_lsn } else { Lsn(u64::MAX) });
+        if is_log_useful && (is_pinned || log.has_backlog()) {
+            if log.extend_backlog(context, self.released_lsn, false) {
+                log.release_stored_through(Lsn(u64::MAX));
+            } else {
+                // The primary may still lack this much.
+                log.release_beyond(context.server.limits.window_bytes);
+            }
+        }
+        if is_over_budget(log.get_retained_bytes(), context.server) {
+            log.release_through(Lsn(u64::MAX));
+        }
     }
 
     fn acknowledge(&mut self, local: &LocalState, context: &mut Context) {
@@ -366,6 +388,7 @@ impl Follower {
                 is_copy_paused: self.is_copy_paused,
                 base_lane_count: context.server.link_shaper.lanes.count_lanes(),
                 unconverted_region_count: if is_converting { context.io.count_unconverted_regions() } else { 0 },
+                boot_id: Some(context.server.boot_id),
             };
             upstream.send(local, context, FollowerMessage::Acknowledge(acknowledgment));
         }
@@ -427,6 +450,7 @@ impl Follower {
                 epoch,
                 position: local.log.get_position(local.log.get_last_lsn()),
                 is_confirmed: local.is_confirmed,
+                is_pinned: local.is_pinned_before(epoch),
             }),
             Some(primary) if primary.replica_id == replica_id || context.server.is_peer_silent(primary.server_id) => {
                 ControlRequest::SuspectPrimary { volume_id, epoch, is_provisional: false }

@@ -1,6 +1,8 @@
 //! The effects of a replica, which its server performs.
 
+use std::any::Any;
 use std::ops::{Range, RangeInclusive};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use tervol_protocol::{
@@ -70,6 +72,9 @@ pub enum LogWrite {
     Header(ReplicaHeader),
 }
 
+/// A frame of a backlog on disk. Only the store knows its type, and frees its space once the last clone is dropped.
+pub type FrameHandle = Rc<dyn Any>;
+
 pub enum Job {
     ReadBlocks(Range<u64>),
     ReadAllocation(Range<u64>),
@@ -99,6 +104,10 @@ pub enum Job {
         watermark: Option<Lsn>,
     },
     Checkpoint,
+    /// Ends with `BacklogFrame` or `Failed`, and never waits for space.
+    WriteBacklog(Vec<Arc<Record>>),
+    /// Ends with `Records` or `Failed`.
+    ReadBacklog(FrameHandle),
 }
 
 pub enum SnapshotQuery {
@@ -117,7 +126,9 @@ pub enum JobOutput {
     Digest(Digest),
     BlockDigests(Vec<BlockDigest>),
     Done,
-    /// Base chunks were not merged.
+    BacklogFrame(FrameHandle),
+    Records(Vec<Arc<Record>>),
+    /// Base chunks were not merged, or a backlog frame was not written or read.
     Failed,
     /// The job needed a block in this range that fails its checksum.
     Damaged(Range<u64>),
@@ -209,6 +220,13 @@ pub enum JobTag {
         read: InspectionRead,
     },
     RepairCheckpoint,
+    /// Backlogs hold only applied records, so `lsns` determines the content of a frame.
+    BacklogWrite {
+        lsns: RangeInclusive<Lsn>,
+    },
+    BacklogRead {
+        lsns: RangeInclusive<Lsn>,
+    },
     SnapshotRead {
         gateway_id: GatewayId,
         volume_id: VolumeId,

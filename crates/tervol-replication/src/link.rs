@@ -1,15 +1,20 @@
 //! The primary's view of one follower: what it was sent, what it holds, and whether it is alive.
 
+mod absence;
+mod backlog_reader;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tervol_flow::ThroughputWindow;
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Acknowledgment, Append, EvictionCause, Fenced, Lane, Lsn, MAX_TRANSFER_BYTES, Message, NodeId, PrimaryMessage,
-    Record, RecordBody, ReplicaId, ReplicaLocation, ServerId, Session, Timestamp, VolumeId,
+    Acknowledgment, Append, BootId, EvictionCause, Fenced, Lane, Lsn, MAX_TRANSFER_BYTES, Message, NodeId,
+    PrimaryMessage, Record, RecordBody, ReplicaId, ReplicaLocation, ServerId, Session, Timestamp, VolumeId,
 };
 
+use self::absence::Absence;
 use crate::log::Log;
 use crate::quiescence::Liveness;
 use crate::{Context, ServerState};
@@ -78,6 +83,8 @@ pub(crate) struct Announcement {
     pub is_heartbeat: bool,
     /// A backup that serves a base lane waits for the commit LSN, so no heartbeat is skipped for recent traffic.
     pub is_rebuilding: bool,
+    /// No backup can commit until a replay has ended.
+    pub is_commit_blocked: bool,
 }
 
 pub(crate) struct FollowerLink {
@@ -89,6 +96,11 @@ pub(crate) struct FollowerLink {
     /// Size on the wire of the acknowledged appends.
     pub acknowledged_bytes: u64,
     pub confirmed_probe_sequence: u64,
+    /// `None` before the first acknowledgment.
+    pub boot_id: Option<BootId>,
+    /// The connection has ended since the follower's last message.
+    pub is_disconnected: bool,
+    absence: Option<Absence>,
     /// From the last acknowledgment.
     pub base_lane_count: u64,
     pub is_copy_paused: bool,
@@ -144,8 +156,11 @@ impl FollowerLink {
             endpoint: FollowerEndpoint::new(volume_id, location, session),
             state: LinkState::Starting,
             lane,
-            sent_lsn: log.get_floor_lsn(),
-            acknowledged_lsn: log.get_floor_lsn(),
+            sent_lsn: log.get_backlog_floor().lsn,
+            acknowledged_lsn: log.get_backlog_floor().lsn,
+            boot_id: None,
+            is_disconnected: false,
+            absence: None,
             acknowledged_bytes: 0,
             confirmed_probe_sequence: 0,
             base_lane_count: 0,
@@ -201,11 +216,13 @@ impl FollowerLink {
 
     pub fn detach(&mut self) {
         self.state = LinkState::Detached;
+        self.absence = None;
         self.rewind(self.acknowledged_lsn);
     }
 
     pub fn record_receipt(&mut self, now: Timestamp) {
         self.liveness.record_receipt(now);
+        self.is_disconnected = false;
     }
 
     pub fn is_silent(&self, server: &ServerState) -> bool {
@@ -215,7 +232,7 @@ impl FollowerLink {
     }
 
     pub fn find_failure(&self, server: &ServerState) -> Option<EvictionCause> {
-        if self.is_silent(server) {
+        if self.is_absent() || self.is_silent(server) {
             Some(EvictionCause::Silent)
         } else if self.state == LinkState::Detached {
             Some(if self.is_disk_full { EvictionCause::DiskFull } else { EvictionCause::BehindLog })
@@ -235,8 +252,13 @@ impl FollowerLink {
 
     /// A stalled follower does not pace the guest. The log grows instead, up to its bound.
     pub fn is_stalled(&self, server: &ServerState) -> bool {
+        // A replay may wait for a read of the backlog without any append in flight.
+        if let Some(replay) = self.find_replay() {
+            return self.is_bypassed
+                || server.get_elapsed(replay.progress_time) > BACKUP_STALL_DURATION + 2 * self.round_trip;
+        }
         if self.lane != Lane::Log {
-            return self.is_bypassed || self.is_progress_overdue(server, BACKUP_STALL_DURATION);
+            return self.is_bypassed || self.is_absent() || self.is_progress_overdue(server, BACKUP_STALL_DURATION);
         }
         // A round trip includes the appends that were queued before, so only a share of it is due for the next one.
         let byte_count = self.sent_appends.front().map_or(0, |append| append.byte_count);
@@ -269,7 +291,7 @@ impl FollowerLink {
     /// Returns whether the follower lags but progresses.
     fn is_lagging(&self, log: &Log, server: &ServerState) -> bool {
         self.state == LinkState::Streaming
-            && self.get_lag_bytes(log) > self.lag_target_bytes
+            && self.get_lag_bytes(log) > self.get_lag_target_bytes()
             && !self.is_stalled(server)
     }
 
@@ -285,6 +307,7 @@ impl FollowerLink {
 
     pub fn handle_acknowledgment(&mut self, log: &Log, server: &mut ServerState, acknowledgment: Acknowledgment) {
         let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
+        self.boot_id = acknowledgment.boot_id;
         self.base_lane_count = acknowledgment.base_lane_count;
         self.is_copy_paused = acknowledgment.is_copy_paused;
         self.digest_step_count = Some(acknowledgment.digest_step_count);
@@ -298,19 +321,25 @@ impl FollowerLink {
         self.confirmed_probe_sequence = self.confirmed_probe_sequence.max(acknowledgment.probe_sequence);
         if self.state != LinkState::Streaming {
             // A learner's position is set by its session. A backup acknowledges only a log that it has matched.
-            if self.lane == Lane::Foreground && durable_lsn >= log.get_floor_lsn().max(self.acknowledged_lsn) {
+            if self.lane == Lane::Foreground && durable_lsn >= log.get_backlog_floor().lsn.max(self.acknowledged_lsn) {
                 self.restart(server, LinkState::Streaming, durable_lsn);
+                if durable_lsn < log.get_floor_lsn() && !self.is_absent() {
+                    self.start_absence(server);
+                }
+                self.start_replay(log, server);
             }
             return;
         }
+        self.start_replay(log, server);
         if durable_lsn <= self.acknowledged_lsn {
             return;
         }
         // The guest gets less than the follower acknowledged, so the lag falls back to its target.
         let lag = self.get_lag_bytes(log) as f64;
-        let target = self.lag_target_bytes as f64;
-        let share = (2.0 * target / (target + lag)).clamp(0.5, 1.0);
+        let target = self.get_lag_target_bytes() as f64;
+        let share = if self.is_kept() { 0.5 } else { (2.0 * target / (target + lag)).clamp(0.5, 1.0) };
         let durable_bytes = log.count_bytes(self.acknowledged_lsn, durable_lsn);
+        self.record_replay_progress(server.now, durable_bytes);
         self.lag_window.record_completion(server.now, durable_bytes);
         let earned_bytes = (durable_bytes as f64 * share) as i64;
         self.credit_bytes = (self.credit_bytes + earned_bytes).min(MAX_CREDIT_BYTES.max(earned_bytes));
@@ -343,7 +372,17 @@ impl FollowerLink {
     /// Like [`Self::send_records`], but first makes the backup match the log.
     pub fn send_to_backup(&mut self, log: &Log, context: &mut Context, backlog_window_bytes: u64) {
         if self.state == LinkState::Streaming {
-            self.send_records(log, context, backlog_window_bytes, Clone::clone);
+            debug_assert!(self.is_kept() || !self.reads_backlog(log), "only a replay reads the backlog");
+            let replay_window_bytes = self.advance_replay(log, context, self.announcement.is_commit_blocked);
+            let is_omitted = self.is_kept() && mutation::is_enabled(Mutation::OmitPayloadsInReplay);
+            self.send_records(log, context, backlog_window_bytes.min(replay_window_bytes), |record| {
+                match record.body {
+                    RecordBody::Write { .. } if is_omitted => {
+                        Arc::new(Record { position: record.position, body: RecordBody::Omitted })
+                    }
+                    _ => record.clone(),
+                }
+            });
         } else if self.announcement.is_heartbeat {
             let message =
                 PrimaryMessage::MatchLog { history: log.compute_retained_history(), last_lsn: log.get_last_lsn() };
@@ -376,11 +415,11 @@ impl FollowerLink {
         }
         self.announcement.is_heartbeat &= (self.announcement.is_rebuilding || now >= self.heartbeat_needed_at)
             && !self.liveness.is_heartbeat_skipped(context.server);
-        let window_bytes = context.server.limits.window_bytes / if self.lane == Lane::Log { 4 } else { 1 };
+        let window_bytes = context.server.limits.window_bytes / if self.get_send_lane() == Lane::Log { 4 } else { 1 };
         let window_bytes = window_bytes.min(self.receive_window_bytes);
         let arrived_bytes = log.count_bytes_after(std::mem::replace(&mut self.seen_lsn, log.get_last_lsn()));
         self.arrival_credit_bytes = self.arrival_credit_bytes.min(MAX_ARRIVAL_CREDIT_BYTES) + arrived_bytes;
-        while self.sent_lsn < log.get_last_lsn() && self.in_flight_bytes < window_bytes {
+        while self.sent_lsn < log.get_last_lsn() && self.in_flight_bytes < window_bytes && !self.is_absent() {
             let allowed_bytes =
                 backlog_window_bytes.saturating_sub(self.in_flight_bytes).max(self.arrival_credit_bytes);
             if allowed_bytes == 0 {
@@ -388,7 +427,7 @@ impl FollowerLink {
             }
             let mut records = Vec::new();
             let mut byte_count = 0;
-            for record in log.iter_records(self.sent_lsn, log.get_last_lsn()) {
+            for record in self.iter_unsent_records(log) {
                 let record = reduce_record(record);
                 context.server.counters.omitted_records += u64::from(record.body == RecordBody::Omitted);
                 byte_count += record.get_size_bytes();
@@ -396,6 +435,9 @@ impl FollowerLink {
                 if byte_count >= allowed_bytes.min(window_bytes - self.in_flight_bytes).min(APPEND_BYTES) {
                     break;
                 }
+            }
+            if records.is_empty() {
+                break;
             }
             self.send_append(log, context, records);
             self.in_flight_bytes += byte_count;
@@ -430,6 +472,11 @@ impl FollowerLink {
         (self.state != LinkState::Detached).then_some(self.acknowledged_lsn)
     }
 
+    /// A replay must not delay the guests' messages.
+    fn get_send_lane(&self) -> Lane {
+        if self.find_replay().is_some() { Lane::Log } else { self.lane }
+    }
+
     fn send_append(&mut self, log: &Log, context: &mut Context, records: Vec<Arc<Record>>) {
         let previous_lsn = self.sent_lsn;
         self.sent_lsn = Lsn(previous_lsn.0 + records.len() as u64);
@@ -444,7 +491,8 @@ impl FollowerLink {
             round: self.round,
             probe_sequence: self.sent_probe_sequence,
             is_reply_requested: std::mem::take(&mut self.announcement.is_heartbeat),
+            is_replay: self.is_kept(),
         };
-        self.endpoint.send(context, self.lane, PrimaryMessage::Append(append));
+        self.endpoint.send(context, self.get_send_lane(), PrimaryMessage::Append(append));
     }
 }

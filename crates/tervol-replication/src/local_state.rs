@@ -2,6 +2,7 @@
 
 mod forced_recovery;
 mod held_regions;
+mod pin;
 mod stored_config;
 
 use rangemap::RangeSet;
@@ -22,6 +23,8 @@ pub(crate) struct LocalState {
     pub log: Log,
     /// The last epoch in which this boot was the primary.
     pub led_epoch: Option<Epoch>,
+    /// The epoch of the last pin record, if that names this process.
+    pub pinned_epoch: Option<Epoch>,
     /// False from a restart until the replica is known to hold everything committed.
     pub is_confirmed: bool,
     /// The replica counts as damaged until then: a failure timeout after its last repair, whose read-back may yet fail.

@@ -1,11 +1,14 @@
 //! The in-memory suffix of a replica's log, and how far it is durable, committed and applied.
 
+pub(crate) mod backlog;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Epoch, EpochHistory, Lsn, Position, Record, RecordBody, RecordFate, ReplicaHeader, VolumeState};
 
+use self::backlog::Backlog;
 use crate::{Context, LogWrite};
 
 /// The number of epochs without a retained record that the history keeps while the volume has no learner.
@@ -20,12 +23,13 @@ struct Entry {
 /// Invariant: `floor.lsn <= applied_lsn <= min(commit_lsn, durable_lsn) <= last LSN`.
 #[derive(Default)]
 pub(crate) struct Log {
-    /// The position before the first retained record.
+    /// The position before the first record in memory.
     floor: Position,
     floor_offset: u64,
     /// Ends with the epoch of the last record.
     history: EpochHistory,
     entries: VecDeque<Entry>,
+    backlog: Backlog,
     durable_lsn: Lsn,
     commit_lsn: Lsn,
     applied_lsn: Lsn,
@@ -50,6 +54,7 @@ impl Log {
 
     pub fn reset(&mut self, base: Position, state: VolumeState) {
         self.entries.clear();
+        self.backlog = Backlog::default();
         self.pending_writes.iter_mut().for_each(|lsn| *lsn = Lsn(0));
         self.floor = base;
         self.history = EpochHistory::from_iter([base]);
@@ -128,13 +133,19 @@ impl Log {
         state
     }
 
-    /// The size of the retained records after `after` through `through`.
-    pub fn count_bytes(&self, after: Lsn, through: Lsn) -> u64 {
-        let get_offset = |lsn: Lsn| match lsn.0.checked_sub(self.floor.lsn.0 + 1) {
+    fn get_offset(&self, lsn: Lsn) -> u64 {
+        match lsn.0.checked_sub(self.floor.lsn.0 + 1) {
             Some(index) => self.entries[index as usize].end_offset,
-            None => self.floor_offset,
-        };
-        get_offset(through).saturating_sub(get_offset(after))
+            None => match self.backlog.find_frame(lsn).filter(|_| lsn < self.floor.lsn) {
+                Some(frame) => frame.estimate_offset(lsn).min(self.floor_offset),
+                None => self.floor_offset,
+            },
+        }
+    }
+
+    /// The size of the retained records after `after` through `through`. It is an estimate within a frame of the backlog.
+    pub fn count_bytes(&self, after: Lsn, through: Lsn) -> u64 {
+        self.get_offset(through).saturating_sub(self.get_offset(after))
     }
 
     pub fn count_bytes_after(&self, lsn: Lsn) -> u64 {
@@ -149,11 +160,11 @@ impl Log {
         &self.history
     }
 
-    /// Returns the part of the history that starts at the floor.
+    /// Returns the part of the history that starts at the backlog's floor.
     pub fn compute_retained_history(&self) -> EpochHistory {
-        let starts = self.history.get_starts();
-        let index = starts.partition_point(|start| start.lsn <= self.floor.lsn);
-        (index > 0).then_some(self.floor).into_iter().chain(starts[index..].iter().copied()).collect()
+        let (starts, floor) = (self.history.get_starts(), self.get_backlog_floor());
+        let index = starts.partition_point(|start| start.lsn <= floor.lsn);
+        (index > 0).then_some(floor).into_iter().chain(starts[index..].iter().copied()).collect()
     }
 
     /// Returns whether this log, including its released records, provably does not contain `position`.
@@ -170,7 +181,8 @@ impl Log {
     pub fn store_history(&mut self, context: &mut Context, header: &mut ReplicaHeader) {
         // A learner can catch up only while the history has the last epoch of its log.
         if header.membership.as_ref().is_some_and(|membership| membership.learner_ids.is_empty()) {
-            let retained_starts = self.history.get_starts().iter().rev().take_while(|start| start.lsn > self.floor.lsn);
+            let floor_lsn = self.get_backlog_floor().lsn;
+            let retained_starts = self.history.get_starts().iter().rev().take_while(|start| start.lsn > floor_lsn);
             self.history.retain_newest(RELEASED_EPOCH_COUNT + retained_starts.count());
         }
         let (starts, stored_starts) = (self.history.get_starts(), header.epoch_history.get_starts());
@@ -288,6 +300,23 @@ impl Log {
 
     /// Frees the applied records through `lsn`.
     pub fn release_through(&mut self, lsn: Lsn) {
+        self.backlog.release_through(lsn);
+        self.release_memory_through(lsn);
+    }
+
+    /// Frees the applied records through `lsn` that the backlog also has.
+    pub fn release_stored_through(&mut self, lsn: Lsn) {
+        self.release_memory_through(lsn.min(self.get_stored_lsn()));
+    }
+
+    /// Frees applied records until at most `max_bytes` are in memory. There must be no backlog.
+    pub fn release_beyond(&mut self, max_bytes: u64) {
+        while self.get_retained_bytes() > max_bytes && self.floor.lsn < self.applied_lsn {
+            self.release_through(self.floor.lsn.next());
+        }
+    }
+
+    fn release_memory_through(&mut self, lsn: Lsn) {
         while self.floor.lsn < lsn.min(self.applied_lsn) {
             let entry = self.entries.pop_front().expect("records after the floor are retained");
             self.floor = entry.record.position;

@@ -21,7 +21,7 @@ use crate::primary::{Primary, stream};
 use crate::rebuild::pacing::is_rebuild_urgent;
 use crate::rebuild::read_progress::get_damaged_regions;
 use crate::repair::Repairer;
-use crate::snapshot_reads::SnapshotReads;
+use crate::snapshot_reads::{self, SnapshotReads};
 use crate::{Context, JobOutput, JobTag, MemoryUsage, ServerState};
 
 enum Role {
@@ -55,6 +55,7 @@ impl Replica {
             config,
             log,
             led_epoch: None,
+            pinned_epoch: None,
             is_confirmed,
             damage_deadline: context.server.now,
             has_found_damage: false,
@@ -283,6 +284,9 @@ impl Replica {
             }
             return;
         }
+        if matches!(&self.role, Role::Follower(follower) if follower.is_replaying) {
+            return snapshot_reads::refuse_request(context, gateway, &request);
+        }
         let is_readable = self.is_readable();
         self.snapshot_reads.handle_request(&self.local, context, gateway, request, is_readable);
     }
@@ -385,6 +389,14 @@ impl Replica {
             context.server.counters.disk_read_latency.record_latency(context.server.now - start_time);
         }
         match (&mut self.role, tag) {
+            (role, JobTag::BacklogWrite { lsns } | JobTag::BacklogRead { lsns })
+                if !matches!(output, JobOutput::Records(_)) =>
+            {
+                self.local.log.handle_frame_result(context, &lsns, output);
+                if let Role::Primary(primary) = role {
+                    primary.detach_unserved_links(&self.local);
+                }
+            }
             (_, tag @ JobTag::SnapshotRead { .. }) => self.snapshot_reads.handle_job_result(context, tag, output),
             (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite { .. } | JobTag::RepairReadBack { .. })) => {
                 self.repairer.handle_job_result(&self.local, context, tag, output);
@@ -447,11 +459,12 @@ impl Replica {
             Role::Primary(primary) => MemoryUsage {
                 retained_bytes,
                 request_bytes: request_bytes + primary.get_request_bytes(),
+                replay_bytes: primary.get_replay_bytes(),
                 busy_follower_count: 0,
             },
             Role::Follower(_) => {
                 let is_busy = !self.local.log.is_flushed() || retained_bytes >= tervol_protocol::MAX_TRANSFER_BYTES;
-                MemoryUsage { retained_bytes, request_bytes, busy_follower_count: is_busy.into() }
+                MemoryUsage { retained_bytes, request_bytes, replay_bytes: 0, busy_follower_count: is_busy.into() }
             }
         }
     }

@@ -32,6 +32,11 @@ pub(crate) struct SnapshotReads {
     byte_count: u64,
 }
 
+/// Makes the reader ask another member.
+pub(crate) fn refuse_request(context: &mut Context, gateway: GatewayShard, request: &ReaderRequest) {
+    send_reply(context, gateway, request.volume_id, request.tag, None);
+}
+
 impl SnapshotReads {
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count

@@ -24,6 +24,8 @@ pub struct Timeouts {
     pub disk_stall: Duration,
     /// How long a follower on a live server may answer nothing, or make nothing durable.
     pub follower_progress: Duration,
+    /// How long an absent backup stays a member.
+    pub absence: Duration,
     /// A change that cannot be proposed within this time is planned again.
     pub membership_change: Duration,
     /// How long a handover may hold back the guest's writes.
@@ -89,6 +91,7 @@ impl Timeouts {
             own_pause: period / 2,
             disk_stall: failure_timeout / 2,
             follower_progress: failure_timeout * 10,
+            absence: Duration::from_mins(30),
             membership_change: failure_timeout,
             handover_pause: period,
             snapshot_barrier: period / 2,

@@ -309,6 +309,7 @@ impl RunningServer {
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let status = self.set.effects.store.get_status();
         self.set.server.set_disk_full(status.is_disk_full, status.is_wal_exhausted);
+        self.set.server.set_backlog_space(status.has_backlog_file_space);
         // Reclaimable space does not count, because the checkpoint that frees it needs free space.
         let is_reserve_low = status.free_bytes < status.reserved_bytes / 2;
         self.set.server.set_low_reserve(is_reserve_low.then_some(status.free_bytes));

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
     ControlRequest, Coverage, Lane, Lsn, Message, NetworkOutput, NodeId, Position, ReplicaId, Timestamp, VolumeId,
@@ -181,6 +182,17 @@ impl ReplicaIo for ReplicaEffects<'_> {
             }
             Job::RestoreVersions { versions, watermark } => {
                 self.spawn_job(tag, store.restore_versions(id, versions, watermark), |()| JobOutput::Done)
+            }
+            Job::WriteBacklog(records) => {
+                let write = store.write_backlog_frame(records).map(Ok);
+                self.spawn_job(tag, write, |frame| {
+                    frame.map_or(JobOutput::Failed, |frame| JobOutput::BacklogFrame(frame))
+                })
+            }
+            Job::ReadBacklog(frame) => {
+                let read =
+                    store.read_backlog_frame(frame.downcast().expect("the frame is the output of `WriteBacklog`"));
+                self.spawn_job(tag, read.map(Ok), |records| records.map_or(JobOutput::Failed, JobOutput::Records))
             }
             Job::Checkpoint => {
                 self.spawn_job(tag, futures::FutureExt::map(store.checkpoint(id), Ok), |()| JobOutput::Done)

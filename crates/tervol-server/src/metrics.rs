@@ -18,6 +18,7 @@ pub struct Gauges {
     wal_backlog_bytes: u64,
     wal_full_seconds: f64,
     retained_log_bytes: u64,
+    backlog_file_bytes: u64,
     unconverted_regions: u64,
 }
 
@@ -36,6 +37,7 @@ impl Gauges {
             wal_backlog_bytes: self.wal_backlog_bytes + shard.wal_backlog_bytes,
             wal_full_seconds: self.wal_full_seconds + shard.wal_full_seconds,
             retained_log_bytes: self.retained_log_bytes + shard.retained_log_bytes,
+            backlog_file_bytes: self.backlog_file_bytes + shard.backlog_file_bytes,
             unconverted_regions: self.unconverted_regions + shard.unconverted_regions,
         };
     }
@@ -55,6 +57,7 @@ pub(crate) fn collect_gauges(set: &ReplicaSet) -> Gauges {
         wal_backlog_bytes: status.backlog_bytes,
         wal_full_seconds: status.wal_full_duration.as_secs_f64(),
         retained_log_bytes: set.server.get_retained_bytes(),
+        backlog_file_bytes: status.backlog_file_bytes,
         unconverted_regions: set
             .replicas
             .values()
@@ -76,6 +79,7 @@ pub(crate) fn add_server_metrics(metrics: &mut MetricSet, counters: Counters, ga
         wal_backlog_bytes: add_gauge("Size of the log writes that are not yet durable"),
         wal_full_seconds: add_counter("Time for which writes waited for space in the WAL, summed over the shards"),
         retained_log_bytes: add_gauge("Size of the log in memory"),
+        backlog_file_bytes: add_gauge("Size of the log on disk that is kept for absent members"),
         unconverted_regions: add_gauge("Regions of 1 MiB in which a block may have only the CRC32C of an earlier release"),
     }
     metrics.add_space_usage(usage);
@@ -114,6 +118,12 @@ pub(crate) fn add_server_metrics(metrics: &mut MetricSet, counters: Counters, ga
         failovers_during_proof: add_counter("Failovers while a learner was in its final proof"),
         failovers_during_promotion: add_counter("Failovers while a learner awaited its promotion"),
         retention_overflows: add_counter("Followers detached because the retained log reached its limit"),
+        absences_started: add_counter("Absences of backups that stayed members"),
+        replays_completed: add_counter("Replays after which a returning member had the whole log"),
+        pins_logged: add_counter("Times that a primary made one backup a part of every commit"),
+        backlog_bytes_written: add_counter("Bytes of the log that were written to the disk for absent members"),
+        backlog_bytes_read: add_counter("Bytes of the log that were read from the disk for replays"),
+        backlogs_lost: add_counter("Backlogs that reached their limit, lacked space or were damaged"),
         peak_retained_log_bytes: add_gauge("Largest size of the log in memory since the start"),
         paced_writes: add_counter("Times that a write had to wait for a lagging follower"),
         throttle_samples: add_labeled_counter("kind", "One per throttled volume and heartbeat interval, by cause"),

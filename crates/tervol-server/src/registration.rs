@@ -32,7 +32,7 @@ pub(crate) fn send_registration(set: &mut ReplicaSet, options: &ServerOptions, h
         recent_boot_ids: history.recent_boot_ids.clone(),
         wal_positions: history.wal_position.into(),
         capacity_bytes: status.capacity_bytes,
-        free_bytes: status.free_bytes,
+        free_bytes: status.available_bytes,
         shards: tervol_protocol::ShardRegistration { options: options.shards, further_boots: Vec::new() },
     }));
 }
@@ -99,7 +99,7 @@ fn build_space_report(set: &ReplicaSet, clone_tasks: &CloneTasks) -> SpaceReport
     let status = store.get_status();
     SpaceReport {
         capacity_bytes: status.capacity_bytes,
-        free_bytes: status.free_bytes,
+        free_bytes: status.available_bytes,
         min_free_bytes: status.reserved_bytes,
         is_full: status.is_disk_full,
         is_blocked_by_damage: false,

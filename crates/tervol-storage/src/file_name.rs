@@ -8,10 +8,22 @@ use tervol_protocol::ReplicaId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum FileName {
     Wal,
-    Manifest { copy: u8 },
-    Data { replica_id: ReplicaId, segment: u8 },
-    Table { replica_id: ReplicaId },
-    Index { replica_id: ReplicaId, generation: u64 },
+    Manifest {
+        copy: u8,
+    },
+    Data {
+        replica_id: ReplicaId,
+        segment: u8,
+    },
+    Table {
+        replica_id: ReplicaId,
+    },
+    Index {
+        replica_id: ReplicaId,
+        generation: u64,
+    },
+    /// Has no directory entry, so it ends with its process.
+    Backlog,
 }
 
 impl FileName {
@@ -38,7 +50,7 @@ impl FileName {
 
     pub fn get_replica_id(self) -> Option<ReplicaId> {
         match self {
-            Self::Wal | Self::Manifest { .. } => None,
+            Self::Wal | Self::Manifest { .. } | Self::Backlog => None,
             Self::Data { replica_id, .. } | Self::Table { replica_id } | Self::Index { replica_id, .. } => {
                 Some(replica_id)
             }
@@ -50,6 +62,7 @@ impl fmt::Display for FileName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Wal => write!(formatter, "wal"),
+            Self::Backlog => write!(formatter, "backlog"),
             Self::Manifest { copy } => write!(formatter, "manifest.{copy}"),
             Self::Data { replica_id, segment } => write!(formatter, "replica.{replica_id}.data.{segment}"),
             Self::Table { replica_id } => write!(formatter, "replica.{replica_id}.table"),

@@ -10,6 +10,7 @@
 //! | `store` | [`Store`] | The public interface |
 //! | `recovery` | `LoadedStore` | Formatting, and the start from checkpoints and the WAL |
 //! | `engine` | `Engine` | Builds the components below, and runs their periodic tasks |
+//! | `backlog` | `BacklogFile` | The applied records that absent members lack |
 //! | `migration` | | Decodes and converts the formats of earlier releases |
 //! | `maintenance` | `MapLimiter`, `MetadataScrubber`, `ChecksumConverter` | Memory limits and scrubs of the block maps; checksums of earlier formats |
 //! | `clone` | `Cloner`, `Pruner` | Sharing, flattening and pruning |
@@ -31,6 +32,7 @@
 //! | `runtime` | `Runtime` | Clock and tasks |
 //! | `disk` | [`DiskQueue`] | Executes I/O |
 
+mod backlog;
 mod checkpoint;
 mod clone;
 mod context;
@@ -62,6 +64,7 @@ mod table;
 mod wal;
 mod write;
 
+pub use backlog::BacklogFrame;
 pub use disk::*;
 pub use error::*;
 pub use file_name::FileName;

@@ -373,6 +373,9 @@ fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, Repl
             server_retention_bytes,
             hedged_read_percent,
             skips_old_blocks: config.catch_up_skips_old_blocks.unwrap_or_default(),
+            max_backlog_bytes: config
+                .max_backlog_size
+                .map_or(ReplicationLimits::default().max_backlog_bytes, |size| size.0),
             ..ReplicationLimits::default()
         },
     ))
@@ -419,6 +422,10 @@ fn validate_memory_limit(memory_limit: ByteSize) -> Result<ByteSize> {
 
 pub fn parse_memory_limit(text: &str) -> Result<u64> {
     Ok(validate_memory_limit(text.parse().map_err(|error| anyhow!("{error}"))?)?.0)
+}
+
+pub fn parse_backlog_size(text: &str) -> Result<u64> {
+    Ok(text.parse::<ByteSize>().map_err(|error| anyhow!("{error}"))?.0)
 }
 
 /// Rounds down to whole MiB.

@@ -241,6 +241,7 @@ impl SimulatedServer {
                     epoch,
                     position: Position { epoch: tervol_protocol::Epoch(epoch.0 - 1), lsn: Lsn(1) },
                     is_confirmed: replica.is_confirmed || !environment.are_restarts_unconfirmed,
+                    is_pinned: false,
                 })),
                 Some(primary) if primary.server_id == server_id => replica.lead_volume(now, environment),
                 Some(primary) => (environment.outages.get(&primary.server_id))

@@ -183,3 +183,33 @@ fn detect_missing_voteless_member_retention() {
     let bounds = Bounds { epoch_count: 2, write_count: 1, disk_loss_count: 1, ..Bounds::MINIMAL };
     assert_violation(Rule::VotelessMemberRetention, Promise::P1, bounds);
 }
+
+#[test]
+fn detect_missing_pinned_commit() {
+    let bounds = Bounds { epoch_count: 2, write_count: 1, pin_count: 1, ..Bounds::MINIMAL };
+    assert_violation(Rule::PinnedCommit, Promise::P1, bounds);
+}
+
+#[test]
+fn detect_missing_pin_release_acknowledgment() {
+    let bounds = Bounds { epoch_count: 2, write_count: 1, pin_count: 1, ..Bounds::MINIMAL };
+    assert_violation(Rule::PinReleaseAcknowledgment, Promise::P1, bounds);
+}
+
+#[test]
+fn detect_missing_pin_epoch_check() {
+    let bounds = Bounds { epoch_count: 3, write_count: 1, pin_count: 1, ..Bounds::MINIMAL };
+    assert_violation(Rule::PinEpochCheck, Promise::P1, bounds);
+}
+
+#[test]
+fn detect_missing_pin_session_check() {
+    let bounds = Bounds { epoch_count: 2, proposal_count: 2, session_count: 1, pin_count: 1, ..Bounds::MINIMAL };
+    assert_violation(Rule::PinSessionCheck, Promise::P1, bounds);
+}
+
+#[test]
+fn detect_missing_pin_reset() {
+    let bounds = Bounds { epoch_count: 2, proposal_count: 2, session_count: 1, pin_count: 1, ..Bounds::MINIMAL };
+    assert_violation(Rule::PinReset, Promise::P1, bounds);
+}

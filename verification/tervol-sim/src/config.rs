@@ -113,6 +113,7 @@ impl SimulationConfig {
                 window_bytes: 512 << 10,
                 // Most scenarios stop a backup to get a session, and write only a few blocks.
                 rejoin_bytes: 0,
+                max_backlog_bytes: 0,
                 ..ReplicationLimits::default()
             },
             rebuild_limits: RebuildLimits::default(),
@@ -202,6 +203,8 @@ impl SimulationConfig {
                 window_bytes: volume_retention_bytes / choose(random, &[4, 12]),
                 hedged_read_percent: [0, 2, 2, 100, 100, 100, 100][(seed % 7) as usize],
                 rejoin_bytes: [0, 1, 32 << 10, 1 << 20][(seed / 13 % 4) as usize],
+                max_backlog_bytes: [0, 24 << 10, 512 << 10, u64::MAX, u64::MAX][(seed / 23 % 5) as usize],
+                backlog_frame_bytes: [1, 8 << 10, 32 << 10][(seed / 29 % 3) as usize],
                 skips_old_blocks: seed / 17 % 8 == 7,
                 catalog_gap_count: [1, 1, 2, 1024][(seed / 19 % 4) as usize],
             },

@@ -352,6 +352,7 @@ impl SimulatedDisk {
                 self.content.interrupt(request);
             }
         }
+        self.content.close_files();
         self.stalled_requests.clear();
         self.wal_writes.clear();
         self.wrapped_part = None;

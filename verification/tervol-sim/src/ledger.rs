@@ -64,6 +64,8 @@ pub(crate) struct Ledger {
     pub image_id: Option<SnapshotRef>,
     /// The snapshots that a recovery from an unfinished rebuild has kept, with their content before it.
     pub kept_snapshots: BTreeMap<SnapshotRef, SnapshotImage>,
+    /// The epochs that have a pin record.
+    pub pinned_epochs: std::collections::BTreeSet<Epoch>,
     /// Per epoch, the last record that creates, deletes or rolls back to a snapshot.
     snapshot_lsns: BTreeMap<Epoch, Lsn>,
 }
@@ -78,6 +80,7 @@ impl Ledger {
             let lsn = self.snapshot_lsns.entry(record.position.epoch).or_default();
             *lsn = record.position.lsn.max(*lsn);
         }
+        self.pinned_epochs.extend(matches!(record.body, RecordBody::PinBackup(_)).then_some(record.position.epoch));
         record.body == RecordBody::Omitted
             || self.records.entry(record.position).or_insert_with(|| record.clone()) == record
     }

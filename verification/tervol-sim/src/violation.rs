@@ -39,6 +39,10 @@ pub enum Violation {
     FalseDifference { volume_id: VolumeId, outcome: String },
     #[error("log bound exceeded: server={server} retained_bytes={retained_bytes} limit_bytes={limit_bytes}")]
     LogBoundExceeded { server: usize, retained_bytes: u64, limit_bytes: u64 },
+    #[error("backlog bound exceeded: server={server} backlog_bytes={backlog_bytes} limit_bytes={limit_bytes}")]
+    BacklogBoundExceeded { server: usize, backlog_bytes: u64, limit_bytes: u64 },
+    #[error("pinned backup behind: replica_id={replica_id} has not flushed {saved:?}, which was acknowledged")]
+    PinnedBackupBehind { replica_id: ReplicaId, saved: Position },
     #[error("unexpected exit: server={server}: {error}")]
     UnexpectedExit { server: usize, error: String },
     #[error("timeout: {condition} within timeout={timeout:?}\n{state}")]

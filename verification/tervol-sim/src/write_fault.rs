@@ -21,6 +21,7 @@ pub enum FileKind {
     Data,
     Table,
     Index,
+    Backlog,
 }
 
 impl From<FileName> for FileKind {
@@ -31,6 +32,7 @@ impl From<FileName> for FileKind {
             FileName::Data { .. } => Self::Data,
             FileName::Table { .. } => Self::Table,
             FileName::Index { .. } => Self::Index,
+            FileName::Backlog => Self::Backlog,
         }
     }
 }

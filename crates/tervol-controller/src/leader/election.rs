@@ -163,7 +163,7 @@ impl Election {
                 || view.iter_expected_voters().all(|voter| self.reports.contains_key(&voter.replica_id)));
         let is_electable = |candidate: &SealReport| {
             let iter_supporters = || self.reports.values().filter(|report| report.position <= candidate.position);
-            view.record.is_from_last_primary(candidate)
+            view.record.is_report_sufficient(candidate)
                 || iter_supporters().filter(|report| report.is_confirmed).count() >= quorum
                 || (is_collection_complete && iter_supporters().count() == self.reports.len())
         };

@@ -108,6 +108,7 @@ mod tests {
             epoch: Epoch(4),
             position: Position::default(),
             is_confirmed: false,
+            is_pinned: false,
         };
         let build_event = |report| NetworkEvent::Message {
             source: NodeId::Server(ServerId(1)),

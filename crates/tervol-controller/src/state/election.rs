@@ -14,10 +14,11 @@ pub(crate) fn compute_seal_quorum(config: &VolumeConfig) -> usize {
 }
 
 impl VolumeRecord {
-    /// The last primary, if it has not restarted, holds every committed record. That is also true if the next
-    /// election started before it learned of its own.
-    pub(crate) fn is_from_last_primary(&self, report: &SealReport) -> bool {
-        self.last_elected == Some(Primary { replica_id: report.replica_id, boot_id: report.boot_id })
+    /// Returns whether `report` alone elects its sender. The last primary and its pinned backup, if they have not restarted, hold
+    /// every committed record. That is also true if the next election started before the primary learned of its own.
+    pub(crate) fn is_report_sufficient(&self, report: &SealReport) -> bool {
+        report.is_pinned
+            || self.last_elected == Some(Primary { replica_id: report.replica_id, boot_id: report.boot_id })
     }
 }
 
@@ -64,7 +65,7 @@ impl Transaction<'_> {
         let is_valid = reports.contains(winner)
             && self.state.find_volume_lock(winner.volume_id).is_none()
             && reports.iter().all(|report| self.state.is_report_valid(&record, report))
-            && (supporters.len() >= compute_seal_quorum(&record.config) || record.is_from_last_primary(winner));
+            && (supporters.len() >= compute_seal_quorum(&record.config) || record.is_report_sufficient(winner));
         if !is_valid {
             return None;
         }

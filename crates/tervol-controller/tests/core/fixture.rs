@@ -318,6 +318,7 @@ impl Fixture {
             epoch: config.epoch,
             position: Position { epoch: Epoch(1), lsn: Lsn(lsn) },
             is_confirmed: true,
+            is_pinned: false,
         }
     }
 

@@ -58,6 +58,7 @@ pub async fn run_mock_server(name: &'static str, mut network: Network) {
                             epoch: config.epoch,
                             position: Position::default(),
                             is_confirmed: true,
+                            is_pinned: false,
                         }));
                     }
                 }

@@ -30,7 +30,8 @@ impl Primary {
     /// Returns the limit on the unapplied records, which is also that on a backup's lag. Each member holds both, so
     /// it is half of what the member with the least memory can hold.
     fn get_window_bytes(&self, server: &ServerState, retention_bytes: u64) -> u64 {
-        let backups = self.peers.iter().filter(|peer| peer.rebuild.is_none() && !peer.link.is_stalled(server));
+        let is_prompt = |peer: &&Peer| peer.rebuild.is_none() && !peer.link.is_kept() && !peer.link.is_stalled(server);
+        let backups = self.peers.iter().filter(is_prompt);
         let member_bytes = backups.map(|peer| peer.link.get_receive_window_bytes()).fold(retention_bytes, u64::min);
         server.limits.window_bytes.min(member_bytes.div_ceil(2))
     }
@@ -95,14 +96,18 @@ impl Primary {
             // Records are normally released later, once the links have seen whether their commit is urgent.
             return Ok(());
         }
+        self.extend_backlog(local, context, true);
         self.release_log(local);
         if local.log.get_retained_bytes() > max_bytes {
             self.membership.former_backups.detach_before(local.log.get_applied_lsn());
             self.release_log(local);
         }
         while local.log.get_retained_bytes() > max_bytes {
-            let attached = self.peers.iter_mut().filter_map(|peer| Some((peer.link.get_required_lsn()?, peer)));
-            let lagging = attached.filter(|(lsn, _)| *lsn < local.log.get_applied_lsn());
+            let is_backlog_read = self.peers.iter().any(|peer| peer.link.reads_backlog(&local.log));
+            let attached = self.peers.iter_mut().filter_map(|peer| Some((peer.link.get_memory_lsn(&local.log)?, peer)));
+            // Records that wait for their backlog frame are no follower's fault.
+            let backlog_lsn = if is_backlog_read { local.log.get_floor_lsn().next() } else { Lsn(u64::MAX) };
+            let lagging = attached.filter(|(lsn, _)| *lsn < local.log.get_applied_lsn().min(backlog_lsn));
             let Some((_, peer)) = lagging.min_by_key(|(lsn, _)| *lsn) else {
                 return Err(Throttle { cause: ThrottleCause::PrimaryMemory, replica_id: local.replica_id });
             };
@@ -120,12 +125,12 @@ impl Primary {
     }
 
     pub(super) fn release_log(&self, local: &mut LocalState) {
-        let required_lsn = self
-            .peers
-            .iter()
-            .filter_map(|peer| peer.link.get_required_lsn())
-            .chain(self.membership.former_backups.iter_required_lsns())
-            .min();
+        let iter_links = || self.peers.iter().chain(&self.membership.former_backups.peers).map(|peer| &peer.link);
+        let required_lsn = iter_links().filter_map(|link| link.get_required_lsn()).min();
         local.log.release_through(required_lsn.unwrap_or(Lsn(u64::MAX)));
+        if local.log.has_backlog() {
+            let memory_lsn = iter_links().filter_map(|link| link.get_memory_lsn(&local.log)).min();
+            local.log.release_stored_through(memory_lsn.unwrap_or(Lsn(u64::MAX)));
+        }
     }
 }

@@ -36,12 +36,13 @@ impl FormerBackups {
             if peer.link.state == LinkState::Streaming {
                 peer.link.restart(server, LinkState::Starting, peer.link.acknowledged_lsn);
             }
+            peer.link.end_absence();
             self.peers.push(Peer { rebuild: None, ..peer });
         }
         for learner in config.learners.iter().filter(|learner| learner.can_rejoin) {
             if self.peers.iter().all(|peer| peer.link.endpoint.replica_id != learner.location.replica_id) {
                 let session = Session { epoch: config.epoch, id: SessionId(0) };
-                let link = FollowerLink::new(
+                let mut link = FollowerLink::new(
                     config.volume_id,
                     &learner.location,
                     session,
@@ -49,6 +50,7 @@ impl FormerBackups {
                     &local.log,
                     server.now,
                 );
+                link.restart(server, LinkState::Starting, local.log.get_floor_lsn());
                 self.peers.push(Peer { link, has_vote: true, rebuild: None });
             }
         }
@@ -100,6 +102,7 @@ impl FormerBackups {
             // A conversion and a comparison cover only the members, and so does the wait for the mark of an import.
             if missed_bytes >= server.limits.rejoin_bytes
                 || missed_bytes > 0 && is_memory_low
+                || link.reads_backlog(log)
                 || link.is_disk_full
                 || log.get_applied_state().checksum_phase.is_in_progress()
                 || local.has_held_regions()

@@ -8,6 +8,7 @@ use tervol_protocol::{
 
 use super::Peer;
 use super::former_backups::FormerBackups;
+use super::pin::Pin;
 use crate::link::{FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::{Context, Job, JobTag, ServerState};
@@ -30,6 +31,9 @@ pub(super) struct Membership {
     change: Option<Change>,
     was_sole_voter: bool,
     pub former_backups: FormerBackups,
+    pub pin: Pin,
+    /// If false, an absent backup is evicted.
+    pub is_absence_allowed: bool,
     pub is_retirement_allowed: bool,
     pub is_promotion_allowed: bool,
     pub requires_former_member: bool,
@@ -44,7 +48,7 @@ fn compute_set_quorum(members: &[ReplicaId], get_value: impl Fn(ReplicaId) -> u6
     if members.len() == 1 { highest } else { second_highest }
 }
 
-/// Returns `own_value` for the primary, and 0 for a replica without a vote.
+/// Returns `own_value` for the primary, and 0 for a replica that has no vote, is absent or replays.
 fn get_vote<'a>(
     local: &LocalState,
     mut peers: impl Iterator<Item = &'a Peer>,
@@ -54,15 +58,17 @@ fn get_vote<'a>(
 ) -> u64 {
     match peers.find(|peer| peer.link.endpoint.replica_id == id) {
         _ if id == local.replica_id => own_value,
-        Some(peer) if peer.has_vote => get_value(&peer.link),
+        Some(peer) if peer.has_vote && !peer.link.is_kept() => get_value(&peer.link),
         _ => 0,
     }
 }
 
-/// Ignores the backups that may be evicted for their lag anyway.
+/// Ignores the backups that may be evicted for their lag anyway, and those for which the pinned one has a backlog.
 pub(super) fn has_backup_behind(peers: &[Peer], lsn: Lsn) -> bool {
     let links = peers.iter().filter(|peer| peer.rebuild.is_none()).map(|peer| &peer.link);
-    links.filter(|link| link.state != LinkState::Detached && !link.is_bypassed).any(|link| link.acknowledged_lsn < lsn)
+    links
+        .filter(|link| link.state != LinkState::Detached && !link.is_bypassed && !link.is_kept())
+        .any(|link| link.acknowledged_lsn < lsn)
 }
 
 fn list_evictions(server: &ServerState, peers: &[Peer]) -> Vec<Eviction> {
@@ -83,6 +89,8 @@ impl Membership {
             change: None,
             was_sole_voter: false,
             former_backups: FormerBackups::default(),
+            pin: Pin::default(),
+            is_absence_allowed: false,
             is_retirement_allowed: false,
             is_promotion_allowed: false,
             requires_former_member: false,
@@ -104,7 +112,7 @@ impl Membership {
         self.members.len() > 1 && self.change.as_ref().is_none_or(|change| change.members.len() > 1)
     }
 
-    /// Returns the greatest value that a quorum of the current set, and of the next one if any, has reached.
+    /// Returns the greatest value that the pinned backup and a quorum of the current set, and of the next one if any, have reached.
     pub fn compute_quorum(
         &self,
         local: &LocalState,
@@ -112,8 +120,26 @@ impl Membership {
         own_value: u64,
         get_value: impl Fn(&FollowerLink) -> u64,
     ) -> u64 {
+        self.compute_pinned_quorum(local, peers, own_value, get_value, Mutation::CommitWithoutPinnedBackup)
+    }
+
+    pub fn compute_confirmed_probe(&self, local: &LocalState, peers: &[Peer]) -> u64 {
+        let get_sequence = |link: &FollowerLink| link.confirmed_probe_sequence;
+        self.compute_pinned_quorum(local, peers, u64::MAX, get_sequence, Mutation::ProbeWithoutPinnedBackup)
+    }
+
+    /// `pin_mutation` removes the pin.
+    fn compute_pinned_quorum(
+        &self,
+        local: &LocalState,
+        peers: &[Peer],
+        own_value: u64,
+        get_value: impl Fn(&FollowerLink) -> u64,
+        pin_mutation: Mutation,
+    ) -> u64 {
         let get_value = |id| get_vote(local, peers.iter().chain(&self.former_backups.peers), id, own_value, &get_value);
-        let current = compute_set_quorum(&self.members, get_value);
+        let pinned_id = self.pin.get_replica_id().filter(|_| !mutation::is_enabled(pin_mutation));
+        let current = compute_set_quorum(&self.members, get_value).min(pinned_id.map_or(u64::MAX, get_value));
         match &self.change {
             Some(change) if !mutation::is_enabled(Mutation::SkipJointMembership) => {
                 current.min(compute_set_quorum(&change.members, get_value))
@@ -143,7 +169,7 @@ impl Membership {
         self.change.take_if(|change| {
             !change.is_proposed && server.now - change.start_time > server.timeouts.membership_change
         });
-        let required_lsn = local.log.get_commit_lsn().max(epoch_start_lsn);
+        let required_lsn = local.log.get_commit_lsn().max(epoch_start_lsn).max(self.pin.get_last_lsn());
         let plan = self.change.is_none().then(|| self.plan_change(local, server, peers, required_lsn)).flatten();
         // Only a controller can end a proposed eviction, and until then the evicted member counts in no quorum.
         let plan = plan.filter(|(_, proof)| proof.is_some() || context.server.probe_controller(context.io));
@@ -218,6 +244,20 @@ impl Membership {
         )
     }
 
+    /// Returns whether no change may be planned, because an absent backup stays a member or because a replay has yet to end.
+    /// Until then, no set with the replaying backup could be proposed, and a planned one would keep a returning backup from committing.
+    fn is_waiting_for_kept_backup(&self, peers: &[Peer], server: &ServerState) -> bool {
+        let iter_backups = || peers.iter().filter(|peer| peer.rebuild.is_none());
+        let is_replaying = |peer: &Peer| peer.link.is_kept() && peer.find_failure(server).is_none();
+        let can_stay = |peer: &Peer| {
+            self.is_absence_allowed
+                && peer.link.is_absent()
+                && Some(peer.link.endpoint.replica_id) != self.pin.get_replica_id()
+        };
+        iter_backups().any(is_replaying)
+            || iter_backups().any(can_stay) && iter_backups().any(|peer| peer.is_healthy_backup(server))
+    }
+
     fn plan_change(
         &self,
         local: &LocalState,
@@ -227,6 +267,9 @@ impl Membership {
     ) -> Option<(Vec<ReplicaId>, Option<Proof>)> {
         let iter_backups = || peers.iter().filter(|peer| peer.rebuild.is_none());
         let has_failed = |peer: &&Peer| peer.find_failure(server).is_some();
+        if self.is_waiting_for_kept_backup(peers, server) {
+            return None;
+        }
         // Evicting the chosen member of a pair, at once or after a promotion, would cancel the operator's confirmed choice.
         let is_chosen = |peer: &Peer| peer.has_vote && local.config.is_replica_chosen(peer.link.endpoint.replica_id);
         let is_rejected_in_pair = self.members.len() == 2 && local.config.is_replica_rejected(local.replica_id);

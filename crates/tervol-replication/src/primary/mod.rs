@@ -12,7 +12,9 @@ mod frontend;
 mod guest_requests;
 mod hedging;
 mod isolation;
+mod kept_members;
 mod membership;
+mod pin;
 mod probes;
 mod reads;
 mod size;
@@ -55,7 +57,7 @@ struct Peer {
 
 impl Peer {
     fn is_healthy_backup(&self, server: &ServerState) -> bool {
-        self.rebuild.is_none() && self.find_failure(server).is_none()
+        self.rebuild.is_none() && !self.link.is_kept() && self.find_failure(server).is_none()
     }
 
     fn find_failure(&self, server: &ServerState) -> Option<EvictionCause> {
@@ -174,6 +176,7 @@ impl Primary {
         local.confirm_import_end(context);
         self.size.apply_config(local, context);
         snapshots::release_image(local, context);
+        self.membership.pin.apply_config(local, context);
         let config = &local.config;
         self.membership.apply_config(config);
         self.membership.former_backups.apply_config(local, context.server, &mut self.peers);
@@ -317,6 +320,7 @@ impl Primary {
                 let (digest, blocks) = output.into_digests();
                 self.record_digest(local.replica_id, lsn, digest, &blocks);
             }
+            JobTag::BacklogRead { lsns } => self.handle_backlog_read(&lsns, &output),
             JobTag::BaseRead { session, first_block } => {
                 if let Some(rebuild) = self.find_rebuild(session) {
                     rebuild.handle_read_result(local, first_block, output);
@@ -332,6 +336,7 @@ impl Primary {
         self.unconfirming_learners.retain(|location| location.server_id != server_id);
         for peer in self.peers.iter_mut().filter(|peer| peer.link.endpoint.server_id == server_id) {
             peer.link.liveness.end_quiescence(context.server);
+            peer.link.is_disconnected = true;
             if let Some(rebuild) = peer.rebuild.as_mut().filter(|rebuild| rebuild.get_proof().is_none()) {
                 rebuild.end_session(context, &mut peer.link, SessionEndReason::Interrupted);
             }
@@ -359,6 +364,7 @@ impl Primary {
     pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         local.finish_recovery(context, self.epoch_start_lsn);
         let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
+        self.update_absences(local, context);
         self.update_bypass(context.server);
         self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local, context.server);
         self.membership.requires_former_member = conversion::requires_former_member(local);
@@ -367,7 +373,7 @@ impl Primary {
         self.membership.propose_due_change(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
         self.commit_records(local, context);
         let confirmed_probe_sequence = match self.membership.is_redundant() {
-            true => self.membership.compute_quorum(local, &self.peers, u64::MAX, |link| link.confirmed_probe_sequence),
+            true => self.membership.compute_confirmed_probe(local, &self.peers),
             false => 0,
         };
         self.frontend.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
@@ -403,6 +409,7 @@ impl Primary {
         }
         let is_hedge_waiting = self.frontend.reads.hedge_late_reads(local, context, &self.peers);
         let is_isolated = self.report_isolation(local, context);
+        self.extend_backlog(local, context, false);
         self.release_log(local);
         self.accounted_bytes = local.log.get_retained_bytes();
         is_rebuild_waiting
@@ -547,10 +554,14 @@ impl Primary {
         }
         let retention_bytes = self.get_retention_bytes(context.server);
         let is_rebuilding = self.peers.iter().any(|peer| peer.rebuild.is_some());
+        let is_commit_blocked =
+            self.peers.iter().any(|peer| peer.link.is_kept()) && !self.can_commit(local, context.server);
         for Peer { link, rebuild, .. } in &mut self.peers {
-            let is_probed = rebuild.is_none() || self.membership.is_joining(link.endpoint.replica_id);
+            let is_probed =
+                rebuild.is_none() && !link.is_kept() || self.membership.is_joining(link.endpoint.replica_id);
             let probe_sequence = if is_probed { self.probe_router.get_sequence(link) } else { 0 };
-            link.announcement = Announcement { released_lsn, probe_sequence, is_heartbeat, is_rebuilding };
+            link.announcement =
+                Announcement { released_lsn, probe_sequence, is_heartbeat, is_rebuilding, is_commit_blocked };
             match rebuild {
                 Some(rebuild) => {
                     if is_heartbeat {
@@ -577,7 +588,9 @@ impl Primary {
 
     pub fn get_report(&self, local: &LocalState, server: &ServerState) -> VolumeReport {
         let is_guest_paced = self.paced_time.is_some_and(|time| server.now - time < server.timeouts.paced_guest_report);
-        let unreachable = self.peers.iter().filter(|peer| peer.rebuild.is_none() && !peer.is_healthy_backup(server));
+        let unreachable =
+            self.peers.iter().filter(|peer| peer.rebuild.is_none() && peer.find_failure(server).is_some());
+        let kept = self.peers.iter().filter(|peer| peer.link.is_kept());
         let get_rebuild_report = |peer: &Peer| peer.rebuild.as_ref()?.get_report(local, &peer.link, is_guest_paced);
         VolumeReport {
             volume_id: local.header.volume_id,
@@ -590,8 +603,8 @@ impl Primary {
             detached_learners: self.membership.former_backups.list_detached_ids(),
             requires_former_member: conversion::requires_former_member(local),
             unconfirming_learners: self.unconfirming_learners.iter().map(|location| location.replica_id).collect(),
-            replaying_members: Vec::new(),
-            pinned_member: None,
+            replaying_members: kept.map(|peer| peer.link.endpoint.replica_id).collect(),
+            pinned_member: self.membership.pin.get_replica_id(),
             throttle: self.throttle_monitor.get_throttle(),
             checksum_conversion: conversion::find_progress(local, &self.peers),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),
@@ -602,7 +615,7 @@ impl Primary {
 /// A follower answers a corrupt record with a gap. If the copy after `previous_lsn` in this replica's memory is the corrupt one,
 /// no retransmission can succeed, and the WAL may hold it too.
 fn verify_resent_record(local: &mut LocalState, context: &mut Context, previous_lsn: Lsn) {
-    let record = local.log.iter_records(previous_lsn, local.log.get_last_lsn()).next();
+    let record = local.log.iter_records(previous_lsn.max(local.log.get_floor_lsn()), local.log.get_last_lsn()).next();
     if record.is_some_and(|record| !record.has_valid_checksums(local.get_lineage_id())) {
         context.server.counters.corrupt_payloads += 1;
         local.mark_suspect(context);

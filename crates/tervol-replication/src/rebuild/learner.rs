@@ -111,6 +111,7 @@ impl Learner {
             is_complete: false,
             is_old_data_trusted: super::trust::can_trust_old_data(local, context),
         };
+        local.pinned_epoch = None;
         local.log.reset(start.base, start.state.clone());
         local.log.extend_history(&start.history);
         context.io.reset_replica(start.base, start.state, local.coverage.clone());

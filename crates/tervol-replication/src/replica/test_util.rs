@@ -18,6 +18,8 @@ pub struct ReplicaSnapshot {
     pub is_confirmed: bool,
     pub last_position: Position,
     pub retained_bytes: u64,
+    pub backlog_bytes: u64,
+    pub pinned_epoch: Option<tervol_protocol::Epoch>,
     pub has_pending_repair: bool,
     /// Set if the replica is a primary.
     pub primary_report: Option<VolumeReport>,
@@ -37,6 +39,8 @@ impl Replica {
             durable_lsn: log.get_durable_lsn(),
             last_position: log.get_position(log.get_last_lsn()),
             retained_bytes: log.get_retained_bytes(),
+            backlog_bytes: log.count_backlog_bytes(),
+            pinned_epoch: self.local.pinned_epoch,
             has_pending_repair: self.repairer.has_pending_repair(),
             primary_report: self.get_primary_report(server),
         }

@@ -21,6 +21,10 @@ pub struct ReplicationLimits {
     pub hedged_read_percent: u64,
     /// An evicted backup can rejoin from the log while it lacks fewer saved bytes than this.
     pub rejoin_bytes: u64,
+    /// Bound on the log that one volume keeps for an absent member. Zero evicts every silent backup.
+    pub max_backlog_bytes: u64,
+    /// A backlog goes to the disk in frames of about this size.
+    pub backlog_frame_bytes: u64,
     /// A catch-up on the replica's current disk reads back only the missed blocks, so older damage can remain.
     pub skips_old_blocks: bool,
     /// A primary closes the gaps of a snapshot catalog once it has this many. A replica that is absent then needs a full copy.
@@ -42,6 +46,8 @@ impl Default for ReplicationLimits {
             window_bytes: 16 << 20,
             hedged_read_percent: 2,
             rejoin_bytes: 1 << 20,
+            max_backlog_bytes: 0,
+            backlog_frame_bytes: 1 << 20,
             skips_old_blocks: false,
             catalog_gap_count: MAX_INTERVAL_COUNT / 4,
         }
@@ -61,6 +67,8 @@ pub struct ServerEnvironment {
     pub is_disk_full: bool,
     /// The rest of the WAL is needed for elections, attachments and deletions until the disk has free space.
     pub is_wal_exhausted: bool,
+    /// False while the disk is too full for any backlog.
+    pub has_backlog_space: bool,
     /// The end of this process's last pause or disk stall. Earlier silence does not count against a peer.
     pub responsive_since: Timestamp,
 }

@@ -6,6 +6,8 @@ pub(crate) struct MemoryUsage {
     pub retained_bytes: u64,
     /// The data of unanswered reads, and of writes that have no LSN yet.
     pub request_bytes: u64,
+    /// The backlog frames that replays have read or are reading. They take at most an eighth more than the budget.
+    pub replay_bytes: u64,
     /// The followers that hold a record which is not durable, or much of the log for a member that lags.
     pub busy_follower_count: u64,
 }
@@ -14,6 +16,7 @@ impl MemoryUsage {
     pub(super) fn replace_part(&mut self, old: Self, new: Self) {
         self.retained_bytes = self.retained_bytes - old.retained_bytes + new.retained_bytes;
         self.request_bytes = self.request_bytes - old.request_bytes + new.request_bytes;
+        self.replay_bytes = self.replay_bytes - old.replay_bytes + new.replay_bytes;
         self.busy_follower_count = self.busy_follower_count - old.busy_follower_count + new.busy_follower_count;
     }
 }

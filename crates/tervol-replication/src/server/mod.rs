@@ -34,6 +34,10 @@ pub use self::environment::{ReplicationLimits, ServerEnvironment};
 pub(crate) use self::memory::MemoryUsage;
 pub use self::shards::ReplicationLoad;
 
+/// A guest's message waits for at most one such step of a paced replay.
+const REPLAY_STEP_BYTES: u64 = 256 << 10;
+const MIN_REPLAY_WINDOW_BYTES: u64 = 32 << 10;
+
 /// State that all replicas of a shard share.
 pub struct ServerState {
     environment: ServerEnvironment,
@@ -74,6 +78,7 @@ impl ServerState {
             cluster_version: ClusterVersion::FIRST,
             is_disk_full: false,
             is_wal_exhausted: false,
+            has_backlog_space: true,
             responsive_since: Timestamp::default(),
         };
         Self {
@@ -118,6 +123,10 @@ impl ServerState {
     /// `free_bytes` is `None` unless less than half of the disk's reserve is free.
     pub fn set_low_reserve(&mut self, free_bytes: Option<u64>) {
         self.reserve.set_low_free_bytes(free_bytes);
+    }
+
+    pub fn set_backlog_space(&mut self, has_backlog_space: bool) {
+        self.environment.has_backlog_space = has_backlog_space;
     }
 
     pub fn set_disk_full(&mut self, is_disk_full: bool, is_wal_exhausted: bool) {
@@ -189,6 +198,17 @@ impl ServerState {
     pub fn is_disk_paced(&self) -> bool {
         let has_guest = self.activity.may_have_guest_on_disk(self.now);
         self.settings.is_pacing_enabled && has_guest && !self.activity.has_urgent_rebuild(self.now)
+    }
+
+    /// Returns how much of its backlog a replay with `in_flight_bytes` may have in flight. Like a base lane, it takes only the
+    /// capacity that other messages leave, unless it `is_urgent`.
+    pub(crate) fn admit_replay(&mut self, in_flight_bytes: u64, is_urgent: bool) -> u64 {
+        self.activity.record_chunk(self.now, is_urgent);
+        match is_urgent || !self.is_link_paced() {
+            true => u64::MAX,
+            false if self.link_shaper.has_spare_egress(self.now) => in_flight_bytes + REPLAY_STEP_BYTES,
+            false => MIN_REPLAY_WINDOW_BYTES,
+        }
     }
 
     pub(crate) fn record_urgent_rebuild(&mut self) {

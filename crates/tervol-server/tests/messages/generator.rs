@@ -196,6 +196,7 @@ impl<'a> Generator<'a> {
                 round: self.choose_below(3),
                 probe_sequence: self.choose_below(8),
                 is_reply_requested: self.choose_flag(),
+                is_replay: self.choose_index(16) == 1,
             }),
             4 | 5 => PrimaryMessage::MatchLog {
                 history: [Position::default()].into_iter().chain(self.generate_list(Self::choose_position)).collect(),
@@ -248,6 +249,7 @@ impl<'a> Generator<'a> {
         match self.choose_index(17) {
             0..6 => FollowerMessage::Acknowledge(Acknowledgment {
                 window_bytes: 1 << 20,
+                boot_id: Some(tervol_protocol::BootId(self.choose_below(2))),
                 durable_lsn: self.choose_lsn(),
                 digest_step_count: 1,
                 unconverted_region_count: self.choose_near(0),

@@ -71,7 +71,13 @@ impl DataDirectory {
 
     pub(super) fn open_file(&self, shard: usize, file: FileName, flags: OFlags) -> io::Result<File> {
         let flags = flags | OFlags::CLOEXEC | if self.is_writable { OFlags::RDWR } else { OFlags::RDONLY };
-        Ok(rustix::fs::openat(&self.handle, format_name(shard, file), flags, Mode::RUSR | Mode::WUSR)?.into())
+        let (name, mode) = (format_name(shard, file), Mode::RUSR | Mode::WUSR);
+        let handle = rustix::fs::openat(&self.handle, name, flags, mode)?;
+        // Not every file system has `O_TMPFILE`. A crash before the removal leaves an empty file, which the next call reuses.
+        if file == FileName::Backlog {
+            self.remove_file(shard, file)?;
+        }
+        Ok(handle.into())
     }
 
     pub(super) fn remove_file(&self, shard: usize, file: FileName) -> io::Result<()> {

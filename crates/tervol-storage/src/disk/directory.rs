@@ -109,9 +109,11 @@ impl Directory {
         offset + data.len() as u64 > durable_size || self.is_buffered.load(Ordering::Relaxed)
     }
 
-    /// Returns whether `operation` may write past the end of a data file.
+    /// Returns whether `operation` may write past the end of a data file or of the backlog file.
     pub(super) fn needs_extension(&self, operation: &DiskOperation) -> bool {
-        let DiskOperation::Write { file: file @ FileName::Data { .. }, offset, data, .. } = operation else {
+        let DiskOperation::Write { file: file @ (FileName::Data { .. } | FileName::Backlog), offset, data, .. } =
+            operation
+        else {
             return false;
         };
         offset + data.len() as u64 > self.lock_files().get(file).map_or(0, |file| file.min_size.load(Ordering::Acquire))

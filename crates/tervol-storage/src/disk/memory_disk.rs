@@ -74,6 +74,12 @@ impl MemoryDisk {
         true
     }
 
+    /// Models the end of the process, which frees the file without a directory entry.
+    pub fn close_files(&mut self) {
+        self.files.remove(&FileName::Backlog);
+        self.unsynced_names.remove(&FileName::Backlog);
+    }
+
     /// Models a power loss: each unflushed sector independently keeps any version that it had since the last flush,
     /// and each unsynced creation or removal may be undone. Pass the requests in flight to [`Self::interrupt`] first.
     pub fn crash(&mut self, seed: u64) {
@@ -224,7 +230,10 @@ impl MemoryDisk {
                 let old_file = self.files.remove(&file).ok_or(io::ErrorKind::NotFound)?;
                 self.unsynced_names.entry(file).or_insert(Some(old_file));
             }
-            DiskOperation::List => return Ok(DiskOutput::Files(self.list_files())),
+            DiskOperation::List => {
+                let files = self.files.keys().copied().filter(|file| *file != FileName::Backlog);
+                return Ok(DiskOutput::Files(files.collect()));
+            }
             DiskOperation::SyncDirectory => self.unsynced_names.clear(),
             DiskOperation::GetSpace { replica_ids, .. } => {
                 let space = DiskSpace {

@@ -4,6 +4,7 @@ mod periodic_tasks;
 
 use std::rc::Rc;
 
+use crate::backlog::BacklogFile;
 use crate::checkpoint::Checkpointer;
 use crate::clone::{Cloner, Pruner};
 use crate::context::StoreContext;
@@ -50,6 +51,7 @@ pub(crate) struct Engine {
     pub map_limiter: Rc<MapLimiter>,
     pub scrubber: Rc<MetadataScrubber>,
     pub frame_recoverer: Rc<FrameRecoverer>,
+    pub backlog_file: Rc<BacklogFile>,
 }
 
 impl Engine {
@@ -93,6 +95,7 @@ impl Engine {
         );
         let frame_recoverer = FrameRecoverer::new(&context, index_reader.clone(), groups.clone());
         Self {
+            backlog_file: BacklogFile::new(&context),
             context,
             index_reader,
             groups,

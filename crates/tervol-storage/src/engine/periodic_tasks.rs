@@ -22,6 +22,7 @@ pub(crate) fn spawn_periodic_tasks(engine: &Rc<Engine>) {
     runtime.spawn_task(engine.pruner.clone().run_clone_maintenance());
     runtime.spawn_task(engine.lifecycle.clone().retry_unopenable_files());
     runtime.spawn_task(WalEraser::new(&engine.context, engine.log.clone(), engine.manifest.clone()).run_erasures());
+    runtime.spawn_task(engine.backlog_file.clone().run_reclamation());
     runtime.spawn_task(run_map_monitor(engine.clone()));
     runtime.spawn_task(convert_indexes(engine.context.clone(), engine.checkpointer.clone()));
 }

@@ -126,6 +126,21 @@ impl Io {
         join_all(parts.map(&write_part)).await.into_iter().collect()
     }
 
+    /// Writes `data` with the priority of a guest and without a flush. Fails instead of waiting for space.
+    pub async fn write_unflushed(&self, file: FileName, offset: u64, data: Bytes) -> Result<(), StoreError> {
+        let write_part = |range: Range<usize>| {
+            let write = std::iter::once((offset + range.start as u64, data.slice(range.clone())));
+            self.throttle.run_transfer(
+                IoClass::Guest,
+                Direction::Write,
+                (file, range.len(), 1),
+                self.disk.write_all(file, write),
+            )
+        };
+        let parts = self.throttle.get_scheduler().split_transfer(Direction::Write, data.len());
+        join_all(parts.map(&write_part)).await.into_iter().collect()
+    }
+
     /// Writes to a file of `replica`, which is created if necessary. `build_data` runs once the write may start, so
     /// that queued writes hold no buffers.
     pub async fn write_replica_file(

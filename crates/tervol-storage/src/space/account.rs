@@ -36,6 +36,10 @@ impl SpaceAccount {
         self.budget.borrow_mut().mark_changed(replica_id);
     }
 
+    pub fn change_backlog_file_bytes(&self, difference: i64) {
+        self.budget.borrow_mut().change_backlog_file_bytes(difference);
+    }
+
     pub fn set_other_load(&self, load: SpaceLoad) {
         self.budget.borrow_mut().set_other_load(load);
     }

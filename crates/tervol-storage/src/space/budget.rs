@@ -25,6 +25,9 @@ use crate::DiskSpace;
 
 const LIMIT_DIVISOR: u64 = 32;
 const BUDGET_DIVISOR: u64 = 6;
+/// The backlog files of all stores may take 2% of the usable space, and none once less than 10% would be free without them.
+const BACKLOG_FILE_DIVISOR: u64 = 50;
+const LOW_SPACE_DIVISOR: u64 = 10;
 /// The delay of a write of `REGION_BYTES` or more at the end of the curve. It is short enough that no peer suspects this server.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 
@@ -45,11 +48,19 @@ pub(crate) struct SpaceLoad {
     wal_bytes: u64,
     /// What reclamation can return.
     backlog_bytes: u64,
+    backlog_file_bytes: u64,
+    /// Of the replicas' files.
+    allocated_bytes: u64,
 }
 
 impl SpaceLoad {
     pub fn add_load(self, other: Self) -> Self {
-        Self { wal_bytes: self.wal_bytes + other.wal_bytes, backlog_bytes: self.backlog_bytes + other.backlog_bytes }
+        Self {
+            wal_bytes: self.wal_bytes + other.wal_bytes,
+            backlog_bytes: self.backlog_bytes + other.backlog_bytes,
+            backlog_file_bytes: self.backlog_file_bytes + other.backlog_file_bytes,
+            allocated_bytes: self.allocated_bytes + other.allocated_bytes,
+        }
     }
 }
 
@@ -59,6 +70,9 @@ pub(crate) struct SpaceBudget {
     wal_bytes: u64,
     margin_bytes: u64,
     disk: DiskSpace,
+    backlog_file_bytes: u64,
+    /// The backlog files of all stores when `disk` was measured.
+    measured_backlog_file_bytes: u64,
     footprints: BTreeMap<ReplicaId, Footprint>,
     /// The replicas that have changed since their files were measured.
     changed_ids: BTreeSet<ReplicaId>,
@@ -113,6 +127,7 @@ impl SpaceBudget {
     /// Ends a measurement, after [`Self::set_footprint`] for each changed replica.
     pub fn finish_measurement(&mut self, disk: DiskSpace) {
         self.disk = disk;
+        self.measured_backlog_file_bytes = self.backlog_file_bytes + self.other_load.backlog_file_bytes;
         let limit_bytes = self.get_limit_bytes();
         self.possible_excess.finish_measurement(self.totals.dead_bytes.saturating_sub(limit_bytes));
         self.confirmed_excess.finish_measurement(self.totals.get_confirmed_bytes().saturating_sub(limit_bytes));
@@ -127,7 +142,41 @@ impl SpaceBudget {
     }
 
     pub fn get_load(&self) -> SpaceLoad {
-        SpaceLoad { wal_bytes: self.wal_bytes, backlog_bytes: self.totals.get_backlog_bytes() }
+        SpaceLoad {
+            wal_bytes: self.wal_bytes,
+            backlog_bytes: self.totals.get_backlog_bytes(),
+            backlog_file_bytes: self.backlog_file_bytes,
+            allocated_bytes: self.totals.allocated_bytes,
+        }
+    }
+
+    pub fn change_backlog_file_bytes(&mut self, difference: i64) {
+        self.backlog_file_bytes = self.backlog_file_bytes.strict_add_signed(difference);
+    }
+
+    pub fn get_backlog_file_bytes(&self) -> u64 {
+        self.backlog_file_bytes
+    }
+
+    /// Returns the space that would be free without the backlog files.
+    pub fn get_available_bytes(&self) -> u64 {
+        self.disk.free_bytes.saturating_add(self.measured_backlog_file_bytes)
+    }
+
+    /// Unlike the capacity, this excludes the files of other programs.
+    fn get_usable_bytes(&self) -> u64 {
+        self.get_available_bytes().saturating_add(self.totals.allocated_bytes + self.other_load.allocated_bytes)
+    }
+
+    /// Returns false if the backlog files must be emptied. That happens long before they would delay a write.
+    pub fn has_backlog_file_space(&self) -> bool {
+        self.get_available_bytes() >= self.get_usable_bytes() / LOW_SPACE_DIVISOR
+            && self.disk.free_bytes >= self.get_reserve_bytes() + self.get_reserve_bytes() / 8
+    }
+
+    pub fn can_grow_backlog_file(&self, byte_count: u64) -> bool {
+        let total_bytes = self.backlog_file_bytes + self.other_load.backlog_file_bytes + byte_count;
+        self.has_backlog_file_space() && total_bytes <= self.get_usable_bytes() / BACKLOG_FILE_DIVISOR
     }
 
     pub fn set_other_load(&mut self, load: SpaceLoad) {
@@ -135,7 +184,7 @@ impl SpaceBudget {
     }
 
     fn get_disk_backlog_bytes(&self) -> u64 {
-        self.totals.get_backlog_bytes() + self.other_load.backlog_bytes
+        self.totals.get_backlog_bytes() + self.other_load.backlog_bytes + self.measured_backlog_file_bytes
     }
 
     pub fn get_totals(&self) -> Footprint {

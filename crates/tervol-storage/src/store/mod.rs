@@ -1,5 +1,6 @@
 //! The public interface.
 
+mod backlog;
 mod clones;
 mod conversion;
 mod digests;

@@ -14,6 +14,12 @@ pub struct StoreStatus {
     pub wal_position: u64,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// `free_bytes` and the backlog files, which are emptied before any write lacks space.
+    pub available_bytes: u64,
+    /// Of this store.
+    pub backlog_file_bytes: u64,
+    /// If false, all backlog frames must be dropped.
+    pub has_backlog_file_space: bool,
     /// Free space that is kept for the writes in the WAL and for metadata.
     pub reserved_bytes: u64,
     /// False if descriptors, inodes or the memory for block maps have run out.
@@ -110,6 +116,9 @@ impl Store {
             wal_position: wal.get_status().durable_position,
             capacity_bytes: disk_space.capacity_bytes,
             free_bytes: disk_space.free_bytes,
+            available_bytes: space.get_budget().get_available_bytes(),
+            backlog_file_bytes: space.get_budget().get_backlog_file_bytes(),
+            has_backlog_file_space: space.get_budget().has_backlog_file_space() && !space.has_blocked_write(),
             reserved_bytes: space.get_budget().get_reserve_bytes(),
             can_create_replica: !disk_space.is_out_of_files && !map_budget.is_full(),
             is_disk_full: space.is_disk_full() || map_budget.is_full(),

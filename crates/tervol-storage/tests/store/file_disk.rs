@@ -40,6 +40,17 @@ async fn run_store(mut disk: FileDisk, body: impl AsyncFnOnce(Store, Recovery)) 
     disk.run_until(&queue, run_all).await;
 }
 
+#[tokio::test]
+async fn keep_backlog_frames_in_a_file_without_a_name() {
+    let directory = tempfile::tempdir().unwrap();
+    run_store(FileDisk::open(directory.path()).unwrap(), async |store, _| {
+        let frame = store.write_backlog_frame(create_records()).await.unwrap();
+        assert_eq!(store.read_backlog_frame(frame).await, Some(create_records()));
+        assert!(!directory.path().join(FileName::Backlog.to_string()).exists());
+    })
+    .await;
+}
+
 /// Applies all records but the last.
 async fn write_records(disk: FileDisk) {
     run_store(disk, async |store, _| {

@@ -1,6 +1,7 @@
 //! Tests of the store through its public interface.
 
 mod background_moves;
+mod backlog;
 mod clones;
 mod controller_position;
 mod conversion;

@@ -121,6 +121,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 redirect_threshold: None,
                 hedged_read_percent: None,
                 catch_up_skips_old_blocks: None,
+                max_backlog_size: state.settings.max_backlog_bytes.map(ByteSize),
                 disk_bandwidth: None,
                 disk_iops: None,
                 shard_count: state.settings.server_shard_count,

@@ -46,6 +46,9 @@ pub struct Settings {
     /// Replicas that a shard gets before new volumes use the next one [default: 1]
     #[arg(long = "min-shard-replicas", value_name = "COUNT")]
     pub min_shard_replica_count: Option<u64>,
+    /// Log that a volume keeps for an absent server, where 0 evicts it at once [default: a quarter of the volume's data]
+    #[arg(long = "max-backlog-size", value_name = "SIZE", value_parser = crate::node::parse_backlog_size)]
+    pub max_backlog_bytes: Option<u64>,
 }
 
 impl Settings {
@@ -60,6 +63,7 @@ impl Settings {
             memory_bytes: self.memory_bytes.or(previous.memory_bytes),
             server_shard_count: self.server_shard_count.or(previous.server_shard_count),
             min_shard_replica_count: self.min_shard_replica_count.or(previous.min_shard_replica_count),
+            max_backlog_bytes: self.max_backlog_bytes.or(previous.max_backlog_bytes),
         }
     }
 

@@ -65,6 +65,8 @@ pub struct ServerConfig {
     pub hedged_read_percent: Option<u64>,
     /// Whether a catch-up reads back only the blocks that it has missed. Older damage can then remain in an in-sync replica.
     pub catch_up_skips_old_blocks: Option<bool>,
+    /// Bound on the log that one volume keeps for an absent member. Zero evicts every silent backup.
+    pub max_backlog_size: Option<ByteSize>,
     /// The disk's quota of bytes per second, for reads and writes together. Rebuilds keep the total below it.
     pub disk_bandwidth: Option<ByteSize>,
     /// The same for requests per second.

@@ -39,7 +39,7 @@ pub(super) struct Checker {
     pub is_migrated: bool,
     /// The blocks that a write fault may have replaced undetectably.
     pub collision_blocks: BTreeSet<(tervol_protocol::LineageId, u64)>,
-    max_write_bytes: u64,
+    pub max_write_bytes: u64,
 }
 
 impl Simulation {
@@ -101,7 +101,9 @@ impl Simulation {
         match &envelope.message {
             Message::GuestReply(reply) => {
                 if let GuestReplyBody::Completed { result: Ok(OperationOutput::Saved(position)), .. } = reply.body
-                    && let Err(violation) = self.check_acknowledgment(reply.volume_id, position, false)
+                    && let Err(violation) = self
+                        .check_acknowledgment(reply.volume_id, position, false)
+                        .and_then(|()| self.check_pinned_members(reply.volume_id, position))
                 {
                     self.report_violation(violation);
                 }
@@ -279,6 +281,8 @@ impl Simulation {
         match command {
             Command::Elect { winner, reports } => {
                 self.statistics.add_count("elections_among_four_members", u64::from(config.members.len() == 4));
+                self.statistics
+                    .add_count("elections_by_pinned_backup", u64::from(reports.len() == 1 && winner.is_pinned));
                 self.statistics.add_count("elections_by_one_report", u64::from(reports.len() == 1));
                 self.checker.proof_histories.retain(|replica_id, _| config.find_learner(*replica_id).is_none());
                 let has_damaged_voter = reports.iter().filter(|report| !report.is_confirmed).any(|report| {

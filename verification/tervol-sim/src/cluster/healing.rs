@@ -20,7 +20,7 @@ const HEALING_TIMEOUTS: u32 = 150;
 const STABILITY_TIMEOUTS: u32 = 4;
 
 impl Simulation {
-    /// Three voting members, no learner, and a primary that serves and reaches both backups.
+    /// Three voting members, no learner, and a primary that serves, reaches both backups and counts both in commits.
     pub fn is_healthy(&self, volume: usize) -> bool {
         self.is_config_healthy(self.get_volume_config(volume))
     }
@@ -40,7 +40,12 @@ impl Simulation {
             && config.pending_size_bytes.is_none()
             && config.members.len() == REPLICA_COUNT
             && config.members.iter().all(|member| member.has_vote && is_member_healthy(&member.location))
-            && find_report().is_some_and(|report| report.is_serving && report.unreachable_members.is_empty())
+            && find_report().is_some_and(|report| {
+                report.is_serving
+                    && report.unreachable_members.is_empty()
+                    && report.replaying_members.is_empty()
+                    && report.pinned_member.is_none()
+            })
     }
 
     /// Includes the volumes that were created during the run.
@@ -409,6 +414,7 @@ impl Simulation {
                 .flat_map(|disk| disk.content.list_files())
                 .filter_map(|file| file.get_replica_id())
                 .all(|id| assigned.contains(&id))
+                && server.disks.iter().all(|disk| disk.content.list_pages(tervol_storage::FileName::Backlog).is_empty())
         })
     }
 

@@ -18,6 +18,7 @@ mod guests;
 mod healing;
 mod last_copies;
 mod messages;
+mod pins;
 mod promotions;
 mod queues;
 mod recovery;

@@ -334,6 +334,16 @@ impl Simulation {
         }
     }
 
+    /// Flips a bit in the last page of the backlog file. Returns false if that file is empty.
+    pub fn corrupt_backlog(&mut self, server: usize, volume: usize) -> bool {
+        let shard = self.servers[server].get_shard(self.get_volume_config(volume).volume_id);
+        let content = &mut self.servers[server].disks[shard].content;
+        content
+            .list_pages(FileName::Backlog)
+            .last()
+            .is_some_and(|offset| content.flip_bit(FileName::Backlog, *offset, 0))
+    }
+
     /// Flips a bit of `block` in the data file. Returns false if the block has not been written there yet.
     ///
     /// The checks do not tolerate this damage: promoting or auditing the replica before its repair is a violation.
@@ -475,6 +485,9 @@ impl Simulation {
                 .config
                 .find_disk_limits(&request.operation)
                 .map_or(self.now, |limits| throttle.enqueue_operation(self.now, limits, &request.operation));
+            if matches!(request.operation, DiskOperation::Write { file: FileName::Backlog, .. }) {
+                self.check_backlog_bound(server);
+            }
             let request_id = request.id;
             let mut records = Vec::new();
             let disk = self.servers[server].prepare_disk(shard);

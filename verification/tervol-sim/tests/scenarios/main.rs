@@ -32,6 +32,7 @@ mod fencing;
 mod gateway_shards;
 mod healing_timeout;
 mod interrupted_catch_ups;
+mod kept_members;
 mod lagging_members;
 mod last_copies;
 mod learner_log;

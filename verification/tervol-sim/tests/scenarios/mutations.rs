@@ -7,8 +7,9 @@ use crate::divergence::{clones, detection, kept_copies};
 use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
-    catch_ups, checksums, conversion, damaged_survivors, elections, fencing, old_disks, proof, read_positions,
-    read_probes, repairs, restored_controllers, second_faults, snapshots, stale_sessions, writers, writes,
+    catch_ups, checksums, conversion, damaged_survivors, elections, fencing, kept_members, old_disks, proof,
+    read_positions, read_probes, repairs, restored_controllers, second_faults, snapshots, stale_sessions, writers,
+    writes,
 };
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
@@ -274,5 +275,20 @@ define_mutation_tests! {
             proof::refuse_learner_with_wrong_block_and_matching_checksum,
             ReplicaDiffers { occasion: "at its promotion", .. }
         );
+    }
+    omit_payloads_in_replay: OmitPayloadsInReplay {
+        (kept_members::replay_backlog_after_restart, ReplicaDiffers { .. } | NotLinearizable { .. } | NotDurable { .. });
+    }
+    remove_pinned_commit: CommitWithoutPinnedBackup {
+        (kept_members::pins::wait_for_acknowledgment_of_release, PinnedBackupBehind { .. });
+    }
+    remove_pinned_probe: ProbeWithoutPinnedBackup {
+        (kept_members::pins::withhold_read_that_only_the_other_backup_confirms, FencedOperationSucceeded { .. });
+    }
+    remove_pin_epoch_check: ReportPinOfEarlierEpoch {
+        (kept_members::pins::ignore_pin_of_earlier_epoch, SavedWriteLost { .. });
+    }
+    remove_pin_boot_check: AcceptPinOfEarlierBoot {
+        (kept_members::pins::ignore_pin_after_undetected_rollback, SavedWriteLost { .. });
     }
 }

@@ -1,0 +1,30 @@
+//! A backup's side of a pin.
+//!
+//! Invariant: a seal report claims the pin only if this process has followed the last pin record of the last elected epoch in the
+//! session that the record names, and is confirmed. A restart or a reset clears the pin.
+
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{BootId, Epoch, Record, RecordBody, SessionId};
+
+use super::LocalState;
+
+impl LocalState {
+    /// Is called for each record that this process appends as a follower in `session_id`.
+    pub fn follow_pin(&mut self, record: &Record, session_id: SessionId, boot_id: BootId) {
+        if let RecordBody::PinBackup(backup) = record.body {
+            let is_named = backup.is_some_and(|backup| {
+                (backup.replica_id, backup.session_id) == (self.replica_id, session_id)
+                    && (backup.boot_id == boot_id || mutation::is_enabled(Mutation::AcceptPinOfEarlierBoot))
+            });
+            self.pinned_epoch = is_named.then_some(record.position.epoch);
+        }
+    }
+
+    /// Returns whether this replica has every record that was committed before the election of `epoch`. An epoch ends only after it
+    /// has had a primary, or else by a jump.
+    pub fn is_pinned_before(&self, epoch: Epoch) -> bool {
+        let is_last =
+            |pinned: Epoch| pinned.0 + 1 == epoch.0 || mutation::is_enabled(Mutation::ReportPinOfEarlierEpoch);
+        self.is_confirmed && self.pinned_epoch.is_some_and(is_last)
+    }
+}
