@@ -45,6 +45,8 @@ The single catalog was rewritten every night, which repaired it, and its last ve
 | Nothing rewrote the root, or a deleted volume's partition, so damage to an object and to its copy could accumulate for years | A prune repairs them |
 | After a lost entry or a kill before `claim_name`, two backups had one name, and a prune removed an arbitrary one | An ambiguous name is refused, and `NAME@ID` selects one |
 | A migration that filled a bucket could be neither finished nor aborted, and blocked every prune | The abort deletes the copies of earlier versions. Deleting the new partitions would race with another process's commit |
+| The aborted migration's partitions stayed for ever | After the abort's version exists, no migration can commit a partition version up to it, so the abort deletes those. The empty objects in `names/` stay: a new migration skips the entries that it lists |
+| Above 100 volumes, `prune --force NAME` saw only the index, and removed a complete backup instead of its duplicate that a kill had left without an entry | The entry is written before the catalog lists the backup, for one more request. An entry can still be lost, so without a scan a forced removal of a complete backup needs `NAME@ID`. Always scanning would take 67 s |
 
 ## Measurements
 

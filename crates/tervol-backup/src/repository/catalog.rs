@@ -307,6 +307,9 @@ impl Repository {
                 volumes: volumes.iter().map(add_base).collect(),
                 restore_tokens: Vec::new(),
             };
+            if catalog.partition.is_some() {
+                self.store_backup_entry(&backup)?;
+            }
             catalog.backups.push(backup.clone());
             Ok(backup)
         })

@@ -10,14 +10,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use futures::TryStreamExt;
 use indicatif::ProgressBar;
 
 use crate::repository::catalog::{Backup, Catalog, Manifest, VolumeKey};
 use crate::repository::error::{SupersededVersion, WriteRefusal};
 use crate::repository::partitions::{Layout, Partitioning};
 use crate::repository::versions::ROOT_KEPT_COUNT;
-use crate::repository::{Metadata, Repository};
+use crate::repository::{Metadata, Repository, block_on, flatten_error};
 use crate::workers::run_store_workers;
 
 const MAX_STEP_COUNT: usize = 1000;
@@ -66,7 +67,10 @@ impl Repository {
             let (repository_id, version) = (root.repository_id, root.version + 1);
             self.ensure_version_copy(&root)?;
             let manifest = match root.manifest {
-                None if prepared_version.is_some() => bail!("another command has aborted the migration"),
+                None if prepared_version.is_some() => {
+                    self.delete_partition_versions(root.version)?;
+                    bail!("another command has aborted the migration")
+                }
                 None => Manifest { first_version: version, is_migrating: true },
                 Some(Manifest { first_version, is_migrating: true }) if prepared_version == Some(root.version) => {
                     Manifest { first_version, is_migrating: false }
@@ -131,10 +135,10 @@ impl Repository {
                     bail!("the repository has format 2, and cannot return to format 1");
                 };
                 if !is_frozen {
-                    return Ok(false);
+                    return self.delete_partition_versions(catalog.version).map(|()| false);
                 }
                 match self.append_version(&Catalog { version: catalog.version + 2, ..catalog.clone() }) {
-                    Ok(true) => return Ok(true),
+                    Ok(true) => return self.delete_partition_versions(catalog.version + 2).map(|()| true),
                     // No prune can free space now, and the partitions must stay, because another process may commit them.
                     Err(error)
                         if matches!(error.downcast_ref(), Some(WriteRefusal::Full(_)))
@@ -144,6 +148,18 @@ impl Repository {
             }
             bail!("other commands have changed the catalog during each of {MAX_STEP_COUNT} attempts")
         })
+    }
+
+    /// Deletes the partitions of aborted migrations. `max_version` is a version of the root in format 1, so every later
+    /// migration starts above it. The empty objects in `names/` stay, because a concurrent migration may rely on them.
+    fn delete_partition_versions(&self, max_version: u64) -> Result<()> {
+        let paths = self.store.list(Some(&"volumes".into())).try_filter_map(async |object| {
+            let version = object.location.filename().and_then(|name| name.parse::<u64>().ok());
+            Ok(version.is_some_and(|version| version <= max_version).then_some(object.location))
+        });
+        let paths = block_on(paths.try_collect()).map_err(flatten_error).context("cannot list prefix=volumes");
+        (paths.and_then(|paths| self.delete_objects(paths)))
+            .context("the repository has format 1, but partial catalogs remain: run `tervol backup migrate --abort`")
     }
 
     /// For benchmarks: lists `backups`, whose objects need not exist, in a new repository of format 2.

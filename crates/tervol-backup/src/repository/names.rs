@@ -1,10 +1,10 @@
 //! The index from the names of backups and volumes to partitions, in format 2. It consists of empty objects.
 //!
-//! An entry only says where to look: the partition decides whether the backup exists. A backup's entry is written after
-//! its partition lists it, and contains its ID, so an entry whose backup is not listed can be deleted at any later time.
+//! An entry only says where to look: the partition decides whether the backup exists. A backup's entry is written before
+//! its partition lists it, and contains its ID, so it can be deleted once the partition has the ID's version and not the backup.
 //! A merged volume has an entry that names a successor of its partition, which likewise decides whether the merge has happened.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
@@ -110,6 +110,11 @@ impl Repository {
         self.store_entries(self.build_name_entries(backups).difference(stored_entries))
     }
 
+    /// Must precede the version that lists `backup`, so that a kill leaves no backup that the index lacks.
+    pub(super) fn store_backup_entry(&self, backup: &Backup) -> Result<()> {
+        self.put_object(&self.build_backup_entry(backup).format_name(), Vec::new())
+    }
+
     fn store_entries<'a>(&self, entries: impl Iterator<Item = &'a NameEntry> + Send) -> Result<()> {
         run_store_workers(entries, |entry| self.put_object(&entry.format_name(), Vec::new()))
     }
@@ -144,7 +149,16 @@ impl Repository {
     /// has all catalogs, is loaded.
     pub(super) fn repair_name_entries(&self, stored_entries: &BTreeSet<NameEntry>, set: &CatalogSet) -> Result<()> {
         let listed_ids = BTreeSet::from_iter(set.iter_backups().map(|backup| backup.id));
-        let is_stale = |entry: &&NameEntry| entry.backup_id.is_some_and(|id| !listed_ids.contains(&id));
+        let mut id_versions = BTreeMap::new();
+        for catalog in &set.catalogs {
+            let keys = catalog.partition.iter().flat_map(|partition| &partition.volumes);
+            id_versions.extend(keys.map(|key| (*key, catalog.get_id_version())));
+        }
+        let is_stale = |entry: &&NameEntry| {
+            entry.backup_id.is_some_and(|id| {
+                !listed_ids.contains(&id) && id_versions.get(&entry.key).is_some_and(|last| *last >= id.catalog_version)
+            })
+        };
         let stale_entries = stored_entries.iter().filter(is_stale).filter(|_| set.damage.is_none());
         self.delete_objects(stale_entries.map(|entry| Path::from(entry.format_name())).collect())?;
         self.store_merge_entries(&set.catalogs, stored_entries)?;
@@ -211,14 +225,14 @@ impl Repository {
         Ok(partition_count <= MAX_SCANNED_PARTITION_COUNT)
     }
 
-    /// Returns at least one backup that `Backup::has_name` accepts. If the index has none, or with `prefers_scan`, this reads
-    /// all catalogs where `can_scan_catalogs` allows that.
-    fn list_named_backups(&self, name: &str, prefers_scan: bool) -> Result<Vec<Backup>> {
+    /// Returns at least one backup that `Backup::has_name` accepts. Reads all catalogs with `requires_scan`, or if the
+    /// index has none and `can_scan_catalogs` allows that.
+    fn list_named_backups(&self, name: &str, requires_scan: bool) -> Result<Vec<Backup>> {
         let select_backups =
             |set: &CatalogSet| Vec::from_iter(set.iter_backups().filter(|backup| backup.has_name(name)).cloned());
         let plain_name = name.split_once(ID_SEPARATOR).map_or(name, |(plain_name, _)| plain_name);
         let backups = select_backups(&self.load_indexed_catalogs(plain_name, None)?);
-        if !backups.is_empty() && !prefers_scan || !self.can_scan_catalogs()? {
+        if !requires_scan && (!backups.is_empty() || !self.can_scan_catalogs()?) {
             ensure!(
                 !backups.is_empty(),
                 "the index of names has no backup {name:?}: see `tervol backup list --volumes VOLUME`. If the index has \
@@ -243,10 +257,19 @@ impl Repository {
         require_one_backup(name, backups)
     }
 
-    /// Like `get_backup`, but prefers none. With `is_forced`, the user may mean an incomplete backup that has no entry,
-    /// because its command has ended before its `claim_name`.
+    /// Like `get_backup`, but prefers none. With `is_forced`, the user may mean an incomplete backup that has lost its entry.
+    /// So a plain `name` then selects a complete backup only after a scan has excluded that.
     pub(super) fn get_backup_for_removal(&self, name: &str, is_forced: bool) -> Result<Backup> {
-        require_one_backup(name, self.list_named_backups(name, is_forced)?)
+        let is_plain_name_forced = is_forced && !name.contains(ID_SEPARATOR);
+        let is_scanned = is_plain_name_forced && self.can_scan_catalogs()?;
+        let backup = require_one_backup(name, self.list_named_backups(name, is_scanned)?)?;
+        ensure!(
+            !is_plain_name_forced || is_scanned || !backup.is_complete,
+            "the index of names leads to the complete backup {}, but may lack an incomplete one called {name:?}: pass \
+             that qualified name to remove it, or --scan-catalogs, which reads every catalog",
+            backup.format_qualified_name()
+        );
+        Ok(backup)
     }
 
     pub fn get_complete_backup(&self, name: &str) -> Result<Backup> {

@@ -144,6 +144,8 @@ fn return_to_format_1_after_a_failed_migration() -> Result<()> {
     assert_eq!(fixture.repository.get_complete_backup("first")?, backup);
     assert!(fixture.repository.set_restoring(&backup, 7, true).unwrap_err().is::<WriteRefusal>());
     assert!(fixture.repository.abort_migration()? && !fixture.repository.abort_migration()?);
+    let partition_directory = fixture.directory.path().join("volumes");
+    assert!(!partition_directory.exists() || list_files(&partition_directory).is_empty());
 
     fixture.prune_backups(0, &[backup])?;
     fs::remove_dir_all(fixture.directory.path().join("data"))?;
@@ -236,4 +238,43 @@ fn refuse_a_name_that_two_backups_have() -> Result<()> {
     fixture.prune_backups(0, &[Backup { name: qualified_name, ..first }])?;
     assert_eq!(fixture.list_backups()?, [second, group]);
     fixture.check_all_backups()
+}
+
+#[test]
+fn keep_a_complete_backup_whose_duplicate_has_no_entry_in_a_large_repository() -> Result<()> {
+    let fixture = Fixture::create()?;
+    let start_backup = |name: &str, volume_id| {
+        fixture.repository.start_backup(Some(name), 0, &[VolumeBackup { volume_id, ..Default::default() }], &[])
+    };
+    let incomplete = start_backup("monday", 1)?;
+    fs::remove_file(&fixture.list_backup_entries()[0])?;
+    let complete = fixture.create_group_backup("monday", &[2], &build_content(0..1))?;
+    (3..=101).try_for_each(|volume_id| start_backup(&format!("other-{volume_id}"), volume_id).map(drop))?;
+    let remove_backup = |repository: &Repository, name: &str| {
+        let request = PruneRequest { backup_names: vec![name.into()], is_forced: true, ..Default::default() };
+        repository.prune_backups(&request, &ProgressBar::hidden())
+    };
+    let message = remove_backup(&fixture.repository, "monday").unwrap_err().to_string();
+    assert!(message.contains(&format!("monday@{}", complete.id)) && message.contains("--scan-catalogs"), "{message}");
+    remove_backup(&fixture.reopen_repository()?.enable_catalog_scan(), &format!("monday@{}", incomplete.id))?;
+    assert_eq!(fixture.repository.get_complete_backup("monday")?, complete);
+    for name in ["other-3".into(), format!("monday@{}", complete.id)] {
+        assert_eq!(remove_backup(&fixture.repository, &name)?.removed_names.len(), 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn list_no_backup_before_its_name_entry_exists() -> Result<()> {
+    let fixture = Fixture::create()?;
+    fixture.create_group_backup("monday", &[1], &Content::new())?;
+    let entry_path = fixture.list_backup_entries().remove(0);
+    fixture.prune_backups(0, &fixture.list_backups()?)?;
+    // No object can be written under a file.
+    let entry_directory = entry_path.parent().unwrap();
+    _ = fs::remove_dir_all(entry_directory);
+    fs::write(entry_directory, "")?;
+    assert!(fixture.create_group_backup("monday", &[1], &Content::new()).is_err());
+    assert_eq!(fixture.list_backups()?, []);
+    Ok(())
 }
