@@ -77,6 +77,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Server memory](memory.md)
 - [Modules with owners](module-structure.md)
 - [Monitoring](monitoring.md)
+- [Usage and history per volume](usage-metrics.md)
 - [Network queues](network-queues.md)
 - [One-way delays, and lanes that move](one-way-delays.md)
 - [Overload](overload.md)

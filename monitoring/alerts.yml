@@ -109,7 +109,7 @@ groups:
         keep_firing_for: 5m
         labels: {severity: critical}
         annotations:
-          summary: 'Writes to volume {{ $labels.volume }} fail for lack of space'
+          summary: 'Writes to {{ with $labels.volume }}volume {{ . }}{{ else }}some volumes{{ end }} fail for lack of space'
           runbook: docs/runbook.md#tervolvolumeoutofspace
       - alert: TervolDiskSlow
         expr: histogram_quantile(0.99, rate(tervol_server_wal_latency_seconds_bucket[5m])) > 0.1

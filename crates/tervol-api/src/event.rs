@@ -35,6 +35,10 @@ pub struct Event {
     #[serde(default)]
     #[n(9)]
     pub is_administrative: bool,
+    /// Whether it reports a fault or its repair, so that only other such events can remove it. False before cluster version 8.
+    #[serde(default)]
+    #[cbor(n(10), default, skip_if = "tervol_protocol::encoding::is_default")]
+    pub is_fault: bool,
 }
 
 #[derive(

@@ -37,6 +37,11 @@ pub enum ReplicaState {
 pub struct VolumeStatus {
     pub name: String,
     pub volume_id: VolumeId,
+    /// `None` if the volume was created before cluster version 8, or a controller recovery has lost its settings.
+    #[serde(default)]
+    pub creation_unix_milliseconds: Option<u64>,
+    #[serde(default)]
+    pub labels: std::collections::BTreeMap<String, String>,
     /// The provisioned size.
     pub size_bytes: u64,
     /// The target of a resize that has not finished.
@@ -327,6 +332,8 @@ pub struct VolumeQuery {
     pub search: Option<String>,
     /// The volumes that have a snapshot of this name.
     pub snapshot: Option<String>,
+    /// The volumes that have the label `KEY`, or `KEY=VALUE`.
+    pub label: Option<String>,
     /// The volumes whose names are greater than this one.
     pub after: String,
     /// 100 by default, and at most 1,000.
@@ -335,6 +342,6 @@ pub struct VolumeQuery {
 
 impl Default for VolumeQuery {
     fn default() -> Self {
-        Self { server: None, health: None, search: None, snapshot: None, after: String::new(), limit: 100 }
+        Self { server: None, health: None, search: None, snapshot: None, label: None, after: String::new(), limit: 100 }
     }
 }

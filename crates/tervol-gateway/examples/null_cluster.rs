@@ -161,6 +161,7 @@ fn main() -> anyhow::Result<()> {
             batch_interval: Default::default(),
         };
         let config = RuntimeConfig {
+            has_volume_metrics: false,
             options,
             socket_path,
             shard_count,

@@ -66,3 +66,12 @@ impl Counters {
         (offset, length)
     }
 }
+
+/// The time for which at least one operation of a volume has waited in the gateway, by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ThrottledTime {
+    /// For the volume's `IoLimits`.
+    pub limit_duration: std::time::Duration,
+    /// For the answers to earlier operations, or for a primary.
+    pub backlog_duration: std::time::Duration,
+}

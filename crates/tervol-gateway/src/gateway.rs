@@ -163,6 +163,15 @@ impl GatewayCore {
         self.find_client_volume(client_id).map(|volume| volume.config.size_bytes)
     }
 
+    pub(crate) fn find_client_config(&mut self, client_id: ClientId) -> Option<&tervol_protocol::VolumeConfig> {
+        self.find_client_volume(client_id).map(|volume| &volume.config)
+    }
+
+    /// Returns that of the client's volume since the last call for any of its clients.
+    pub fn take_throttled_time(&mut self, client_id: ClientId) -> crate::ThrottledTime {
+        self.find_client_volume(client_id).map(AttachedVolume::take_throttled_time).unwrap_or_default()
+    }
+
     /// Returns the rates at which the client's requests release their memory.
     pub(crate) fn get_client_limits(&mut self, client_id: ClientId) -> tervol_protocol::IoLimits {
         self.find_client_volume(client_id).map(|volume| volume.config.limits).unwrap_or_default()

@@ -22,7 +22,7 @@ pub mod runtime;
 mod timeouts;
 
 pub use client_history::{ClientHistory, LostConnection, WriterStamp};
-pub use counters::Counters;
+pub use counters::{Counters, ThrottledTime};
 pub use gateway::shards::select_shard;
 pub use gateway::{GatewayCore, GatewayOptions};
 pub use guest::*;

@@ -18,6 +18,7 @@ mod state_file;
 mod tcp_liveness;
 mod tls_listener;
 mod upgrade_file;
+mod usage;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -39,6 +40,7 @@ pub use self::shards::Shards;
 pub use self::tls_listener::TlsConfig;
 use self::tls_listener::TlsListener;
 use self::upgrade_file::UpgradeFile;
+pub use self::usage::{RequestTotal, VolumeUsage};
 use crate::GatewayOptions;
 
 #[derive(Clone, Debug)]
@@ -61,6 +63,8 @@ pub struct RuntimeConfig {
     pub is_tls_closed_by_reload: bool,
     /// The caller listens on it. A graceful restart checks that the successor can.
     pub metrics_address: Option<std::net::SocketAddr>,
+    /// Whether [`Shards::list_volume_usage`] has any volume.
+    pub has_volume_metrics: bool,
     /// Whether a connection fences another gateway that holds its volume, instead of being refused.
     pub is_attach_forced: bool,
 }

@@ -1,4 +1,4 @@
-//! The Prometheus `/metrics` endpoint. It is plain HTTP, so it exposes only numbers.
+//! The Prometheus `/metrics` endpoint. It is plain HTTP, so it names a volume only where the operator has enabled that.
 
 mod metric_set;
 
@@ -98,6 +98,11 @@ impl MetricsEndpoint {
 impl Scrape {
     /// Answers with the metrics of every process, and those that `add_metrics` adds.
     pub fn send_metrics(self, add_metrics: impl FnOnce(&mut MetricSet)) {
+        self.send_metrics_with_volumes(|node_metrics, _| add_metrics(node_metrics));
+    }
+
+    /// Like [`Self::send_metrics`]. The names in the second set start with `tervol_volume`.
+    pub fn send_metrics_with_volumes(self, add_metrics: impl FnOnce(&mut MetricSet, &mut MetricSet)) {
         let mut process_metrics = MetricSet::new("tervol");
         let version = [(env!("CARGO_PKG_VERSION"), true)];
         process_metrics.add_labeled_gauge("build_info", version, "version", "1, with the version of this node");
@@ -106,9 +111,12 @@ impl Scrape {
             process_metrics.add_gauge("credentials_expiry_timestamp_seconds", time.as_secs(), help);
         }
         let mut node_metrics = MetricSet::new(self.prefix);
-        add_metrics(&mut node_metrics);
+        let mut volume_metrics = MetricSet::new("tervol_volume");
+        add_metrics(&mut node_metrics, &mut volume_metrics);
         // The client may have disconnected.
-        let _ = self.response.send(process_metrics.encode_text() + &node_metrics.encode_text());
+        let _ = self
+            .response
+            .send([process_metrics, node_metrics, volume_metrics].iter().map(MetricSet::encode_text).collect());
     }
 }
 

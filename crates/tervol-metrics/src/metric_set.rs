@@ -5,6 +5,9 @@ use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, Me
 use serde::Serialize;
 use tervol_protocol::{GuestLatency, LATENCY_BOUNDS_MICROSECONDS, LatencyHistogram, SpaceUsage};
 
+const COARSE_BOUNDS_MICROSECONDS: [u64; 13] =
+    [200, 500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 100_000, 200_000, 500_000, 1_000_000, 5_000_000];
+
 /// Adds each field of a struct to a [`MetricSet`] under the field's name, with the given method and arguments. The fields
 /// in braces become local variables instead. A field that is in neither list fails to compile.
 #[macro_export]
@@ -96,7 +99,8 @@ impl MetricSet {
 
     /// Appends `_seconds` to `name`.
     pub fn add_histogram(&mut self, name: &str, latencies: LatencyHistogram, help: &str) {
-        self.add_family(&format!("{name}_seconds"), help, MetricType::HISTOGRAM, vec![build_histogram(&latencies)]);
+        let sample = build_histogram(&latencies, &LATENCY_BOUNDS_MICROSECONDS);
+        self.add_family(&format!("{name}_seconds"), help, MetricType::HISTOGRAM, vec![sample]);
     }
 
     /// `interval` describes the start and the end of the measurement.
@@ -119,6 +123,45 @@ impl MetricSet {
         }
     }
 
+    /// Appends `_total` to `name`. Each sample has the values of `labels`, which may be any text.
+    pub fn add_counter_series<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        labels: [&str; N],
+        samples: impl IntoIterator<Item = ([&'a str; N], f64)>,
+        help: &str,
+    ) {
+        let samples = samples.into_iter().map(|(values, value)| attach_labels(build_counter(value), labels, values));
+        self.add_family(&format!("{name}_total"), help, MetricType::COUNTER, samples.collect());
+    }
+
+    /// The samples are like those of [`Self::add_counter_series`].
+    pub fn add_gauge_series<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        labels: [&str; N],
+        samples: impl IntoIterator<Item = ([&'a str; N], f64)>,
+        help: &str,
+    ) {
+        let samples = samples.into_iter().map(|(values, value)| attach_labels(build_gauge(value), labels, values));
+        self.add_family(name, help, MetricType::GAUGE, samples.collect());
+    }
+
+    /// Appends `_seconds` to `name`. Each bucket is a series, so these histograms have only `COARSE_BOUNDS_MICROSECONDS`.
+    pub fn add_histogram_series<'a>(
+        &mut self,
+        name: &str,
+        label: &str,
+        samples: impl IntoIterator<Item = (&'a str, &'a LatencyHistogram)>,
+        help: &str,
+    ) {
+        let build_sample = |(value, latencies)| {
+            attach_labels(build_histogram(latencies, &COARSE_BOUNDS_MICROSECONDS), [label], [value])
+        };
+        let samples = samples.into_iter().map(build_sample).collect();
+        self.add_family(&format!("{name}_seconds"), help, MetricType::HISTOGRAM, samples);
+    }
+
     fn add_family(&mut self, name: &str, help: &str, metric_type: MetricType, samples: Vec<Metric>) {
         if samples.is_empty() {
             return;
@@ -132,11 +175,19 @@ impl MetricSet {
     }
 }
 
-fn attach_label(mut sample: Metric, name: &str, key: impl Serialize) -> Metric {
-    let mut label = LabelPair::default();
-    label.set_name(name.into());
-    label.set_value(serde_plain::to_string(&key).expect("a key is a string or a unit variant"));
-    sample.set_label(vec![label]);
+fn attach_label(sample: Metric, name: &str, key: impl Serialize) -> Metric {
+    attach_labels(sample, [name], [&serde_plain::to_string(&key).expect("a key is a string or a unit variant")])
+}
+
+/// `TextEncoder` escapes the values.
+fn attach_labels<const N: usize>(mut sample: Metric, names: [&str; N], values: [&str; N]) -> Metric {
+    let build_label = |(name, value): (&str, &str)| {
+        let mut label = LabelPair::default();
+        label.set_name(name.into());
+        label.set_value(value.into());
+        label
+    };
+    sample.set_label(names.into_iter().zip(values).map(build_label).collect());
     sample
 }
 
@@ -156,17 +207,19 @@ fn build_gauge(value: impl Sample) -> Metric {
     sample
 }
 
-fn build_histogram(latencies: &LatencyHistogram) -> Metric {
+/// `bounds` is a subset of `LATENCY_BOUNDS_MICROSECONDS`.
+fn build_histogram(latencies: &LatencyHistogram, bounds: &[u64]) -> Metric {
     let mut cumulative_count = 0_u64;
     let build_bucket = |(count, bound): (&u64, u64)| {
         cumulative_count = cumulative_count.saturating_add(*count);
         let mut bucket = Bucket::default();
         bucket.set_cumulative_count(cumulative_count);
         bucket.set_upper_bound(bound as f64 / 1e6);
-        bucket
+        bounds.contains(&bound).then_some(bucket)
     };
     let mut histogram = Histogram::default();
-    histogram.set_bucket(latencies.bucket_counts.iter().zip(LATENCY_BOUNDS_MICROSECONDS).map(build_bucket).collect());
+    histogram
+        .set_bucket(latencies.bucket_counts.iter().zip(LATENCY_BOUNDS_MICROSECONDS).filter_map(build_bucket).collect());
     histogram.set_sample_count(latencies.count_samples());
     histogram.set_sample_sum(latencies.sum_microseconds as f64 / 1e6);
     let mut sample = Metric::default();

@@ -79,6 +79,19 @@ pub trait Export: Send + 'static {
     /// Returns each submitted command's result once, in any order. After `Pending`, the next completion wakes the
     /// task, even if its command is submitted later.
     fn poll_completion(&mut self, context: &mut Context<'_>) -> Poll<(usize, CommandResult)>;
+
+    /// Called once for each request of the client that has executed, when its reply is queued. A command that the server has
+    /// submitted again does not count again. [`crate::IdleConnection::complete_command`] calls it too.
+    fn count_request(&self, _kind: RequestKind, _length: u32, _is_successful: bool) {}
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    Read,
+    Write,
+    /// TRIM or WRITE_ZEROES, which transfer no data.
+    Discard,
+    Other,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

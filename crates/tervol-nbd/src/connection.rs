@@ -296,6 +296,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
                 return self.export.submit_command(tag, header.build_status_command(negotiated, context_index + 1));
             }
         }
+        self.export.count_request(header.get_kind(), header.length, result.is_ok());
         self.replies.push_reply(header, result, header.get_memory_bytes(), reservation);
     }
 

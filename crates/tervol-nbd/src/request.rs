@@ -7,7 +7,7 @@ use crate::constants::*;
 use crate::context::MAX_SELECTED_CONTEXT_COUNT;
 use crate::memory::MAX_PAYLOAD_BYTES;
 use crate::wire::{Negotiated, ProtocolError};
-use crate::{Command, CommandError, ErrorCode};
+use crate::{Command, CommandError, ErrorCode, RequestKind};
 
 const REQUEST_HEADER_BYTES: usize = 28;
 /// The most that one read from the socket adds to the input buffer.
@@ -34,6 +34,15 @@ impl Header {
 
     pub fn is_write(&self) -> bool {
         matches!(self.command_type, CMD_WRITE | CMD_WRITE_ZEROES)
+    }
+
+    pub fn get_kind(&self) -> RequestKind {
+        match self.command_type {
+            CMD_READ => RequestKind::Read,
+            CMD_WRITE => RequestKind::Write,
+            CMD_TRIM | CMD_WRITE_ZEROES => RequestKind::Discard,
+            _ => RequestKind::Other,
+        }
     }
 
     pub fn is_mutation(&self) -> bool {

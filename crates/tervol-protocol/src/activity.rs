@@ -133,6 +133,28 @@ pub struct GatewayReport {
     /// Asks for an `AttachmentList`.
     #[n(6)]
     pub needs_attachment_list: bool,
+    /// Asks for the `LatencyParts` of `volumes`.
+    #[cbor(n(7), default, skip_if = "crate::encoding::is_default")]
+    pub needs_latency_parts: bool,
+}
+
+/// The total latency of some requests, divided by where they have spent it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct LatencyParts {
+    #[n(0)]
+    pub queueing_microseconds: u64,
+    #[n(1)]
+    pub network_microseconds: u64,
+    #[n(2)]
+    pub disk_microseconds: u64,
+}
+
+impl LatencyParts {
+    pub fn add_parts(&mut self, other: Self) {
+        self.queueing_microseconds = self.queueing_microseconds.saturating_add(other.queueing_microseconds);
+        self.network_microseconds = self.network_microseconds.saturating_add(other.network_microseconds);
+        self.disk_microseconds = self.disk_microseconds.saturating_add(other.disk_microseconds);
+    }
 }
 
 /// An attachment that the controllers record for a gateway, possibly for an earlier process of it.

@@ -108,7 +108,15 @@ pub struct VolumeConfig {
     pub held_regions: crate::HeldRegions,
     #[n(35)]
     pub resolution: Option<crate::DivergenceResolution>,
+    /// By the leader's wall clock. `None` if the volume was created before cluster version 8.
+    #[cbor(n(42), default, skip_if = "crate::encoding::is_default")]
+    pub creation_unix_milliseconds: Option<u64>,
+    /// The users' text, on which no decision depends. Empty before cluster version 8.
+    #[cbor(n(43), default, skip_if = "crate::encoding::is_default")]
+    pub labels: Labels,
 }
+
+pub type Labels = std::collections::BTreeMap<String, String>;
 
 /// A replica that has left its volume, but may hold the last copy of some data. Its server stops it and keeps its files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
@@ -269,6 +277,8 @@ impl VolumeConfig {
             has_unfinished_import: false,
             held_regions: crate::HeldRegions::default(),
             resolution: None,
+            creation_unix_milliseconds: None,
+            labels: Labels::new(),
         }
     }
 

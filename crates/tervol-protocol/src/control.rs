@@ -399,6 +399,9 @@ pub enum ControlCommand {
         #[n(2)]
         position: crate::TimelinePosition,
     },
+    /// For the requests in one `GatewayReport`, by the volume's name. Needs cluster version 8.
+    #[n(19)]
+    LatencyParts(#[n(0)] Vec<(String, crate::LatencyParts)>),
 }
 
 impl ControlCommand {

@@ -9,6 +9,7 @@ mod events;
 mod gateway;
 mod grant;
 mod image;
+mod label;
 mod limits;
 mod mapping;
 mod rebuild;

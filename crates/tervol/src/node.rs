@@ -6,6 +6,7 @@ mod data_directory;
 mod default_memory;
 mod gateway_metrics;
 pub mod ownership;
+mod volume_metrics;
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -70,6 +71,7 @@ pub async fn run_controller(config_path: &Path) -> Result<()> {
         listen_address: resolve_address(&config.listen_address)?,
         api_listen_address: resolve_address(&config.api_listen_address)?,
         metrics_address: config.metrics_address.as_deref().map(resolve_address).transpose()?,
+        has_volume_metrics: config.volume_metrics,
         members: config.members,
     };
     validate_controllers(runtime_config.members.values().cloned().collect())?;
@@ -198,6 +200,7 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         tls,
         is_tls_closed_by_reload: config.reload_closes_tls,
         metrics_address: config.metrics_address.as_deref().map(resolve_address).transpose()?,
+        has_volume_metrics: config.volume_metrics,
         is_attach_forced: config.force_attach,
     };
     let controller_addresses = validate_controllers(config.controllers)?;
@@ -234,7 +237,10 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         tokio::task::spawn_local(async move {
             loop {
                 let scrape = metrics.receive_scrape().await;
-                scrape.send_metrics(|metrics| gateway_metrics::add_gateway_metrics(metrics, shards.sum_counters()));
+                scrape.send_metrics_with_volumes(|node_metrics, volume_metrics| {
+                    gateway_metrics::add_gateway_metrics(node_metrics, shards.sum_counters());
+                    volume_metrics::add_volume_metrics(volume_metrics, &shards.list_volume_usage());
+                });
             }
         });
     }

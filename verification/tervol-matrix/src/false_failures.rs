@@ -30,6 +30,7 @@ mod tests {
 
     fn create_event(kind: EventKind, server: &str, detail: impl ToString) -> Event {
         Event {
+            is_fault: false,
             sequence: 1,
             revision: Revision(1),
             unix_milliseconds: 0,

@@ -55,6 +55,11 @@ impl ApiClient {
         self.put_volume_resource(name, "/rebuild-priority", RebuildPriorityRequest { has_rebuild_priority }).await
     }
 
+    /// The labels that `changes` omits keep their values.
+    pub async fn set_labels(&self, name: &str, changes: &crate::LabelChanges) -> UpdateResult {
+        self.put_volume_resource(name, "/labels", changes).await
+    }
+
     pub async fn set_protection(&self, name: &str, is_protected: bool) -> UpdateResult {
         self.put_volume_resource(name, "/protection", ProtectionRequest { is_protected }).await
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    DelayTotal, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, GuestActivity, MAX_ACTIVE_VOLUME_COUNT, ReadTotal,
-    ReplicaDelays, ServerId, Timestamp, VolumeId,
+    ClusterVersion, ControlCommand, DelayTotal, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, GuestActivity,
+    LatencyParts, MAX_ACTIVE_VOLUME_COUNT, ReadTotal, ReplicaDelays, ServerId, Timestamp, VolumeId,
 };
 
 use crate::ClusterState;
@@ -50,6 +50,14 @@ impl SnapshotReads {
 
 fn compute_rate(count: u64, duration: Duration) -> u64 {
     ((count as f64 / duration.as_secs_f64()).ceil() as u64).min(MAX_RATE)
+}
+
+/// `mean` is that of `total`. The parts add up to `total.microseconds`.
+fn divide_total_latency(total: DelayTotal, mean: Latency) -> LatencyParts {
+    let [network_microseconds, disk_microseconds] =
+        [mean.network_microseconds, mean.disk_microseconds].map(|part| u64::from(part) * total.sample_count);
+    let queueing_microseconds = total.microseconds - network_microseconds - disk_microseconds;
+    LatencyParts { queueing_microseconds, network_microseconds, disk_microseconds }
 }
 
 #[derive(Default)]
@@ -105,13 +113,16 @@ impl ActivityTable {
         }
     }
 
+    /// Returns the `LatencyParts` if they are requested.
     pub fn record_gateway_report(
         &mut self,
         now: Timestamp,
         state: &ClusterState,
         gateway_id: GatewayId,
         report: &GatewayReport,
-    ) {
+    ) -> Option<ControlCommand> {
+        let needs_parts = report.needs_latency_parts && state.get_cluster_version() >= ClusterVersion::V8;
+        let mut parts = Vec::new();
         let compute_rate = |count| compute_rate(count, report.duration);
         for (volume_id, guest) in report.volumes.iter().take(MAX_ACTIVE_VOLUME_COUNT) {
             let Some(record) = state.get_volumes().get(volume_id) else { continue };
@@ -129,9 +140,13 @@ impl ActivityTable {
                 write_bytes_per_second: compute_rate(guest.write_bytes),
             };
             let latency = volume.split_latency(guest, record.find_primary_server());
+            if let Some(latency) = latency.filter(|_| needs_parts) {
+                parts.push((record.config.name.to_string(), divide_total_latency(guest.latency, latency)));
+            }
             volume
                 .finish_interval(now, VolumeIo { rates, pending_request_count: guest.pending_request_count, latency });
         }
+        (!parts.is_empty()).then_some(ControlCommand::LatencyParts(parts))
     }
 
     pub fn find_io(&self, now: Timestamp, volume_id: VolumeId) -> Option<VolumeIo> {

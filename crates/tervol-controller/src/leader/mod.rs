@@ -52,6 +52,7 @@ mod summary;
 mod telemetry;
 mod throttle_log;
 mod top;
+mod used_space;
 mod verify;
 mod view;
 mod volume_locks;

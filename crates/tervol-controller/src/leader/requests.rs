@@ -442,9 +442,9 @@ impl Leader {
                 }
             }
             ControlRequest::GatewayReport(report) if GatewayId::from_name(&report.name) == gateway_id => {
-                self.activity.record_gateway_report(now, state, gateway_id, &report);
+                let parts = self.activity.record_gateway_report(now, state, gateway_id, &report);
                 let reply = self.gateways.handle_report(now, state, gateway_id, report);
-                reply.into_iter().for_each(|reply| self.outbox.send(source, reply));
+                reply.into_iter().chain(parts).for_each(|reply| self.outbox.send(source, reply));
             }
             ControlRequest::Release(release) if find_attached_config(release.volume_id).is_some() => {
                 self.outbox.propose(Command::Release { gateway_id, release });

@@ -338,10 +338,9 @@ impl<'a> StatusReader<'a> {
             size_bytes: self.state.get_confirmed_size_bytes(config),
             pending_size_bytes: Some(config.get_target_size_bytes())
                 .filter(|size_bytes| *size_bytes > self.state.get_confirmed_size_bytes(config)),
-            // What a clone inherits counts for its parent. Any other volume inherits from its own earlier files.
-            used_bytes: view.find_space().map(|space| {
-                if config.origin.is_none() { space.get_copy_bytes() } else { space.usage.get_referenced_bytes() }
-            }),
+            creation_unix_milliseconds: config.creation_unix_milliseconds,
+            labels: config.labels.clone(),
+            used_bytes: self.find_used_bytes(record),
             usage: view.find_space().map(|space| space.usage),
             full_servers: (config.iter_locations())
                 .filter(|location| view.get_server(location).space.is_replica_full(config.volume_id))

@@ -5,14 +5,16 @@ use tervol_protocol::{ServerId, VolumeId};
 
 use super::StatusReader;
 use crate::VolumeRecord;
-use tervol_api::{ApiError, Health, VolumePage, VolumeQuery};
+use tervol_api::{ApiError, Health, LabelSelector, VolumePage, VolumeQuery};
 
 impl StatusReader<'_> {
     /// Returns one page, and the number of matches on all pages.
     pub fn search_volumes(&self, query: &VolumeQuery) -> Result<(VolumePage, usize), ApiError> {
+        let has_condition =
+            query.search.is_some() || query.health.is_some() || query.snapshot.is_some() || query.label.is_some();
         let mut records: Vec<&VolumeRecord> = match &query.server {
             None if let Some(tenant) = self.tenant => self.state.iter_tenant_volumes(tenant).collect(),
-            None if query.search.is_none() && query.health.is_none() && query.snapshot.is_none() => {
+            None if !has_condition => {
                 return Ok((self.list_volumes(&query.after, query.limit), self.state.count_live_volumes()));
             }
             None => self.state.iter_volumes_after("").collect(),
@@ -28,6 +30,9 @@ impl StatusReader<'_> {
         }
         if let Some(name) = &query.snapshot {
             records.retain(|record| record.registry.snapshots.iter().any(|snapshot| snapshot.name == *name));
+        }
+        if let Some(selector) = query.label.as_deref().map(LabelSelector::parse_text).transpose()? {
+            records.retain(|record| selector.matches_labels(&record.config.labels));
         }
         if let Some(expected) = query.health {
             let healths = self.collect_indexed_healths();

@@ -21,6 +21,8 @@ pub struct RuntimeConfig {
     /// For clients and the other controllers. Its IP is also the source of outbound connections.
     pub api_listen_address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
+    /// Whether the metrics may name volumes.
+    pub has_volume_metrics: bool,
     /// API addresses by name, which override those in the log. An empty directory founds a cluster with them, or joins theirs.
     pub members: BTreeMap<String, String>,
 }

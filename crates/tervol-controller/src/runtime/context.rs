@@ -41,6 +41,7 @@ pub(super) struct Context {
     pub raft: OnceLock<Raft>,
     pub is_voter: AtomicBool,
     pub history: Mutex<crate::web::History>,
+    pub has_volume_metrics: bool,
     /// The last log index at the first scrape.
     pub initial_log_index: OnceLock<u64>,
 }

@@ -132,6 +132,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let listen_ip = Some(config.listen_address.ip()).filter(|ip| *ip != address.ip());
     let network = NodeNetwork::start(&network_pool, network, timeouts.seal_report_period);
     let context = Arc::new(Context {
+        has_volume_metrics: config.has_volume_metrics,
         name,
         credentials: config.credentials.clone(),
         timeouts,

@@ -14,7 +14,7 @@ use super::context::Context;
 use super::http_api::add_runtime_status;
 use crate::ElectionKind;
 use crate::web::{History, SAMPLE_INTERVAL};
-use tervol_api::EventKind;
+use tervol_api::{EventKind, TenantUsage};
 
 #[derive(Default)]
 struct Counters {
@@ -29,7 +29,7 @@ struct Gauges {
     leader: Option<LeaderGauges>,
 }
 
-/// Labels name only the bounded lists of a status, so the number of series does not grow with the cluster.
+/// Labels name only tenants and the bounded lists of a status, so the number of series does not grow with the cluster.
 struct LeaderGauges {
     is_waiting_for_servers: bool,
     unreachable_controllers: usize,
@@ -59,6 +59,9 @@ struct LeaderGauges {
     slow_by_server: BTreeMap<String, usize>,
     slow_servers_by_cause: EnumMap<DelayCause, usize>,
     out_of_space_by_volume: BTreeMap<String, usize>,
+    tenant_used_bytes: BTreeMap<String, u64>,
+    tenant_provisioned_bytes: BTreeMap<String, u64>,
+    tenant_volumes: BTreeMap<String, u64>,
 }
 
 fn add_controller_metrics(metrics: &mut MetricSet, counters: Counters, gauges: Gauges) {
@@ -112,6 +115,9 @@ fn add_leader_metrics(metrics: &mut MetricSet, gauges: LeaderGauges) {
         slow_servers_by_cause: add_labeled_gauge("cause", "Servers that are flagged as slow, by cause"),
         out_of_space_by_volume:
             add_labeled_gauge("volume", "1 for each volume whose writes fail for lack of space; the empty name counts the unlisted ones"),
+        tenant_used_bytes: add_labeled_gauge("tenant", "Data of one replica of each volume of a tenant, with snapshots"),
+        tenant_provisioned_bytes: add_labeled_gauge("tenant", "Total size of the volumes of a tenant"),
+        tenant_volumes: add_labeled_gauge("tenant", "Volumes of a tenant, with the deleted ones that are retained"),
     }
     metrics.add_space_usage(usage);
 }
@@ -155,8 +161,12 @@ pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
         let iter_server_names = |is_full| {
             space.fullest_servers.iter().filter(move |server| server.is_disk_full == is_full).map(|server| &server.name)
         };
-        let volume_names =
-            status.degraded_volumes.iter().filter(|volume| volume.is_out_of_space).map(|volume| &volume.name);
+        let named_volumes = status.degraded_volumes.iter().filter(|_| context.has_volume_metrics);
+        let volume_names = named_volumes.filter(|volume| volume.is_out_of_space).map(|volume| &volume.name);
+        let tenants = state.describe_tenants(None);
+        let collect_by_tenant = |get_value: fn(TenantUsage) -> u64| {
+            tenants.iter().map(|tenant| (tenant.name.clone(), get_value(tenant.usage))).collect()
+        };
         let slow_servers = reader.list_flagged_servers();
         let count_slow_servers = |cause| slow_servers.iter().filter(|server| server.slow_cause == Some(cause)).count();
         LeaderGauges {
@@ -170,6 +180,9 @@ pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
             filling_disks_by_server: build_named_counts(iter_server_names(false), space.filling_server_count),
             full_disks_by_server: build_named_counts(iter_server_names(true), space.full_server_count),
             out_of_space_by_volume: build_named_counts(volume_names, space.out_of_space_volume_count),
+            tenant_used_bytes: reader.sum_used_bytes_by_tenant(),
+            tenant_provisioned_bytes: collect_by_tenant(|usage| usage.provisioned_bytes),
+            tenant_volumes: collect_by_tenant(|usage| usage.volume_count),
             is_waiting_for_servers: reader.are_volumes_missing() || status.witness_problem.is_some(),
             unreachable_controllers: status.controllers.iter().filter(|controller| !controller.is_reachable).count(),
             servers: status.server_count,

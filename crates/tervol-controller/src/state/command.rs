@@ -12,7 +12,7 @@ use tervol_api::{RebuildLimits, ServerMode, SpaceLevel, SpaceLimits};
 /// Each command names the state that it was based on, so a stale or duplicate one has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Command {
-    /// Sets the time of the following events. No decision depends on it.
+    /// Sets the time of the following events and creations. No decision depends on it.
     #[n(0)]
     SetClock {
         #[n(0)]

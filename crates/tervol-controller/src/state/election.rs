@@ -52,7 +52,7 @@ impl Transaction<'_> {
         config.primary = None;
         config.learners.iter_mut().for_each(|learner| learner.session_id = None);
         let detail = format!("epoch={}: {cause}", config.epoch);
-        self.log_event(EventKind::ElectionStarted, Some(&config.name), previous_server, detail);
+        self.log_volume_event(EventKind::ElectionStarted, record, previous_server, detail);
     }
 
     pub(super) fn elect_primary(&mut self, winner: &SealReport, reports: &[SealReport]) -> Option<()> {

@@ -1,17 +1,19 @@
 //! The bounded event log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use tervol_api::{ApiError, Event, EventQuery, MAX_EVENT_PAGE_SIZE};
-use tervol_protocol::Revision;
+use tervol_api::{ApiError, Event, EventKind, EventQuery, MAX_EVENT_PAGE_SIZE};
+use tervol_protocol::{ClusterVersion, Revision, VolumeId};
 
-/// Of each of the two queues.
+use super::{ClusterState, ElectionCause, VolumeRecord};
+
+/// Of each of the three queues.
 const EVENT_CAPACITY: usize = 10_000;
 
-/// One failed rack logs thousands of events, so administrative ones move on to a queue of their own.
+/// A failed rack or a build farm logs thousands of events, so administrative ones and faults each move on to a queue of their own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct EventLog {
     /// Has consecutive sequence numbers.
@@ -20,6 +22,38 @@ pub(crate) struct EventLog {
     /// The administrative events that precede `recent_events`.
     #[n(1)]
     pub(super) archived_events: VecDeque<Event>,
+    /// The events with `is_fault` that precede `recent_events`. They are not in `archived_events`.
+    #[cbor(n(2), default, skip_if = "VecDeque::is_empty")]
+    pub(super) fault_events: VecDeque<Event>,
+    /// The volumes that have lost a member or a vote, and have not been settled since. Empty before cluster version 8.
+    #[cbor(n(3), default, skip_if = "BTreeSet::is_empty")]
+    pub(super) repairing_volume_ids: BTreeSet<VolumeId>,
+}
+
+impl ClusterState {
+    /// Returns the `is_fault` of a new event, and notes the start of a repair. The election and the copies of a creation, a
+    /// clone or a planned move are routine, so those kinds need the `record` of their volume.
+    pub(super) fn classify_event(&mut self, kind: EventKind, record: Option<&VolumeRecord>) -> bool {
+        use EventKind::*;
+        if self.cluster_version < ClusterVersion::V8 {
+            return false;
+        }
+        let repairing_ids = &mut self.event_log.repairing_volume_ids;
+        match kind {
+            Eviction | VoteLost => {
+                repairing_ids.extend(record.map(|record| record.config.volume_id));
+                true
+            }
+            LearnerPlaced | LearnerRemoved | SessionStarted | SessionEnded | Promotion => {
+                record.is_some_and(|record| repairing_ids.contains(&record.config.volume_id))
+            }
+            ElectionStarted | PrimaryElected => (record.and_then(|record| record.election_cause))
+                .is_some_and(|cause| !matches!(cause, ElectionCause::Handover { .. })),
+            ServerRegistered | ServerSlow | SlowFlagCleared | SpaceLevelChanged | ServerFull | BlocksRepaired
+            | HeldRegionsChanged | ForcedRecovery | ControllerRecovery | SnapshotGroupAborted => true,
+            _ => false,
+        }
+    }
 }
 
 /// Returns the event that no longer fits.
@@ -38,9 +72,10 @@ impl EventLog {
     }
 
     pub(super) fn push_event(&mut self, event: Event) -> &mut Event {
-        let evicted_event = push_bounded(&mut self.recent_events, event);
-        if let Some(event) = evicted_event.filter(|event| event.is_administrative) {
-            push_bounded(&mut self.archived_events, event);
+        match push_bounded(&mut self.recent_events, event) {
+            Some(event) if event.is_fault => _ = push_bounded(&mut self.fault_events, event),
+            Some(event) if event.is_administrative => _ = push_bounded(&mut self.archived_events, event),
+            _ => {}
         }
         self.recent_events.back_mut().expect("an event was just pushed")
     }
@@ -49,7 +84,7 @@ impl EventLog {
         self.recent_events.iter_mut().rev().take_while(move |event| event.sequence >= first_sequence)
     }
 
-    /// Returns the remaining events that were logged at `revision`.
+    /// Returns the remaining events that were logged at `revision`, except those in `fault_events`.
     pub(super) fn iter_events_at(&self, revision: Revision) -> impl Iterator<Item = &Event> {
         [&self.archived_events, &self.recent_events].into_iter().flat_map(move |events| {
             let first_index = events.partition_point(|event| event.revision < revision);
@@ -60,7 +95,10 @@ impl EventLog {
     /// Returns one page, oldest first.
     pub fn list_events(&self, query: &EventQuery) -> Result<Vec<Event>, ApiError> {
         let kinds = query.parse_kinds()?;
-        let matches = (self.archived_events.iter().chain(&self.recent_events))
+        let mut earlier_events = Vec::from_iter(self.archived_events.iter().chain(&self.fault_events));
+        // The stable sort merges the two runs in linear time.
+        earlier_events.sort_by_key(|event| event.sequence);
+        let matches = (earlier_events.into_iter().chain(&self.recent_events))
             .filter(|event| event.sequence > query.after)
             .filter(|event| query.before.is_none_or(|before| event.sequence < before))
             .filter(|event| kinds.is_empty() || kinds.contains(&event.kind))

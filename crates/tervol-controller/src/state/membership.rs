@@ -117,7 +117,7 @@ impl Transaction<'_> {
                 }
                 None => detail,
             };
-            self.log_event(EventKind::Eviction, Some(&record.config.name), Some(location.server_id), detail);
+            self.log_volume_event(EventKind::Eviction, record, Some(location.server_id), detail);
             if !record.replicas[&location.replica_id].is_disk_replaced {
                 let can_rejoin = eviction.is_some_and(|eviction| eviction.can_rejoin);
                 record.config.learners.push(Learner {

@@ -52,6 +52,10 @@ impl ClusterState {
         self.tenants.get(tenant).copied()
     }
 
+    pub(crate) fn iter_tenant_names(&self) -> impl Iterator<Item = &str> {
+        self.tenants.keys().map(String::as_str)
+    }
+
     /// Returns the live volumes, in name order.
     pub(crate) fn iter_tenant_volumes(&self, tenant: &str) -> impl Iterator<Item = &VolumeRecord> {
         let entries = self.volume_ids_by_name.range(format!("{tenant}.")..);

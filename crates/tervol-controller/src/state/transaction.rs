@@ -235,7 +235,9 @@ impl Transaction<'_> {
         self.state.retention.index_volume(&record);
         self.state.snapshot_groups.index_volume(&record);
         self.state.clone_links.extend(record.find_clone_link());
-        if !record.is_settled() {
+        if record.is_settled() {
+            self.state.event_log.repairing_volume_ids.remove(&volume_id);
+        } else {
             self.state.unsettled_volumes.insert(volume_id);
         }
         self.state.volumes.insert(volume_id, record);
@@ -298,6 +300,7 @@ impl Transaction<'_> {
         let state = &mut *self.state;
         *state.event_counts.entry(kind).or_default() += 1;
         let event = Event {
+            is_fault: state.classify_event(kind, None),
             sequence: state.event_log.get_next_sequence(),
             revision: state.revision,
             unix_milliseconds: state.unix_milliseconds,
@@ -319,6 +322,19 @@ impl Transaction<'_> {
         replica_id: ReplicaId,
         detail: String,
     ) -> &mut Event {
-        self.log_event(kind, Some(&record.config.name), record.find_server(replica_id), detail)
+        self.log_volume_event(kind, record, record.find_server(replica_id), detail)
+    }
+
+    pub(super) fn log_volume_event(
+        &mut self,
+        kind: EventKind,
+        record: &VolumeRecord,
+        server: Option<ServerId>,
+        detail: String,
+    ) -> &mut Event {
+        let is_fault = self.state.classify_event(kind, Some(record));
+        let event = self.log_event(kind, Some(&record.config.name), server, detail);
+        event.is_fault = is_fault;
+        event
     }
 }

@@ -90,6 +90,9 @@ pub enum VolumeUpdate {
         #[n(2)]
         is_forced: bool,
     },
+    /// Needs cluster version 8.
+    #[n(30)]
+    SetLabels(#[n(0)] tervol_api::LabelChanges),
 }
 
 impl VolumeRecord {
@@ -228,6 +231,7 @@ impl VolumeRecord {
             }
             VolumeUpdate::SetRebuildPriority(_) | VolumeUpdate::SetProtection(_) | VolumeUpdate::Import(_) => {}
             VolumeUpdate::DiscardReplicas(_) => {}
+            VolumeUpdate::SetLabels(ref changes) => drop(tervol_api::apply_label_changes(&config.labels, changes)?),
             VolumeUpdate::Flatten => {
                 if self.find_pending_origin().is_some() {
                     return Err(ApiError::MalformedRequest {
@@ -375,6 +379,10 @@ impl Transaction<'_> {
             VolumeUpdate::SetRebuildPriority(is_enabled) => {
                 record.config.has_rebuild_priority = *is_enabled;
                 (EventKind::LimitsChanged, format!("has_rebuild_priority={is_enabled}"))
+            }
+            VolumeUpdate::SetLabels(changes) => {
+                record.config.labels = tervol_api::apply_label_changes(&record.config.labels, changes).ok()?;
+                (EventKind::LimitsChanged, format!("labels={:?}", record.config.labels))
             }
             VolumeUpdate::SetProtection(is_enabled) => {
                 record.is_protected = *is_enabled;

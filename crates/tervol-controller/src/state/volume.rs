@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tervol_protocol::{
-    BLOCK_BYTES, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, ReplicaId, ReplicaLocation, Revision, ServerId, ShardKey,
-    VolumeConfig, VolumeId,
+    BLOCK_BYTES, ClusterVersion, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, ReplicaId, ReplicaLocation, Revision,
+    ServerId, ShardKey, VolumeConfig, VolumeId,
 };
 
 use super::retention::PurgedVolume;
@@ -108,7 +108,11 @@ impl Transaction<'_> {
             servers.iter().map(|id| Member { location: self.allocate_replica(*id), has_vote: true }).collect();
         self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);
         self.log_event(EventKind::VolumeCreated, Some(name), None, format!("size_bytes={size_bytes}"));
-        let config = VolumeConfig::new(self.state.get_cluster_id(), volume_id, name.to_owned(), size_bytes, members);
+        let config = VolumeConfig {
+            creation_unix_milliseconds: (self.state.cluster_version >= ClusterVersion::V8)
+                .then_some(self.state.unix_milliseconds),
+            ..VolumeConfig::new(self.state.get_cluster_id(), volume_id, name.to_owned(), size_bytes, members)
+        };
         let mut record = VolumeRecord::new(config, creation_token, self.state.revision);
         self.state.retention.name_fences.transfer_fences(&mut record);
         Some(record)
@@ -146,6 +150,7 @@ impl Transaction<'_> {
     /// Makes the servers delete the volume's replicas. The revision must already exceed that of its config.
     pub(super) fn unpublish_volume(&mut self, volume_id: VolumeId) -> Option<()> {
         let record = self.remove_volume(volume_id)?;
+        self.state.event_log.repairing_volume_ids.remove(&volume_id);
         let has_had_client = record.has_had_snapshot() || record.find_past_holders().is_none_or(|ids| !ids.is_empty());
         let (config, lacks_snapshots) = (record.config, record.registry.snapshots.is_empty());
         if self.state.has_corrected_transitions() && has_had_client {

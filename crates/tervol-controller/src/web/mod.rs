@@ -76,6 +76,7 @@ impl Page {
                 (VolumePage { volumes, next_after: Some(String::new()) }, reader.count_degraded_volumes())
             }
             None => reader.search_volumes(&VolumeQuery {
+                label: None,
                 snapshot: None,
                 server: query.server.clone(),
                 health: query.health,

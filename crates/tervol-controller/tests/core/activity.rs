@@ -57,11 +57,25 @@ fn split_latency_with_the_second_fastest_disk() {
     fixture.deliver(NodeId::Gateway(GatewayId::from_name("h2")), other_report);
     assert_eq!(fixture.get_status().io, None);
 
-    fixture.deliver(gateway, ControlRequest::GatewayReport(GatewayReport { name: NAME.into(), ..report }));
+    let report = GatewayReport { name: NAME.into(), ..report };
+    fixture.deliver(gateway, ControlRequest::GatewayReport(report.clone()));
     assert_eq!(fixture.get_status().io.unwrap().latency.unwrap().list_microseconds(), [3000, 2050, 150, 800]);
     let top = fixture.core.read_status(fixture.now).unwrap().get_top(&TopQuery::default()).unwrap();
     let rates: Vec<_> = top.servers.iter().map(|server| [server.rates.read_iops, server.rates.write_iops]).collect();
     assert_eq!(rates, [[50, 150], [0, 150], [0, 150]]);
+
+    for version in [ClusterVersion::CORRECTED_TRANSITIONS, ClusterVersion::V8] {
+        fixture.commit(Command::FinalizeUpgrade { version });
+        fixture.deliver(
+            gateway,
+            ControlRequest::GatewayReport(GatewayReport { needs_latency_parts: true, ..report.clone() }),
+        );
+        fixture.run_until_idle();
+    }
+    let parts =
+        LatencyParts { queueing_microseconds: 820_000, network_microseconds: 60_000, disk_microseconds: 320_000 };
+    let replies = fixture.sent.iter().filter(|(_, command)| matches!(command, ControlCommand::LatencyParts(_)));
+    assert_eq!(Vec::from_iter(replies), [&(gateway, ControlCommand::LatencyParts(vec![("db".into(), parts)]))]);
     fixture.run_for(GATEWAY_REPORT_INTERVAL * 2);
     assert_eq!(fixture.get_status().io, None);
 }

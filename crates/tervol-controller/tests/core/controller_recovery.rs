@@ -120,6 +120,16 @@ fn keep_rename_that_most_replicas_have_missed() {
 }
 
 #[test]
+fn restore_labels_and_creation_time() {
+    let (labels, creation_unix_milliseconds) = (Labels::from([("team".into(), "payments".into())]), Some(7));
+    let config = renumber_members(Fixture::with_volume(3).0.get_config());
+    let config = VolumeConfig { labels: labels.clone(), creation_unix_milliseconds, ..config };
+    let entry = InventoryEntry { volume_id: config.volume_id, config: Some(config.into()), ..build_entry(1, 5) };
+    let config = recover_from_entries(&vec![entry; 3]).get_config();
+    assert_eq!((config.labels, config.creation_unix_milliseconds), (labels, creation_unix_milliseconds));
+}
+
+#[test]
 fn send_no_config_before_the_first_heartbeat() {
     let (mut fixture, _) = Fixture::with_volume(3);
     let VolumeConfig { volume_id, attachment, .. } = fixture.get_config();

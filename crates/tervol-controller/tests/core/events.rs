@@ -1,8 +1,8 @@
 //! Actors, retention and paging of the event log.
 
 use tervol_api::{Event, EventKind, EventQuery, ServerMode};
-use tervol_controller::{AdminRequest, Command};
-use tervol_protocol::GatewayId;
+use tervol_controller::{AdminRequest, Command, ElectionCause};
+use tervol_protocol::{ClusterVersion, GatewayId, NodeId, VolumeConfig};
 
 use crate::fixture::*;
 
@@ -55,4 +55,36 @@ fn bound_the_administrative_events() {
         fixture.commit(Command::Attributed { actor: "alice".into(), command });
     }
     assert_eq!(list_forward(&fixture, 0)[0].detail, "holder=bob.admin min_serial=6");
+}
+
+#[test]
+fn keep_a_failover_and_its_rebuild_beside_routine_events() {
+    for version in [ClusterVersion::CORRECTED_TRANSITIONS, ClusterVersion::V8] {
+        let (mut fixture, [failed, first, second]) = Fixture::with_volume(4);
+        fixture.commit(Command::FinalizeUpgrade { version });
+        fixture.suspect_primary(NodeId::Server(first));
+        fixture.kill_server(failed);
+        fixture.propose_members(&[first, second]);
+        fixture.run_for(REPLACEMENT_DELAY + TIMEOUT);
+        let (spare, _) = fixture.find_session().unwrap();
+        fixture.propose_members(&[first, second, spare]);
+        fixture.run_for(TIMEOUT);
+        let VolumeConfig { volume_id, epoch, .. } = fixture.get_config();
+        let cause = ElectionCause::Handover { target: fixture.get_replica(spare) };
+        fixture.commit(Command::StartElection { volume_id, epoch, cause });
+        assert!(fixture.get_config().epoch > epoch);
+        fixture.create_volume("job").unwrap();
+        for min_serial in 1..=20_005 {
+            let command = Box::new(Command::RevokeCredentials { holder: "bob.admin".into(), min_serial });
+            fixture.commit(Command::Attributed { actor: "alice".into(), command });
+        }
+
+        let events = list_forward(&fixture, 0);
+        assert!(events.is_sorted_by_key(|event| event.sequence));
+        let kinds = events.iter().map(|event| event.kind).filter(|kind| *kind != EventKind::CredentialsRevoked);
+        use EventKind::*;
+        let faults = [ElectionStarted, PrimaryElected, Eviction, LearnerPlaced, SessionStarted, Promotion];
+        let expected_kinds = if version == ClusterVersion::V8 { &faults[..] } else { &[] };
+        assert_eq!(Vec::from_iter(kinds.filter(|kind| *kind != LearnerRemoved)), expected_kinds);
+    }
 }

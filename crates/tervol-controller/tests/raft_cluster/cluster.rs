@@ -58,6 +58,7 @@ impl Cluster {
         let (directory, authority) = (TempDir::new().unwrap(), CertificateAuthority::generate().unwrap());
         let addresses = BTreeMap::from(NAMES.map(|name| (name.to_owned(), allocate_address())));
         let build_config = |name: &str| RuntimeConfig {
+            has_volume_metrics: false,
             options: ControllerOptions { failure_timeout: FAILURE_TIMEOUT, ..ControllerOptions::default() },
             credentials: authority.issue_credentials(&Identity::new(name, Role::Controller), &[]).unwrap(),
             data_directory: directory.path().join(name),

@@ -108,6 +108,7 @@ async fn refuse_retried_update_of_replaced_volume() {
         client.set_multi_writer("db", true).await.map(|_| proxy.take_request()),
         client.set_rebuild_priority("db", true).await.map(|_| proxy.take_request()),
         client.set_protection("db", false).await.map(|_| proxy.take_request()),
+        client.set_labels("db", &[("team".into(), None)].into()).await.map(|_| proxy.take_request()),
         client.flatten_volume("db").await.map(|_| proxy.take_request()),
         client.attach_volume("db", &build_attach_request("h1", true)).await.map(|_| proxy.take_request()),
         client.detach_volume("db", true).await.map(|_| proxy.take_request()),
@@ -117,6 +118,19 @@ async fn refuse_retried_update_of_replaced_volume() {
     for request in requests.map(Result::unwrap) {
         assert_eq!(proxy.send_request(&request).await.0, StatusCode::NOT_FOUND, "request={request:?}");
     }
+}
+
+#[tokio::test]
+async fn keep_later_label_at_retried_change() {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    cluster.start_servers(&client).await;
+    client.create_volume("db", 1 << 20).await.unwrap();
+    client.set_labels("db", &[("team".into(), Some("first".into()))].into()).await.unwrap();
+    let request = proxy.take_request();
+    client.set_labels("db", &[("team".into(), Some("second".into()))].into()).await.unwrap();
+    assert_eq!(proxy.send_request(&request).await.0, StatusCode::OK);
+    assert_eq!(client.get_volume("db").await.unwrap().labels["team"], "second");
 }
 
 fn build_attach_request(gateway: &str, is_forced: bool) -> tervol_api::AttachRequest {

@@ -11,6 +11,7 @@ use tervol_protocol::{
 };
 
 use super::{AttachedVolume, Role, StreamState};
+use crate::ThrottledTime;
 use crate::outputs::Outputs;
 use crate::rate_limiter::RateLimiter;
 
@@ -35,6 +36,9 @@ pub(super) struct FlowControl {
     last_send_time: Timestamp,
     /// When the operations that wait for a batch are due.
     batch_deadline: Option<Timestamp>,
+    /// Covers the time until `last_update_time`.
+    throttled_time: ThrottledTime,
+    last_update_time: Timestamp,
 }
 
 impl FlowControl {
@@ -48,6 +52,18 @@ impl FlowControl {
             backlog_start: None,
             last_send_time: Timestamp::default(),
             batch_deadline: None,
+            throttled_time: ThrottledTime::default(),
+            last_update_time: Timestamp::default(),
+        }
+    }
+
+    /// Must precede each change of `limit_deadline` and `backlog_start`.
+    fn update_throttled_time(&mut self, now: Timestamp) {
+        let start_time = std::mem::replace(&mut self.last_update_time, now);
+        if self.limit_deadline.is_some() {
+            self.throttled_time.limit_duration += now - start_time;
+        } else if self.backlog_start.is_some() {
+            self.throttled_time.backlog_duration += now - start_time;
         }
     }
 
@@ -65,6 +81,7 @@ impl AttachedVolume {
         self.queue.set_arrival_times(now);
         self.queue.drop_orphaned_reads(now, outputs);
         self.flow.limiter.set_limits(self.config.limits);
+        self.flow.update_throttled_time(now);
         self.flow.limit_deadline = None;
         let is_batch_open = self.queue.get_in_flight_bytes() > 0
             && self.flow.backlog_start.is_none()
@@ -95,6 +112,10 @@ impl AttachedVolume {
             self.send_request(body, outputs);
         }
         self.flow.backlog_start = self.queue.find_next_cost().map(|_| self.flow.backlog_start.unwrap_or(now));
+    }
+
+    pub fn take_throttled_time(&mut self) -> ThrottledTime {
+        std::mem::take(&mut self.flow.throttled_time)
     }
 
     pub(super) fn finish_operation(

@@ -20,6 +20,7 @@ use super::processes::{identify_peer, select_exited_processes};
 use super::reader_file::{LossCause, ReaderEntry, ReaderFile};
 use super::shards::Shards;
 use super::upgrade_file::{ClientStart, UpgradeFile};
+use super::usage::{VolumeMeter, get_unix_milliseconds};
 use crate::{
     ClientHistory, ClientId, ClientPeer, ControlError, ExportRequest, IoError, IoOutput, IoRequest, LostConnection,
     OpenedExport, TlsConnection,
@@ -401,7 +402,7 @@ impl Backend for VolumeBackend {
         if let (Err(error), ClientPeer::Tls(_), ExportMode::Token) = (&result, self.peer, &name.mode) {
             tracing::warn!(volume = name.volume, %error, "refused a token over TLS");
         }
-        result
+        result.map(|export| export.start_metering(&self.shards))
     }
 }
 
@@ -426,6 +427,7 @@ pub(super) struct VolumeExport {
     pub size_bytes: u64,
     is_read_only: bool,
     memory: OnceLock<Arc<ExportMemory>>,
+    meter: Option<Arc<VolumeMeter>>,
 }
 
 impl VolumeExport {
@@ -433,7 +435,15 @@ impl VolumeExport {
     fn new(backend: &VolumeBackend, shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
         let guard =
             Arc::new(ClientGuard { shared: shared.clone(), reader_file: backend.reader_file.clone(), client_id });
-        Self { guard, shared: shared.clone(), client_id, size_bytes: 0, is_read_only: true, memory: OnceLock::new() }
+        Self {
+            guard,
+            shared: shared.clone(),
+            client_id,
+            size_bytes: 0,
+            is_read_only: true,
+            memory: OnceLock::new(),
+            meter: None,
+        }
     }
 
     /// `client_id` is one that the core has restored.
@@ -445,7 +455,16 @@ impl VolumeExport {
         is_read_only: bool,
     ) -> Self {
         shared.update_state(|state| state.mailboxes.insert(client_id, Mailbox::default()));
-        Self { size_bytes, is_read_only, ..Self::new(backend, shared, client_id) }
+        Self { size_bytes, is_read_only, ..Self::new(backend, shared, client_id) }.start_metering(&backend.shards)
+    }
+
+    /// Has no effect on the export of a snapshot.
+    fn start_metering(self, shards: &Shards) -> Self {
+        let Some(ledger) = &shards.ledger else { return self };
+        let name = self.shared.lock_state().core.find_client_config(self.client_id).map(|config| config.name.clone());
+        let meter = name.map(|name| ledger.open_meter(get_unix_milliseconds(), &name));
+        self.shared.lock_state().mailboxes.entry(self.client_id).and_modify(|mailbox| mailbox.meter = meter.clone());
+        Self { meter, ..self }
     }
 
     pub fn find_reader_entry(&self) -> Option<ReaderEntry> {
@@ -534,12 +553,20 @@ impl Export for VolumeExport {
         };
         Poll::Ready((tag as usize, result.map(convert_output).map_err(convert_io_error)))
     }
+
+    fn count_request(&self, kind: tervol_nbd::RequestKind, length: u32, is_successful: bool) {
+        if let Some(meter) = &self.meter {
+            meter.count_request(kind, length, is_successful);
+        }
+    }
 }
 
 impl Drop for ClientGuard {
     fn drop(&mut self) {
         self.shared.update_state(|state| {
-            state.mailboxes.remove(&self.client_id);
+            if let Some(meter) = state.mailboxes.remove(&self.client_id).and_then(|mailbox| mailbox.meter) {
+                meter.update_from_core(&mut state.core, self.client_id);
+            }
             state.core.release_client(self.client_id);
             // The clients of a gateway that stops may reconnect to its next process.
             if !state.is_stopping {

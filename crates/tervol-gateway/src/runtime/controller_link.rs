@@ -35,9 +35,12 @@ pub(super) async fn relay_messages(
                     });
                 }
                 for command in events.drain(..).filter_map(find_command) {
-                    if let ControlCommand::AttachmentList { boot_id, attachments } = *command
-                    {
-                        let _ = attachment_lists.try_send((boot_id, attachments));
+                    match (*command, &shards.ledger) {
+                        (ControlCommand::AttachmentList { boot_id, attachments }, _) => {
+                            _ = attachment_lists.try_send((boot_id, attachments))
+                        }
+                        (ControlCommand::LatencyParts(parts), Some(ledger)) => ledger.add_latency_parts(&parts),
+                        _ => {}
                     }
                 }
             }

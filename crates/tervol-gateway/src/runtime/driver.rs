@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
+use super::usage::VolumeMeter;
 use crate::{ClientId, ControlError, Counters, GatewayCore, GuestEvent, IoError, IoOutput, OpenedExport, QueryId};
 
 const MUTATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -40,6 +41,7 @@ pub(super) struct Mailbox {
     pub waker: Option<Waker>,
     /// The kind and the arrival time of each unanswered read and write, by tag.
     pub arrival_times: FxHashMap<u64, (LatencyKind, Timestamp)>,
+    pub meter: Option<Arc<VolumeMeter>>,
 }
 
 pub(super) struct State {
@@ -128,6 +130,12 @@ impl State {
         mailboxes.filter_map(|(_, mailbox)| mailbox.waker.take()).for_each(Waker::wake);
     }
 
+    pub fn update_meters(&mut self) {
+        for (client_id, mailbox) in &self.mailboxes {
+            mailbox.meter.iter().for_each(|meter| meter.update_from_core(&mut self.core, *client_id));
+        }
+    }
+
     pub fn get_counters(&self) -> Counters {
         Counters { guest_latency: self.guest_latency, ..self.core.get_counters() }
     }
@@ -172,6 +180,9 @@ impl State {
                     let Some(mailbox) = self.mailboxes.get_mut(&client_id) else { continue };
                     if let Some((kind, arrival_time)) = mailbox.arrival_times.remove(&tag) {
                         self.guest_latency.record_latency(kind, now - arrival_time);
+                        if let Some(meter) = &mailbox.meter {
+                            meter.lock_usage().latency.record_latency(kind, now - arrival_time);
+                        }
                     }
                     mailbox.completions.push_back((tag, result));
                     if let Some(waker) = mailbox.waker.take() {

@@ -61,6 +61,7 @@ impl Reporter {
         }
         self.release_attachments(&report).await;
         report.needs_attachment_list = self.unused_attachments.is_none();
+        report.needs_latency_parts = shards.ledger.is_some();
         report.volumes.retain(|(_, activity)| *activity != GuestActivity::default());
         report.volumes.sort_unstable_by_key(|(_, activity)| {
             Reverse(activity.latency.sample_count + activity.pending_request_count)

@@ -29,6 +29,7 @@ use super::driver::State;
 use super::reader_file::ReaderEntry;
 use super::servers::{SavedServers, Servers};
 use super::tls_listener::ConnectionCounter;
+use super::usage::{VolumeUsage, get_unix_milliseconds};
 use crate::gateway::saved_state::SavedState;
 use crate::{ClientId, GatewayCore};
 
@@ -87,6 +88,9 @@ struct InheritedState {
     /// Whether `core` may have mutations of connections over TLS. `None` from release 0.3.0, which counts no closed connection.
     #[n(6)]
     may_have_tls_mutations: Option<bool>,
+    /// `None` without `has_volume_metrics`.
+    #[n(7)]
+    volume_usage: Option<Vec<(String, VolumeUsage)>>,
 }
 
 pub struct Restarter {
@@ -183,6 +187,8 @@ impl Restarter {
             }
         }
         let connection_count = clients.len();
+        let ledger = backend.shards.ledger.as_ref();
+        let _meters = ledger.zip(state.volume_usage).map(|(ledger, usage)| ledger.restore_usage(usage));
         let servers = Servers::restore_state(state.servers, clients, config, backend)?;
         tracing::info!(connection_count, "graceful restart completed");
         Ok(Some(servers))
@@ -231,6 +237,7 @@ impl Restarter {
         for (state, shard) in locked_shards.iter_mut().zip(shards.get_all()) {
             state.route_events(shard.get_time());
             servers.complete_mutations(state);
+            state.update_meters();
         }
         // The successor takes each saved connection that it does not inherit for a lost one.
         backend
@@ -238,7 +245,10 @@ impl Restarter {
             .save_files(true)
             .unwrap_or_else(|error| tracing::error!(%error, "cannot record the clients"));
         let mut descriptors = Vec::new();
-        let state_file = create_state_file(&self.save_state(servers, &locked_shards, tls_count, &mut descriptors))?;
+        let state_file = create_state_file(&InheritedState {
+            volume_usage: shards.ledger.as_ref().map(|ledger| ledger.list_usage(get_unix_milliseconds())),
+            ..self.save_state(servers, &locked_shards, tls_count, &mut descriptors)
+        })?;
         descriptors.push(state_file.as_fd());
         // Until the successor has a handler, another request would terminate it.
         set_signal_mask(libc::SIG_BLOCK);
@@ -294,6 +304,7 @@ impl Restarter {
             servers: servers.save_state(descriptors),
             listen_addresses: self.listen_addresses.clone(),
             may_have_tls_mutations: Some(tls_connection_count > 0 || self.unfinished_peer.strong_count() > 0),
+            volume_usage: None,
         }
     }
 }

@@ -13,12 +13,15 @@ use tokio::task::JoinSet;
 
 use super::RuntimeConfig;
 use super::driver::{SharedCore, State, drive_core};
+use super::usage::{UsageLedger, VolumeUsage, get_unix_milliseconds};
 use crate::{Counters, GatewayCore, select_shard};
 
 /// Dropping it ends the threads.
 pub struct Shards {
     shards: Vec<Arc<SharedCore>>,
     memory_pool: Arc<MemoryPool>,
+    /// `None` without `has_volume_metrics`.
+    pub(super) ledger: Option<UsageLedger>,
     /// Held from the selection of a shard until it has started its attach.
     selection_lock: Mutex<()>,
     _stop_senders: Vec<oneshot::Sender<Infallible>>,
@@ -37,7 +40,14 @@ impl Shards {
             shards.push(Arc::new(SharedCore::new(core, runtime, memory_pool.clone())));
             stop_senders.push(stop_sender);
         }
-        Ok(Arc::new(Self { shards, memory_pool, selection_lock: Mutex::default(), _stop_senders: stop_senders }))
+        let ledger = config.has_volume_metrics.then(UsageLedger::default);
+        Ok(Arc::new(Self {
+            shards,
+            memory_pool,
+            ledger,
+            selection_lock: Mutex::default(),
+            _stop_senders: stop_senders,
+        }))
     }
 
     /// The drivers send their messages for the controller to `control_sender`.
@@ -85,6 +95,13 @@ impl Shards {
     pub(super) fn select_shard<T>(&self, name: &str, use_shard: impl FnOnce(&Arc<SharedCore>) -> T) -> T {
         let _guard = self.selection_lock.lock().expect("no holder of the lock panics");
         use_shard(&self.shards[select_shard(self.shards.iter().map(|shard| shard.lock_state()), name)])
+    }
+
+    /// Returns the totals of each volume that has, or recently had, a connection, in name order.
+    pub fn list_volume_usage(&self) -> Vec<(String, VolumeUsage)> {
+        let Some(ledger) = &self.ledger else { return Vec::new() };
+        self.shards.iter().for_each(|shard| shard.lock_state().update_meters());
+        ledger.list_usage(get_unix_milliseconds())
     }
 
     pub fn sum_counters(&self) -> Counters {

@@ -61,6 +61,7 @@ pub fn build_runtime_config(socket_path: &std::path::Path) -> RuntimeConfig {
         batch_interval: Default::default(),
     };
     RuntimeConfig {
+        has_volume_metrics: false,
         options,
         socket_path: socket_path.to_owned(),
         shard_count: 3,

@@ -111,7 +111,7 @@ impl<E: Export> IdleConnection<E> {
         Ok(connection)
     }
 
-    /// Queues the reply to a command without output that has completed since the suspension. Does not call the export.
+    /// Queues the reply to a command without output that has completed since the suspension. Calls only [`Export::count_request`].
     pub fn complete_command(&mut self, tag: usize, result: Result<(), CommandError>) {
         self.transmission.complete_command(tag, result.map(|()| CommandOutput::Done));
     }

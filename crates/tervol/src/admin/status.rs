@@ -161,6 +161,11 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
     lines.extend(writer.map(|writer| format!("Writer:\t{writer}")));
     let required_token = volume.token.as_ref().filter(|token| token.is_required);
     lines.extend(required_token.map(|token| format!("Required token:\t{}", token.export_name)));
+    lines.extend(volume.creation_unix_milliseconds.map(|milliseconds| {
+        let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(milliseconds);
+        format!("Created:\t{}", humantime::format_rfc3339_seconds(time))
+    }));
+    lines.extend(super::label::format_labels(&volume.labels).map(|label| format!("Label:\t{label}")));
     lines.extend(volume.is_protected.then(|| "Protected:\tyes".into()));
     lines.extend(volume.is_multi_writer.then(|| "Multi-writer:\ton".into()));
     lines.extend(volume.fenced_gateways.iter().map(|gateway| format!("Fenced:\t{gateway}")));

@@ -44,6 +44,9 @@ pub enum VolumeCommand {
         /// Only those with this health
         #[arg(long, value_name = "healthy|degraded|unavailable")]
         health: Option<Health>,
+        /// Only those with this label
+        #[arg(long, value_name = "KEY[=VALUE]")]
+        label: Option<String>,
         #[command(flatten)]
         format: Format,
     },
@@ -106,6 +109,8 @@ pub enum VolumeCommand {
     },
     /// Show a volume's IOPS and bandwidth limits, after changing those that are given
     Limits(super::limits::LimitsCommand),
+    /// Show a volume's labels, after changing those that are given
+    Label(super::label::LabelCommand),
     #[command(flatten)]
     Attachment(super::attachment::AttachmentCommand),
     #[command(flatten)]
@@ -138,8 +143,9 @@ impl VolumeCommand {
                 ))
             }
             Self::Flatten { name } => flatten_volume(client, &name).await,
-            Self::List { server, health, format } => {
-                let volumes = api.search_volumes(VolumeQuery { server, health, ..VolumeQuery::default() }).await?;
+            Self::List { server, health, label, format } => {
+                let volumes =
+                    api.search_volumes(VolumeQuery { server, health, label, ..VolumeQuery::default() }).await?;
                 format.print_value(&volumes, |volumes| format_volume_table(volumes))
             }
             Self::Delete { name, with_snapshots, purge } => {
@@ -185,6 +191,7 @@ impl VolumeCommand {
                 super::mapping::refresh_device(&volume).map(drop)
             }
             Self::Limits(command) => command.run_command(client).await,
+            Self::Label(command) => command.run_command(client).await,
             Self::Attachment(command) => command.run_command(client).await,
             Self::Mapping(command) => command.run_command(client).await,
             Self::Recover(command) => command.run_command(client).await,

@@ -91,6 +91,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
         Role::Controller => {
             let members = state.iter_nodes(Role::Controller);
             let config = ControllerConfig {
+                volume_metrics: false,
                 credentials,
                 data_directory,
                 listen_address,
@@ -131,6 +132,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
         }
         _ => {
             let config = GatewayConfig {
+                volume_metrics: false,
                 credentials,
                 socket_path: get_socket_path(&state.directory, node),
                 socket_group_access: false,

@@ -24,6 +24,9 @@ pub struct ControllerConfig {
     /// For clients and the other controllers.
     pub api_listen_address: String,
     pub metrics_address: Option<String>,
+    /// Whether the metrics name the volumes that lack space. Off by default, because their port has no authentication.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub volume_metrics: bool,
     #[serde(default, with = "crate::duration")]
     pub failure_timeout: Option<Duration>,
     #[serde(default, with = "crate::duration")]
@@ -98,6 +101,10 @@ pub struct GatewayConfig {
     pub reload_closes_tls: bool,
     pub source_ip: Option<std::net::IpAddr>,
     pub metrics_address: Option<String>,
+    /// Whether the metrics have series for each volume, for billing and for the history of its latency. Off by default, because
+    /// their port has no authentication: set it where only Prometheus reaches that. See `journal/usage-metrics.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub volume_metrics: bool,
     /// The `listen_address` of every controller.
     pub controllers: Vec<String>,
     #[serde(default, with = "crate::duration")]

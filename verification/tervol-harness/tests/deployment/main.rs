@@ -11,6 +11,7 @@ mod export_info;
 mod false_success;
 mod foreign_cluster;
 mod image_inputs;
+mod labels;
 mod leftovers;
 mod misread_input;
 mod mistakes;

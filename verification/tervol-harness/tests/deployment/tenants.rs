@@ -57,6 +57,7 @@ fn reveal_no_other_volume_on_any_route() -> Result<()> {
         "snapshot create-group own shop.db",
         "volume clone secret.db secret shop.clone",
         "volume clone shop.db own secret.clone",
+        "volume label secret.db team=secret",
         "volume delete secret.old",
         "volume delete shop.old",
     ] {
@@ -114,7 +115,9 @@ fn reveal_no_other_volume_on_any_route() -> Result<()> {
                 for name in ["shop.db", "shop.clone"] {
                     assert_eq!(probe_route(name, "0", "0", "", &empty_body)?.0, 200, "{route}");
                 }
-                for query in ["?limit=1", "?limit=2", "?search=db", "?health=healthy", "?server=server-1"] {
+                for query in
+                    ["?limit=1", "?limit=2", "?search=db", "?label=team", "?health=healthy", "?server=server-1"]
+                {
                     probe_route("shop.db", "0", "0", query, &empty_body)?;
                 }
             } else if method == "POST" && !["/snapshots", "/rollbacks"].iter().any(|suffix| route.ends_with(suffix)) {
@@ -133,7 +136,7 @@ fn reveal_no_other_volume_on_any_route() -> Result<()> {
             }
         }
     }
-    assert_eq!(permitted_count, 35, "a route that tenants gain needs bodies in this test");
+    assert_eq!(permitted_count, 36, "a route that tenants gain needs bodies in this test");
     assert_eq!(run_line(&cluster, "events --actor shop --json")?, "[]");
     cluster.close();
     Ok(())
@@ -148,6 +151,7 @@ fn run_the_commands_of_a_tenant() -> Result<()> {
     for line in [
         "volume import shop.db DIR/image",
         "volume create shop.wal --size 4MiB",
+        "volume label shop.wal team=payments",
         "volume resize shop.wal --size 8MiB",
         "volume attach shop.wal --gateway h1",
         "volume detach shop.wal",

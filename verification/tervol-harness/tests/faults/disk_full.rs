@@ -16,7 +16,11 @@ const ENOSPC: u32 = 28;
 const RESERVE_MARGIN_BYTES: u64 = 256 * MIB;
 
 fn start_scenario(server_count: usize) -> Result<Scenario> {
-    let cluster = FaultOptions { server_count, has_faulty_disks: true, ..FaultOptions::default() };
+    start_scenario_with(FaultOptions { server_count, ..FaultOptions::default() })
+}
+
+fn start_scenario_with(options: FaultOptions) -> Result<Scenario> {
+    let cluster = FaultOptions { has_faulty_disks: true, ..options };
     Scenario::start(Setup { cluster, extra_bytes: 1024 * MIB, ..Setup::default() })
 }
 
@@ -49,10 +53,24 @@ fn check_resumption(mut scenario: Scenario) -> Result<()> {
     scenario.finish()
 }
 
+#[test]
+fn name_no_full_volume_in_the_default_metrics() -> Result<()> {
+    let mut scenario = start_scenario(3)?;
+    let servers = scenario.list_node_names("server")?;
+    servers.iter().try_for_each(|server| scenario.get_disk(server).limit_free_space(0))?;
+    write_until_full(&mut scenario)?;
+    scenario.wait_for(|status| status.is_out_of_space)?;
+    let metrics = scenario.fetch_metrics(&scenario.find_controller_leader()?)?;
+    assert!(metrics.contains("out_of_space_by_volume{volume=\"\"} 1") && !metrics.contains("\"db\""), "{metrics}");
+    servers.iter().for_each(|server| scenario.get_disk(server).clear_faults());
+    check_resumption(scenario)
+}
+
 /// Another program takes all free space, including the reserve.
 #[test]
 fn exhaust_all_disks() -> Result<()> {
-    let mut scenario = start_scenario(3)?;
+    let environment = vec![("TERVOL_CONTROLLER_VOLUME_METRICS".into(), "true".into())];
+    let mut scenario = start_scenario_with(FaultOptions { server_count: 3, environment, ..FaultOptions::default() })?;
     let servers = scenario.list_node_names("server")?;
     servers.iter().try_for_each(|server| scenario.get_disk(server).limit_free_space(0))?;
     write_until_full(&mut scenario)?;

@@ -5,3 +5,5 @@ mod filters;
 mod latency;
 mod metrics;
 mod page;
+mod prometheus;
+mod usage;

@@ -40,6 +40,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(set_volume_limits))
         .routes(routes!(set_writers))
         .routes(routes!(set_protection))
+        .routes(routes!(set_labels))
         .routes(routes!(discard_retained_replicas))
         .routes(routes!(flatten_volume))
         .routes(routes!(resolve_divergence))
@@ -94,7 +95,11 @@ async fn update_volume_after(
     };
     let ends_multi_writer = update == VolumeUpdate::SetMultiWriter(false);
     let is_conditional = matches!(update, VolumeUpdate::EnsureToken { .. } | VolumeUpdate::DetachGateway { .. });
+    let sets_labels = matches!(update, VolumeUpdate::SetLabels(_));
     let check_state = |state: &crate::ClusterState| {
+        if sets_labels {
+            state.require_version(ClusterVersion::V8, "labels")?;
+        }
         if is_conditional {
             state.require_version(ClusterVersion::CONDITIONAL_ATTACHMENTS, "conditional attach and detach requests")?;
         }
@@ -215,6 +220,23 @@ async fn set_protection(
     Json(request): Json<ProtectionRequest>,
 ) -> ApiResult {
     update_volume(context, name, VolumeUpdate::SetProtection(request.is_protected), query).await
+}
+
+/// Sets the given labels of a volume, and removes those whose value is null. An omitted label keeps its value.
+#[utoipa::path(
+    put,
+    path = "/v1/volumes/{name}/labels",
+    params(TokenQuery),
+    request_body = std::collections::BTreeMap<String, Option<String>>,
+    responses((status = OK, body = VolumeStatus))
+)]
+async fn set_labels(
+    context: SharedContext,
+    name: Path<String>,
+    Query(query): Query<TokenQuery>,
+    Json(changes): Json<tervol_api::LabelChanges>,
+) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::SetLabels(changes), query).await
 }
 
 /// Keeps the content of one in-sync replica, and starts to replace the replicas that diverge from it.

@@ -6,7 +6,8 @@ use super::convert::*;
 use tervol_api::*;
 
 convert_structs! {
-    Event { sequence, revision, unix_milliseconds, volume, kind, server, detail, proof, actor, is_administrative };
+    Event { sequence, revision, unix_milliseconds, volume, kind, server, detail, proof, actor, is_administrative }
+        added { is_fault: false };
 
     ProofRecord { replica_id, epoch, session_id, base_lsn, target_lsn, digest };
 

@@ -69,6 +69,8 @@ convert_structs! {
     } removed { disputes } added {
         lineage_id: tervol_protocol::LineageId::MIGRATED,
         has_had_fence: false,
+        creation_unix_milliseconds: None,
+        labels: Labels::new(),
         retained_replicas: Vec::new(),
         held_regions: super::disputes::convert_regions(&disputes),
         resolution: super::disputes::convert_decisions(&disputes),

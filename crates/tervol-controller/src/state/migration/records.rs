@@ -47,7 +47,8 @@ convert_structs! {
 
     Deletion { retention, gateways };
 
-    EventLog { recent_events, archived_events };
+    EventLog { recent_events, archived_events }
+        added { fault_events: Default::default(), repairing_volume_ids: Default::default() };
 
     Fences { fenced_gateways, cleared_gateways, instances, displaced_instances } added { has_replaced_writer: false };
 
