@@ -22,6 +22,23 @@ The balancer lowers the largest of those greedily, from the eviction on, so the 
 - **The first build had no effect in the simulator,** whose gateways sent no reports. They do now.
 - Disk load is not predicted: every member stores every write, so a handover moves only reads.
 
+### Which handovers help
+
+On [47 machines](storm-on-machines.md), whose links were 19% used, each election was compared with the volume's writes in the 10 s before and after it. The figures are medians.
+
+| Cause | Count | p50 after over before | p99 | Longest write around it; 3 s earlier, ms |
+|---|--:|--:|--:|---|
+| Handover | 169 | 1.01 | 1.00 | 66; 34 |
+| A primary much slower than its peers | 29 | 0.62 | 0.52 | 88; 65 |
+
+So those handovers only cost. On full links they are needed: without them, the simulator's `link-priority-aged-heavy-1500` had a p99 of 153 ms instead of 43, and `link-fifo-full-steady-1500` 14.1 instead of 11.8 (seed 3).
+
+| Rule | Verdict |
+|---|---|
+| A share of the link's capacity | Rejected: an interface of 10 Gbit/s carried 150 MB/s |
+| A share of the most that the server has ever sent | Rejected: a link can become slower, and a new leader knows no peak |
+| **At least half of the busiest server's predicted rate** | Chosen. It needs no capacity. Both simulated cases have the same figures as before. With unequal links, a slow one is left to the comparison of servers |
+
 ## Targets
 
 A target is chosen by the bytes that it has yet to receive, in units of the new replica. Busy guests counted as up to two more learners, and now only break ties,

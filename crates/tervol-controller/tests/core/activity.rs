@@ -168,6 +168,16 @@ fn warn_of_offline_gateway_that_holds_a_volume() {
 /// The degraded volume's primary always has a busy neighbor that does not hand over, so the other survivor always sends less.
 #[test]
 fn hand_over_a_rebuilding_volume_only_once() {
+    assert_eq!(count_handovers_of_rebuilding_volume(0), 1);
+}
+
+#[test]
+fn keep_primary_on_server_that_sends_much_less_than_the_busiest() {
+    assert_eq!(count_handovers_of_rebuilding_volume(70 << 20), 0);
+}
+
+/// Each report has 30 MiB of writes for the volume's primary, and `spare_write_bytes` for a server outside the volume.
+fn count_handovers_of_rebuilding_volume(spare_write_bytes: u64) -> usize {
     let (mut fixture, [primary, backup, dead]) = Fixture::with_volume(4);
     let gateway_id = GatewayId::from_name(NAME);
     let gateway = NodeId::Gateway(gateway_id);
@@ -203,7 +213,11 @@ fn hand_over_a_rebuilding_volume_only_once() {
         let (&neighbor_id, _) = records
             .find(|(_, record)| record.config.find_primary_location().map(|it| it.server_id) == fixture.find_primary())
             .unwrap();
-        let volumes = [(degraded_id, 10 << 20), (neighbor_id, 20 << 20)]
+        let is_spare = |server_id| ![primary, backup, dead].contains(&server_id);
+        let (&busiest_id, _) = (fixture.core.get_state().get_volumes().iter())
+            .find(|(_, record)| record.config.find_primary_location().is_some_and(|it| is_spare(it.server_id)))
+            .unwrap();
+        let volumes = [(degraded_id, 10 << 20), (neighbor_id, 20 << 20), (busiest_id, spare_write_bytes)]
             .map(|(id, write_bytes)| (id, GuestActivity { write_count: 1, write_bytes, ..GuestActivity::default() }));
         let (name, duration, volumes) = (NAME.into(), GATEWAY_REPORT_INTERVAL, volumes.into());
         fixture.deliver(
@@ -222,5 +236,6 @@ fn hand_over_a_rebuilding_volume_only_once() {
             fixture.send(fixture.find_primary().unwrap(), request);
         }
     }
-    assert_eq!((handover_count, fixture.find_primary()), (1, Some(backup)));
+    assert_eq!(fixture.find_primary(), Some(if handover_count == 0 { primary } else { backup }));
+    handover_count
 }

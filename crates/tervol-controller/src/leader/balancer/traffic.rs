@@ -15,6 +15,8 @@ use crate::leader::handover::iter_candidates;
 
 /// In bytes per second. A server that sends less keeps its primaries.
 const MIN_EGRESS_RATE: u64 = 2_000_000;
+/// A server that sends less than this share of the busiest one's rate has room on a link like that one's.
+const MIN_BUSIEST_PERCENT: u64 = 50;
 /// A handover pauses its guest, so it must lower the greater of the two servers' rates by this much.
 const MIN_GAIN_PERCENT: u64 = 7;
 /// A volume whose traffic comes in bursts must not move at each of them.
@@ -73,11 +75,13 @@ impl TrafficBalancer {
         volumes.sort_unstable_by_key(|(rate, id, server_id)| (Reverse(servers[server_id].egress_rate), *rate, *id));
 
         let cooldown = timeouts.balancing_interval * COOLDOWN_ROUND_COUNT;
+        let busiest_rate = servers.values().map(|server| server.egress_rate).max().unwrap_or_default();
+        let min_source_rate = (busiest_rate / 100 * MIN_BUSIEST_PERCENT).max(MIN_EGRESS_RATE);
         let mut handovers = Vec::new();
         for (Reverse(rate), volume_id, source_id) in volumes.into_iter().take(MAX_EXAMINED_COUNT) {
             let get_rate = |server_id| servers.get(&server_id).map_or(0, |server| server.egress_rate);
             let source_rate = get_rate(source_id);
-            if source_rate >= MIN_EGRESS_RATE
+            if source_rate >= min_source_rate
                 && self.handover_times.get(&volume_id).is_none_or(|time| fleet.now - *time >= cooldown)
                 && let Some(target_id) = find_target(fleet, volume_id, get_rate)
                 && (source_rate - rate).max(get_rate(target_id) + rate) <= source_rate / 100 * (100 - MIN_GAIN_PERCENT)
