@@ -109,6 +109,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [The simulator and what it found](simulator.md)
 - [One writer, lasting fences, and success that is true](single-writer.md)
 - [Attachment tokens, and one rule for plain names](attachment-tokens.md)
+- [Only the controllers record who may write](token-binding.md)
 - [Slow servers and hedged reads](slow-servers.md)
 - [Snapshots above the store](snapshots.md)
 - [Snapshot groups](snapshot-groups.md)

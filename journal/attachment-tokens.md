@@ -1,5 +1,7 @@
 # Attachment tokens, and one rule for plain names
 
+[Token binding](token-binding.md) has since replaced the gateway's file of TLS clients, and the default of `volume attach`.
+
 ## The problem
 
 NBD has no session ID, and a client resends its unanswered writes on a new connection. The gateway guessed who a client was from seven kinds of identity, and when it had

@@ -43,7 +43,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D11 | A server exits on a flush error, and on any write error but ENOSPC | disk-format |
 | D12 | A start needs the WAL and one of the two manifests | disk-format |
 | D13 | A volume that may lack saved writes serves nothing until a forced recovery | volumes |
-| D14† | Without a controller majority, attached volumes serve I/O and new connections, even if a backup fails. **Weaker:** a writer that the controllers have not recorded is now refused after 10 s | guarantees, guests |
+| D14† | Without a controller majority, attached volumes serve I/O and new connections, even if a backup fails. **Weaker:** a writer that the controllers have not recorded is now refused after 10 s, as is a TLS reconnection beside its open connection | guarantees, guests |
 | D15 | One emptied or restored controller votes only after catching up | guarantees |
 | D16 | Controllers that lack an acknowledged change stay locked: they send no config and accept no change. Current ones unlock without one server, or a third of the witnesses. One restart or leader change never locks | guarantees, controller-recovery |
 | D17† | Requests complete under one lasting fault, and one slow replica adds no latency. **Weaker:** that was unconditional; guests now stop waiting for a slow server only if another could replace it | simulator, runbook, failures |
@@ -140,9 +140,9 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | N5 | **Unstated:** a truncated request has no effect, and malformed input harms no other connection | |
 | N6 | `VOLUME+NUMBER` admits only that number, and is refused beside another client. **Weaker:** processes with one number shared the right to write | guests |
 | N7 | **Unstated:** a gateway replaces only a dead socket at `socket_path` | |
-| N8 | *New.* `+read-only` claims no right to write; `+force` with `force_attach` lifts a fence | guests |
+| N8 | *New.* `+read-only` claims no right to write; `+force` ignores a process's lost connections. **Weaker:** it lifts no fence | guests |
 | N9 | *New.* A refused attachment gets `ERR_POLICY`, an unknown volume `ERR_UNKNOWN`, and a controller timeout of 10 s `ERR_SHUTDOWN` | guests |
-| N10 | *New.* An export name with IDs opens only that cluster's volume, snapshot or attachment, and never takes a volume through `force_attach` | guests, configuration |
+| N10 | *New.* An export name with IDs opens only that cluster's volume, snapshot or attachment. TLS requires IDs | guests, configuration |
 | N11 | *New.* A reader that has lost its connection is refused a later volume or snapshot of that name, and gets EIO from a dirty bitmap with a newer base | guests |
 
 ## Volumes
@@ -175,12 +175,12 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | M5 | A handoff's destination reads while its source writes, and its first write or `--complete` ends the source's token. **Weaker:** its writable connection now needs the controllers | guests |
 | M6 | The destination takes the volume and its reservation at its first write or `--complete`, and under a plain name also when the source has no client | guests |
 | M7 | The source may resume after a successful `--cancel`, which fails after a takeover | guests |
-| M8 | *New.* A forced attach, detach or recovery, a handoff or its cancellation, a grant's removal and a gateway's revocation fence the gateway. A fence outlasts restarts and `force_attach`, and passes to the next volume of that name, until `volume attach` or `handoff` lifts it | guests, security |
+| M8 | *New.* A forced attach, detach or recovery, a handoff or its cancellation, a grant's removal and a gateway's revocation fence the gateway. A fence outlasts restarts, and passes to the next volume of that name, until `volume unfence`, `volume attach --allow-plain-name` or `handoff` lifts it | guests, security |
 | M9 | *New.* Under a plain name only the first local process may write, on any number of connections and across gateway restarts; others get a read-only disk. Forked workers count as their parent | guests |
 | M10 | *New.* `multi-writer on` admits several on one gateway; `off` needs a detached volume | guests |
 | M11 | *New.* A restarted gateway releases a volume after about 10 s unless a process with the right to write may still run | guests |
 | M12 | *New.* Credentials, machine ID, host name and `socket_path` identify a gateway; a cloned machine fences its original | guests |
-| M13 | *New.* `volume attach` issues a token, and every earlier one is refused for good. A used token makes all other names read-only, outlasts every restart, and reaches no later volume of its name | guests |
+| M13 | *New.* `volume attach` issues a token, and every earlier one is refused for good. A used token makes all other names read-only, outlasts every restart, and reaches no later volume of its name. It admits only its first client's credentials name, and with `--single-connection` only one connection | guests |
 
 ## Forced recovery
 
@@ -444,7 +444,6 @@ These replace the rows and corrections above where they differ.
 | X16 | Damaged table pages and free-slot frames leak space | L6 | disk-format |
 | X17 | The kernel does not enforce `memory_limit` | L3 | sizing |
 | X20 | A volume runs at its slowest replica's rate, learners included, and rebuilds miss the p99 goal | B5, D17 | failures, performance |
-| X21 | With `force_attach`, a connection takes its volume from another gateway | M3 | configuration |
 | X22 | `--allow-attached` reads changing data; snapshots are crash-consistent, and per volume outside a group | V3, S2 | volumes, snapshots |
 | X23 | SIGKILL leaves an incomplete volume, a temporary file or a check snapshot; a failed import keeps the stream's size | V4, K5 | volumes, snapshots |
 | X24 | A change may apply after `timeout` or 503 | A4 | api |
@@ -459,7 +458,7 @@ These replace the rows and corrections above where they differ.
 | X33 | A new leader forgets verifications and plans, and volume alerts need a leader | H3, H8 | api, runbook |
 | X34 | I/O limits exclude snapshot reads | V6 | volumes |
 | X35 | Migration with libvirt is untested; controller and gateway messages are not fuzzed | M5, G12 | guests, fault-tests |
-| X36 | *New.* All clients with one token are one writer, and over TLS only its newest connection works | M13 | guarantees |
+| X36 | *New.* All clients with one token and one credentials name are one writer, and over TLS only its newest connection works | M13 | guarantees |
 | X37 | *New.* A controller recovery loses events, reservations, handoffs and pending operations, and without a kept directory a purge that two replicas have missed | M3, L7 | controller-recovery |
 | X38 | *New.* Fences are kept for the last 16,384 deleted names | M8 | guests |
 | X39 | *New.* Earlier builds cannot open upgraded directories | U1 | CHANGELOG |

@@ -7,4 +7,4 @@
 **Fix.** Before a client ends the TLS connection of another name, the gateway asks a controller for the config's revision, and waits until it has that config.
 **Rejected.** The command could wait for the gateway, but gateways acknowledge no config.
 
-**Cost.** Such a client fails after 10 s while the controllers are unreachable. **Test.** `supersede_other_tls_client_only_with_confirmed_config`.
+**Cost.** Such a client fails after 10 s while the controllers are unreachable. **Test.** `refuse_other_client_only_with_confirmed_config`.

@@ -21,7 +21,7 @@ guest, and a restart then refused that guest's successor. A superseded connectio
 And a reconnection beside its own open connection was refused if the mark could not be saved. That error is now only logged, so an unwritable disk leaves two clients with one name unprotected, as before.
 
 The mark is not kept after a reset or a timeout, because every reconnection after a network fault looks like that. Two such clients then remain one writer, as the guarantees state.
-Both remaining cases are expected failures: `refuse_superseded_client_with_same_credentials_after_connection_reset` and `refuse_superseded_client_with_same_credentials_after_failed_save`.
+[Token binding](../token-binding.md) has since replaced this file and its tests, and closed the case of the unwritable disk.
 
 **Log.** A model tester could not tell from the gateway's log why a token was refused. The gateway now logs each refusal of a token over TLS with its reason.
 

@@ -33,14 +33,42 @@ pub struct AttachRequest {
     pub is_forced: bool,
     /// Whether only the new token may write from the start. Otherwise a local process may use the plain name instead, and the
     /// request lifts the fence of `gateway`.
-    #[serde(default)]
+    #[serde(default = "get_token_only_default")]
+    #[schema(default = true)]
     pub is_token_only: bool,
     /// Whether to return a required token that `gateway` already has, instead of ending it. It needs `is_token_only`, without force.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_token: bool,
+    /// Whether the token admits one connection and no reconnection. It needs `is_token_only`, and excludes `keeps_token`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_single_connection: bool,
     /// The volume's `update_id`. If that has changed, the request neither ends nor issues a token.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub update_id: Option<u64>,
+}
+
+impl AttachRequest {
+    /// Returns an unforced request for a new token, which alone may write.
+    pub fn new(gateway: &str) -> Self {
+        Self {
+            gateway: gateway.into(),
+            is_forced: false,
+            is_token_only: get_token_only_default(),
+            keeps_token: false,
+            is_single_connection: false,
+            update_id: None,
+        }
+    }
+}
+
+fn get_token_only_default() -> bool {
+    true
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UnfenceRequest {
+    pub gateway: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -160,7 +160,7 @@ pub struct TokenStatus {
     pub export_name: String,
     /// The only gateway that accepts it. `None` only if the controllers have lost its grants.
     pub gateway: Option<String>,
-    /// Whether all other export names of the volume are read-only. The token's first connection sets it.
+    /// Whether all other export names of the volume are read-only. Without `is_token_only`, its first connection sets it.
     pub is_required: bool,
     /// Whether a request without `keeps_token` has issued it. False also if a token precedes cluster version 7, and its event had
     /// expired at the finalization.
@@ -172,6 +172,15 @@ pub struct TokenStatus {
     /// Whether no record tells which kind of request has issued it. That is possible only for a token of release 0.3.0 or earlier.
     #[serde(default)]
     pub is_issuer_unknown: bool,
+    /// Whether it has had a client, so that it refuses every other credentials name. The gateway's socket counts as one name.
+    #[serde(default)]
+    pub is_bound: bool,
+    /// Whether it admits one connection and no reconnection.
+    #[serde(default)]
+    pub is_single_connection: bool,
+    /// Whether it admits no connection after a restart of its gateway: its single connection has opened, or a superseded one is open.
+    #[serde(default)]
+    pub is_spent: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -172,7 +172,6 @@ fn main() -> anyhow::Result<()> {
             request_memory_bytes: 512 << 20,
             tls: None,
             is_tls_closed_by_reload: false,
-            is_attach_forced: false,
         };
         let shards = Shards::start(&config).await?;
         Ok(run(config, None, network, shards, async { _ = tokio::signal::ctrl_c().await }).await?)

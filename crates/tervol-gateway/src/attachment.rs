@@ -5,6 +5,7 @@ mod flow_control;
 mod saved_state;
 mod size_queries;
 mod takeover;
+mod token_access;
 mod write_access;
 
 use std::collections::VecDeque;
@@ -130,8 +131,12 @@ impl AttachedVolume {
         self.primary.filter(|_| has_requests || !self.detector.is_ping_answered())
     }
 
+    fn has_connections(&self) -> bool {
+        self.client_count > 0 || self.write_access.token_access.has_superseded_clients()
+    }
+
     pub fn has_clients_or_requests(&self) -> bool {
-        self.client_count > 0 || !self.queue.is_empty()
+        self.has_connections() || !self.queue.is_empty()
     }
 
     pub fn has_mutations(&self, client_id: ClientId) -> bool {
@@ -148,13 +153,14 @@ impl AttachedVolume {
 
     /// Returns false if no process can use or resend a write of this attachment.
     pub fn may_have_writing_process(&self) -> bool {
-        self.client_count > 0 || !self.write_access.get_disconnected_processes().is_empty()
+        self.has_connections() || !self.write_access.get_disconnected_processes().is_empty()
     }
 
     pub fn is_unused(&self) -> bool {
-        // The token's client can then reconnect while the controllers are down.
+        let record = self.config.get_writer_record(!self.is_holder());
+        // The token's client can then reconnect while the controllers are down. A detach would also void an uncommitted claim.
         let is_kept_for_token =
-            self.is_config_stale && self.config.get_writer_record(!self.is_holder()).is_token_required();
+            self.is_config_stale && record.is_token_required() || self.write_access.has_uncommitted_claim(record);
         !self.may_have_writing_process() && self.queue.is_empty() && self.size_queries.is_empty() && !is_kept_for_token
     }
 
@@ -232,7 +238,9 @@ impl AttachedVolume {
     /// Tells recovered controllers that this gateway has never released the attachment that they have restored.
     fn confirm_token(&self, outputs: &mut Outputs) {
         let is_replaced = self.replaced_token.is_some_and(|token| self.config.writer.has_token(token));
-        if self.is_holder() && self.config.writer.is_token_unconfirmed() && !is_replaced {
+        // The restored token may lack its binding, and must not outlast this attachment without it.
+        let lacks_claim = self.write_access.has_uncommitted_claim(&self.config.writer);
+        if self.is_holder() && self.config.writer.is_token_unconfirmed() && !is_replaced && !lacks_claim {
             let (volume_id, generation) = (self.config.volume_id, self.get_generation());
             let update = WriterUpdate { confirms_token: true, ..WriterUpdate::default() };
             outputs.send_control(ControlRequest::UpdateWriter { volume_id, generation, update });

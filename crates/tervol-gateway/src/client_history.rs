@@ -25,8 +25,8 @@ pub struct ClientHistory {
     pub written_volume_ids: Option<Vec<VolumeId>>,
     /// The same for release 0.3.0, whose controllers have recorded each writer until its exit or a fence.
     pub written_volume_ids_since_rolling_upgrade: Option<Vec<VolumeId>>,
-    /// Whether another client has opened the same token after an unclosed connection of this one over TLS.
-    pub is_token_superseded: bool,
+    /// Whether another client has used the token before cluster version 8, when the controllers could not record that.
+    pub has_other_token_client: bool,
 }
 
 impl ClientHistory {

@@ -23,7 +23,7 @@ pub struct ExportRequest {
     pub name: ExportName,
     pub peer: ClientPeer,
     /// Whether to fence another gateway that holds the volume, and to lift this gateway's fence. A name with IDs or a lock token
-    /// never does.
+    /// never does. Only the simulator sets it, as a gateway of release 0.3.1 with `force_attach` does.
     pub is_forced: bool,
 }
 
@@ -196,10 +196,12 @@ pub enum ControlError {
     WriterSuperseded { name: String },
     #[error("a later connection over TLS has opened volume {name:?} with this token")]
     ConnectionSuperseded { name: String },
+    #[error("another client has used this token of volume {name:?}: get a new token from `tervol volume attach`")]
+    TokenBound { name: String },
     #[error(
-        "another client has used this token of volume {name:?} since this one lost its connection: get a new token from `tervol volume attach`"
+        "this token of volume {name:?} has had its single connection, or two clients may have it: get a new token from `tervol volume attach`"
     )]
-    TokenSuperseded { name: String },
+    TokenSpent { name: String },
     #[error(
         "export \"{name}\" has other IDs: it was replaced or detached, a handoff is pending, or this gateway belongs to another cluster"
     )]

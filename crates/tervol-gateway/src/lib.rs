@@ -5,6 +5,7 @@
 
 mod attachment;
 mod client_history;
+mod client_ledger;
 mod common_state;
 mod control_requests;
 mod counters;
@@ -22,6 +23,7 @@ pub mod runtime;
 mod timeouts;
 
 pub use client_history::{ClientHistory, LostConnection, WriterStamp};
+pub use client_ledger::{ClientEntry, ClientLedger};
 pub use counters::{Counters, ThrottledTime};
 pub use gateway::shards::select_shard;
 pub use gateway::{GatewayCore, GatewayOptions};

@@ -7,9 +7,10 @@
 mod backend;
 mod controller_link;
 mod driver;
+mod earlier_tokens;
 mod export_filter;
+mod ledger_file;
 mod processes;
-mod reader_file;
 mod reporter;
 mod restart;
 mod servers;
@@ -32,8 +33,9 @@ use tokio::task::{JoinError, JoinSet};
 
 use self::backend::VolumeBackend;
 use self::controller_link::{CONTROL_QUEUE_CAPACITY, relay_messages};
+use self::earlier_tokens::EarlierTokens;
+use self::ledger_file::LedgerFile;
 pub use self::processes::{find_verified_boot_id, get_kernel_boot_id};
-use self::reader_file::ReaderFile;
 pub use self::restart::{RestartError, Restarter, tolerate_error};
 use self::servers::Servers;
 pub use self::shards::Shards;
@@ -65,8 +67,6 @@ pub struct RuntimeConfig {
     pub metrics_address: Option<std::net::SocketAddr>,
     /// Whether [`Shards::list_volume_usage`] has any volume.
     pub has_volume_metrics: bool,
-    /// Whether a connection fences another gateway that holds its volume, instead of being refused.
-    pub is_attach_forced: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -92,25 +92,22 @@ pub async fn run(
 ) -> Result<(), RuntimeError> {
     let drain_timeout = config.options.failure_timeout * 2;
     let gateway_id = tervol_protocol::GatewayId::from_name(&config.options.name);
-    let locate_remote_file =
-        |prefix| config.tls.as_ref().map(|tls| tls.state_directory.join(format!("{prefix}.{:016x}", gateway_id.0)));
+    let earlier_tokens = (config.tls.as_ref())
+        .map(|tls| EarlierTokens::load(tls.state_directory.join(format!("readers.{:016x}", gateway_id.0))));
     let inherited_entries = restarter.as_ref().map(Restarter::list_reader_entries).unwrap_or_default();
-    let reader_file = ReaderFile::load(&config.socket_path, locate_remote_file("readers"), inherited_entries);
-    let start_ticks = processes::find_own_start_ticks().filter(|_| !reader_file.has_predecessor);
-    let is_upgrade = reader_file.has_earlier_format;
+    let ledger_file = LedgerFile::load(&config.socket_path, inherited_entries);
+    let start_ticks = processes::find_own_start_ticks().filter(|_| !ledger_file.has_predecessor);
+    let is_upgrade = ledger_file.has_earlier_format;
     let upgrade_file = UpgradeFile::load(&config.socket_path, start_ticks, is_upgrade, network.watch_cluster_info());
-    let present_ticks = processes::find_present_ticks().filter(|_| reader_file.has_predecessor);
+    let present_ticks = processes::find_present_ticks().filter(|_| ledger_file.has_predecessor);
     let rolling_upgrade_file =
         UpgradeFile::load_rolling(&config.socket_path, present_ticks, network.watch_cluster_info());
-    let has_predecessor = reader_file.has_predecessor || reader_file.has_remote_predecessor;
-    let remote_upgrade_file = locate_remote_file("upgrade")
-        .map(|path| UpgradeFile::load_durable(path, has_predecessor, is_upgrade, network.watch_cluster_info()));
     let backend = Arc::new(VolumeBackend::new(
         shards.clone(),
-        reader_file.clone(),
+        ledger_file.clone(),
         upgrade_file.clone(),
         rolling_upgrade_file,
-        config.is_attach_forced,
+        earlier_tokens,
         config.is_user_isolated,
     ));
     let is_successor = restarter.as_ref().is_some_and(Restarter::is_successor);
@@ -132,12 +129,9 @@ pub async fn run(
     let mut controller_link = JoinSet::new();
     let (list_sender, list_receiver) = mpsc::channel(1);
     controller_link.spawn(relay_messages(network, control_receiver, list_sender, shards.clone()));
-    controller_link.spawn(reader_file.synchronize_clients());
-    let tls_backend = Arc::new(backend.with_upgrade_file(remote_upgrade_file.clone().unwrap_or(upgrade_file.clone())));
-    for file in remote_upgrade_file.into_iter().chain([upgrade_file]) {
-        let backend = backend.clone();
-        controller_link.spawn(async move { file.synchronize_state(|| backend.query_volumes(None)).await });
-    }
+    controller_link.spawn(ledger_file.synchronize_clients());
+    let listing_backend = backend.clone();
+    controller_link.spawn(async move { upgrade_file.synchronize_state(|| listing_backend.query_volumes(None)).await });
     let reporter = reporter::Reporter::new(config.options.clone(), control_sender, list_receiver);
     controller_link.spawn(reporter.send_reports(shards.clone()));
     let tls_connections = restarter.as_ref().map(|restarter| restarter.tls_connections.clone()).unwrap_or_default();
@@ -153,7 +147,7 @@ pub async fn run(
             shutdown.await;
             shards.abandon_clients();
         } => {}
-        never = tls_listener.serve_connections(tls_backend, tls_connections) => match never {},
+        never = tls_listener.serve_connections(backend.clone(), tls_connections) => match never {},
         never = serve_connections => match never {},
         Some(result) = drivers.join_next() => result?,
         Some(result) = controller_link.join_next() => result?,

@@ -54,6 +54,11 @@ pub trait Export: Send + 'static {
         false
     }
 
+    /// Whether the client may open further connections to the export.
+    fn allows_multi_conn(&self) -> bool {
+        true
+    }
+
     /// Whether every read of a range returns the same data.
     fn is_immutable(&self) -> bool {
         false

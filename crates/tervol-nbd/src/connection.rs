@@ -150,7 +150,9 @@ async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
                 handshake.answer_contexts(query, bitmaps);
             }
             Step::Describe(query) => match backend.describe_export(&query.name).await {
-                Ok(size_bytes) => _ = handshake.answer_export(&query, size_bytes, backend.is_read_only(&query.name)),
+                Ok(size_bytes) => {
+                    _ = handshake.answer_export(&query, size_bytes, backend.is_read_only(&query.name), true)
+                }
                 Err(error) => handshake.refuse_export(&query, &error),
             },
             Step::Open(query) => match backend.open_export(&query.name).await {
@@ -159,7 +161,12 @@ async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
                     if !is_read_only {
                         export.get_memory().wait_for_earlier_writes().await;
                     }
-                    let negotiated = handshake.answer_export(&query, export.get_size_bytes(), is_read_only);
+                    let negotiated = handshake.answer_export(
+                        &query,
+                        export.get_size_bytes(),
+                        is_read_only,
+                        export.allows_multi_conn(),
+                    );
                     apply_timeout(send_output(stream, &mut handshake)).await?;
                     return Ok(Some(OpenExport { export, negotiated, input }));
                 }

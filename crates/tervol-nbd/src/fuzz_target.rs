@@ -52,9 +52,9 @@ fn run_handshake(input: &[u8], fragment_bytes: usize) -> (Vec<u8>, Result<Option
                     handshake.answer_contexts(query, Ok(vec![Bitmap { name: "old".to_owned(), id: 1 }]))
                 }
                 Ok(Some(Step::List)) => handshake.answer_list(Ok(vec!["db".to_owned()])),
-                Ok(Some(Step::Describe(query))) => _ = handshake.answer_export(&query, SIZE_BYTES, false),
+                Ok(Some(Step::Describe(query))) => _ = handshake.answer_export(&query, SIZE_BYTES, false, true),
                 Ok(Some(Step::Open(query))) => {
-                    let negotiated = handshake.answer_export(&query, SIZE_BYTES, query.name.contains('@'));
+                    let negotiated = handshake.answer_export(&query, SIZE_BYTES, query.name.contains('@'), true);
                     return (handshake.output, Ok(Some(negotiated)));
                 }
                 Ok(Some(Step::Abort)) => return (handshake.output, Ok(None)),

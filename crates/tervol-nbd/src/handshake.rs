@@ -232,10 +232,16 @@ impl Handshake {
     }
 
     /// Returns what applies if the export was opened.
-    pub fn answer_export(&mut self, query: &ExportQuery, size_bytes: u64, is_read_only: bool) -> Negotiated {
+    pub fn answer_export(
+        &mut self,
+        query: &ExportQuery,
+        size_bytes: u64,
+        is_read_only: bool,
+        allows_multi_conn: bool,
+    ) -> Negotiated {
         let write_flags = FLAG_SEND_FUA | FLAG_SEND_TRIM | FLAG_SEND_WRITE_ZEROES | FLAG_SEND_FAST_ZERO;
         // Over TCP, a new writable connection replaces the previous one.
-        let is_multi_conn = is_read_only || self.tls == TlsState::Unsupported;
+        let is_multi_conn = allows_multi_conn && (is_read_only || self.tls == TlsState::Unsupported);
         let flags = FLAG_HAS_FLAGS
             | FLAG_SEND_FLUSH
             | if is_read_only { FLAG_READ_ONLY } else { write_flags }

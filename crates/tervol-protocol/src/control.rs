@@ -847,7 +847,7 @@ pub enum AttachError {
         #[n(0)]
         name: String,
     },
-    #[error("this gateway was fenced from volume {name:?}: stop its old clients, then run `tervol volume attach`")]
+    #[error("this gateway was fenced from volume {name:?}: stop its old clients, then run `tervol volume unfence`")]
     #[n(3)]
     Fenced {
         #[n(0)]
@@ -855,7 +855,7 @@ pub enum AttachError {
     },
     #[error(
         "volume {name:?} is attached to a gateway with the same credentials on another machine or socket_path: \
-         if that one is gone, run `tervol volume detach --force`, then `tervol volume attach`"
+         if that one is gone, run `tervol volume detach --force`, then `tervol volume unfence`"
     )]
     #[n(4)]
     OtherInstance {

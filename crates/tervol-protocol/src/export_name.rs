@@ -27,7 +27,7 @@ pub enum ExportMode {
     Token,
     /// `VOLUME+read-only`
     ReadOnly,
-    /// `VOLUME+force`: like `Plain`. On a gateway with `force_attach`, it also lifts that gateway's fence.
+    /// `VOLUME+force`: like `Plain`, but also for a process that another writer has superseded.
     Force,
     /// `VOLUME+NUMBER`: like `Plain`, but excludes all clients without that number.
     Lock(u64),
@@ -102,6 +102,11 @@ impl ExportName {
 
     pub fn is_read_only(&self) -> bool {
         matches!(self.mode, ExportMode::Snapshot(_) | ExportMode::ReadOnly)
+    }
+
+    /// Whether the IDs exclude every later volume or snapshot of this name.
+    pub fn is_pinned(&self) -> bool {
+        self.ids.is_some_and(|ids| ids.instance_id.is_some() || !self.is_snapshot())
     }
 
     /// Returns true if the name has no IDs.

@@ -58,6 +58,49 @@ pub struct IssuedToken {
     /// `None` if `token` precedes cluster version 8.
     #[cbor(n(7), skip_if = "crate::encoding::is_default")]
     pub issuer: Option<TokenIssuer>,
+    /// `None` before cluster version 8.
+    #[cbor(n(8), skip_if = "crate::encoding::is_default")]
+    pub binding: Option<TokenBinding>,
+}
+
+/// The connections that a token admits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct TokenBinding {
+    /// The only client of the token, unless the volume has `is_multi_writer`. It is set before the first write, and never changes.
+    #[n(0)]
+    pub client: Option<TokenClient>,
+    /// Whether the first connection sets `is_spent`.
+    #[n(1)]
+    pub is_single_connection: bool,
+    /// Whether every later attachment refuses the token. Also set while a superseded connection is open, because its client is
+    /// indistinguishable from its successor once both reconnect.
+    #[n(2)]
+    pub is_spent: bool,
+}
+
+/// The identity to which a token is bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub enum TokenClient {
+    /// Every process on the gateway's socket.
+    #[n(0)]
+    Local,
+    #[n(1)]
+    Tls {
+        /// The hash of the name in the client's credentials.
+        #[n(0)]
+        credentials_id: u64,
+    },
+}
+
+/// The values that a gateway requests for the [`TokenBinding`] of `token`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct TokenClaim {
+    #[n(0)]
+    pub token: AttachmentToken,
+    #[n(1)]
+    pub client: TokenClient,
+    #[n(2)]
+    pub is_spent: bool,
 }
 
 /// The kind of request that has issued a token.
@@ -139,6 +182,16 @@ impl WriterRecord {
         self.token.is_some_and(|issued| issued.is_unconfirmed)
     }
 
+    pub fn find_binding(&self) -> Option<TokenBinding> {
+        self.token?.binding
+    }
+
+    /// Returns the last claim that was applied to `token`.
+    pub fn find_token_claim(&self) -> Option<TokenClaim> {
+        let TokenBinding { client, is_spent, .. } = self.find_binding()?;
+        Some(TokenClaim { token: self.token?.token, client: client?, is_spent })
+    }
+
     pub fn has_writer(&self) -> bool {
         self.is_token_required() || self.has_writer_without_token()
     }
@@ -178,6 +231,9 @@ pub struct WriterUpdate {
     /// update has no effect if that has changed. The leader clears it before cluster version 7.
     #[n(5)]
     pub source_revision: Option<Revision>,
+    /// Only for a token that has an [`IssuedToken::binding`]. Every update repeats it, in case a controller recovery has lost it.
+    #[cbor(n(6), skip_if = "crate::encoding::is_default")]
+    pub token_claim: Option<TokenClaim>,
 }
 
 /// Why the controllers refuse a [`WriterUpdate`].
@@ -185,6 +241,8 @@ pub struct WriterUpdate {
 pub enum WriterConflict {
     #[error("the token has ended")]
     TokenEnded,
+    #[error("the token is bound to another client")]
+    OtherTokenClient,
     #[error("its writer has a token: see `tervol volume attach` and `tervol volume detach`")]
     TokenRequired,
     #[error("{0} has the right to write, and may reconnect: stop it, or run `tervol volume detach --force`")]

@@ -183,6 +183,10 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         installation_id: compute_installation_id(&socket_path)?,
         kernel_boot_id: tervol_gateway::runtime::get_kernel_boot_id(),
     };
+    ensure!(
+        !config.force_attach,
+        "force_attach=true is no longer supported: remove it, and take volumes with `tervol volume attach --force`"
+    );
     let batch_interval = config.batch_interval.unwrap_or_default();
     ensure!(
         batch_interval <= MAX_BATCH_INTERVAL,
@@ -201,7 +205,6 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         is_tls_closed_by_reload: config.reload_closes_tls,
         metrics_address: config.metrics_address.as_deref().map(resolve_address).transpose()?,
         has_volume_metrics: config.volume_metrics,
-        is_attach_forced: config.force_attach,
     };
     let controller_addresses = validate_controllers(config.controllers)?;
     if let Some(source_ip) = config.source_ip {

@@ -32,8 +32,7 @@ impl VolumeModel {
         if std::mem::replace(&mut self.gateway_pid, gateway_pid) == gateway_pid {
             return Ok(());
         }
-        // The last two commands lift the fence.
-        let commands = [&["detach", volume, "--force"][..], &["attach", volume], &["detach", volume]];
+        let commands = [&["detach", volume, "--force"][..], &["unfence", volume]];
         commands
             .iter()
             .try_for_each(|command| run_until_done(cluster, &[&["volume"], *command].concat(), "does not exist"))

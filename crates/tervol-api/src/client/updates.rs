@@ -128,6 +128,11 @@ impl ApiClient {
         .await
     }
 
+    pub async fn unfence_gateway(&self, name: &str, gateway: &str) -> UpdateResult {
+        let body = crate::UnfenceRequest { gateway: gateway.into() };
+        self.update_volume(Method::POST, name, "/unfence", |request| request.json(&body)).await
+    }
+
     pub async fn start_handoff(&self, name: &str, gateway: &str) -> UpdateResult {
         let body = HandoffRequest { gateway: gateway.into() };
         self.update_volume(Method::PUT, name, "/handoff", |request| request.json(&body)).await

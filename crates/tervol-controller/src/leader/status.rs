@@ -277,6 +277,9 @@ impl<'a> StatusReader<'a> {
             is_exclusive: self.state.is_token_exclusive(record, issued),
             origin: Some(crate::state::get_token_origin(issued)),
             is_issuer_unknown: self.state.is_issuer_unknown(record, issued),
+            is_bound: issued.binding.is_some_and(|binding| binding.client.is_some()),
+            is_single_connection: issued.binding.is_some_and(|binding| binding.is_single_connection),
+            is_spent: issued.binding.is_some_and(|binding| binding.is_spent),
         })
     }
 
@@ -349,8 +352,8 @@ impl<'a> StatusReader<'a> {
             is_out_of_space: view.is_out_of_space(),
             limits: config.limits,
             update_id: Some(record.get_update_id()),
-            reserved_gateway: record.reserved_gateway.clone(),
-            handoff_gateway: record.handoff_gateway.clone(),
+            reserved_gateway: record.find_reserved_gateway().map(str::to_owned),
+            handoff_gateway: record.find_handoff_gateway().map(str::to_owned),
             token: self.describe_token(record, false),
             handoff_token: self.describe_token(record, true),
             fenced_gateways: (record.fences.iter_gateways())

@@ -6,6 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, Revocation, ServerId, matches_volume_pattern};
 
+use super::attachment_state::Transition;
 use super::{ClusterState, Command, Transaction, VolumeRecord, VolumeUpdate};
 use tervol_api::{ApiError, EventKind};
 
@@ -59,12 +60,11 @@ impl VolumeRecord {
 
     /// Ends the gateway's attachment and reservation, and a handoff to it.
     fn release_gateway(&mut self, gateway_id: GatewayId) {
-        if self.config.attachment.take_if(|attachment| attachment.gateway_id == gateway_id).is_some() {
-            self.config.writer.processes.clear();
+        for attachment in self.config.iter_attachments().filter(|attachment| attachment.gateway_id == gateway_id) {
+            self.change_attachment(Transition::Detach(attachment));
         }
-        self.config.standby.take_if(|standby| standby.gateway_id == gateway_id);
         if self.is_reserved_for(gateway_id) {
-            self.reserved_gateway = None;
+            self.change_attachment(Transition::SetReservation(None));
             self.config.writer.token = None;
         }
         if self.is_handoff_destination(gateway_id) {
@@ -82,6 +82,8 @@ impl ClusterState {
     pub(crate) fn validate_gateway(&self, name: &str, update: &VolumeUpdate) -> Result<(), ApiError> {
         match update {
             VolumeUpdate::Attach { gateway, .. }
+            | VolumeUpdate::AttachSingleConnection { gateway, .. }
+            | VolumeUpdate::Unfence { gateway }
             | VolumeUpdate::EnsureToken { gateway }
             | VolumeUpdate::SetHandoff { gateway: Some(gateway) }
                 if !self.is_granted(GatewayId::from_name(gateway), name) =>

@@ -9,6 +9,7 @@ use tervol_protocol::{
     VolumeId, WriterUpdate,
 };
 
+use super::attachment_state::{AttachmentState, Transition};
 use super::{Transaction, VolumeRecord};
 use tervol_api::EventKind;
 
@@ -66,30 +67,13 @@ impl VolumeRecord {
     }
 
     pub(super) fn is_handoff_destination(&self, gateway_id: GatewayId) -> bool {
-        self.handoff_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id)
-    }
-
-    /// Whether a handoff is pending although its source has no guest that could migrate. A token's guest may only be reconnecting.
-    fn is_handoff_source_detached(&self) -> bool {
-        self.handoff_gateway.is_some() && self.config.attachment.is_none() && !self.config.writer.is_token_required()
-    }
-
-    /// Ends `attachment`, if it is current, and the right of its processes to write. Its token remains.
-    fn remove_attachment(&mut self, attachment: Attachment) {
-        let config = &mut self.config;
-        for (slot, writer) in
-            [(&mut config.attachment, &mut config.writer), (&mut config.standby, &mut config.standby_writer)]
-        {
-            if slot.take_if(|current| *current == attachment).is_some() {
-                writer.processes.clear();
-            }
-        }
+        self.find_handoff_gateway().map(GatewayId::from_name) == Some(gateway_id)
     }
 
     /// Returns the destination, if a handoff was pending.
     pub(super) fn cancel_handoff(&mut self) -> Option<String> {
-        let gateway = self.handoff_gateway.take()?;
-        self.config.standby = None;
+        let gateway = self.find_handoff_gateway()?.to_owned();
+        self.change_attachment(Transition::CancelHandoff);
         self.config.standby_writer = Default::default();
         self.cancelled_destination_id = Some(GatewayId::from_name(&gateway));
         Some(gateway)
@@ -98,15 +82,15 @@ impl VolumeRecord {
     /// Resolves the unused token that a handoff has left without a reservation. Its first use reserves the volume. A process with
     /// the plain name ends it, because it must not keep the volume on this gateway after that guest has stopped.
     fn resolve_handoff_token(&mut self, gateway: Option<&str>) {
-        let writer = &mut self.config.writer;
+        let writer = &self.config.writer;
         let is_destination = writer.token.is_some_and(|issued| Some(issued.gateway_id) == self.handoff_destination_id);
-        if !is_destination || self.reserved_gateway.is_some() {
+        if !is_destination || self.find_reserved_gateway().is_some() {
             return;
         }
         if writer.is_token_required() {
-            self.reserved_gateway = gateway.map(str::to_owned);
+            self.change_attachment(Transition::SetReservation(gateway));
         } else if writer.has_writer() {
-            writer.token = None;
+            self.config.writer.token = None;
         }
     }
 
@@ -201,21 +185,15 @@ impl Transaction<'_> {
         // The new attachment inherits the processes of the one that it replaces, unless the gateway has released that one.
         if let Some(generation) = command.released_generation {
             let takeover = record.config.takeover.filter(|takeover| takeover.standby_generation == generation);
-            record.remove_attachment(Attachment {
-                gateway_id,
-                generation: takeover.map_or(generation, |takeover| takeover.generation),
-            });
+            let generation = takeover.map_or(generation, |takeover| takeover.generation);
+            record.change_attachment(Transition::Detach(Attachment { gateway_id, generation }));
         }
         record.cancelled_destination_id.take_if(|destination_id| *destination_id == gateway_id);
         record.registry.is_unwritten_by_import = false;
-        if is_standby {
-            record.config.standby = granted;
-        } else {
-            if record.is_held_by_other(gateway_id) {
-                record.revoke_gateways(Some(gateway_id));
-            }
-            record.config.attachment = granted;
+        if !is_standby && record.is_held_by_other(gateway_id) {
+            record.revoke_gateways(Some(gateway_id));
         }
+        record.change_attachment(Transition::Attach(attachment));
         let detail = format!("generation={} is_forced={is_forced} is_standby={is_standby}", attachment.generation);
         self.log_gateway_event(EventKind::Attached, name, gateway_id, &detail);
         self.publish_with_fences(record);
@@ -236,14 +214,18 @@ impl Transaction<'_> {
 
     /// Completes or cancels a handoff whose source has no guest, unless that source has a reservation and the destination has no client.
     pub(super) fn resolve_handoff(&mut self, record: &mut VolumeRecord) {
-        if !record.is_handoff_source_detached() {
+        let AttachmentState::Handoff { holder: None, reservation, standby, .. } = record.get_attachment_state() else {
+            return;
+        };
+        // A token's guest may only be reconnecting.
+        if record.config.writer.is_token_required() {
             return;
         }
         let has_reconnecting_writer =
             self.state.has_corrected_transitions() && record.config.standby_writer.has_writer();
-        if record.config.standby.is_some() || has_reconnecting_writer {
+        if standby.is_some() || has_reconnecting_writer {
             self.complete_handoff(record);
-        } else if record.reserved_gateway.is_none()
+        } else if reservation.is_none()
             && let Some(gateway) = record.cancel_handoff()
         {
             let detail = format!("cancelled for gateway={gateway}, because the source has detached");
@@ -253,24 +235,26 @@ impl Transaction<'_> {
 
     /// Gives the destination the attachment, the reservation and the right to write, which ends the source's token.
     pub(super) fn complete_handoff(&mut self, record: &mut VolumeRecord) -> Option<()> {
-        let gateway = record.handoff_gateway.take()?;
-        let gateway_id = GatewayId::from_name(&gateway);
-        let config = &mut record.config;
-        config.writer = std::mem::take(&mut config.standby_writer);
-        record.reserved_gateway =
-            (record.reserved_gateway.is_some() || config.writer.is_token_required()).then_some(gateway);
+        let AttachmentState::Handoff { reservation, destination, standby, .. } = record.get_attachment_state() else {
+            return None;
+        };
+        let gateway_id = GatewayId::from_name(destination);
+        let is_reserved = reservation.is_some() || record.config.standby_writer.is_token_required();
+        let mut writer = std::mem::take(&mut record.config.standby_writer);
         // An unused token must not keep the volume on this gateway after its guest has stopped. But it may yet get its guest.
-        let may_be_used = record.handoff_destination_id.is_some() && !config.writer.has_writer();
-        config.writer.token.take_if(|_| record.reserved_gateway.is_none() && !may_be_used);
-        config.attachment = None;
+        let may_be_used = record.handoff_destination_id.is_some() && !writer.has_writer();
+        writer.token.take_if(|_| !is_reserved && !may_be_used);
+        // The generation exceeds the source's, however often the source has attached since.
+        let holder =
+            standby.map(|standby| Attachment { generation: AttachmentGeneration(self.allocate_id()), ..standby });
+        record.change_attachment(Transition::CompleteHandoff { holder, is_reserved });
+        let config = &mut record.config;
+        config.writer = writer;
         let mut detail = "took over".to_owned();
-        if let Some(standby) = config.standby.take() {
-            // It exceeds the source's generation, however often the source has attached since.
-            let generation = AttachmentGeneration(self.allocate_id());
-            config.attachment = Some(Attachment { generation, ..standby });
+        if let Some((standby, Attachment { generation, .. })) = standby.zip(holder) {
             config.takeover = Some(Takeover { standby_generation: standby.generation, generation });
             for request in record.attach_requests.iter_mut().filter(|request| request.granted == Some(standby)) {
-                request.granted = config.attachment;
+                request.granted = holder;
             }
             detail += &format!(" with generation={generation}");
         }
@@ -280,7 +264,7 @@ impl Transaction<'_> {
 
     /// After the operator has replaced or ended the writer, the last handoff can be neither completed nor cancelled again.
     pub(super) fn forget_handoff(&self, record: &mut VolumeRecord) {
-        if self.state.has_corrected_transitions() && record.handoff_gateway.is_none() {
+        if self.state.has_corrected_transitions() && record.find_handoff_gateway().is_none() {
             record.handoff_source_id = None;
             record.handoff_destination_id = None;
             record.cancelled_destination_id = None;
@@ -309,7 +293,7 @@ impl Transaction<'_> {
     ) -> Option<VolumeRecord> {
         let mut record = self.copy_volume(volume_id)?;
         let attachment = record.config.iter_attachments().find(|attachment| attachment.generation == generation)?;
-        record.remove_attachment(attachment);
+        record.change_attachment(Transition::Detach(attachment));
         self.end_unconfirmed_token(&mut record, attachment.gateway_id);
         self.log_gateway_event(
             EventKind::Detached,

@@ -146,6 +146,18 @@ impl Fences {
     }
 }
 
+impl VolumeRecord {
+    /// Executes `VolumeUpdate::Unfence`.
+    pub(super) fn readmit_plain_names(&mut self, gateway_id: GatewayId) {
+        self.fences.lift_fence(gateway_id);
+        self.fences.readmit_displaced_machines();
+        let tokens = [&mut self.config.writer.token, &mut self.config.standby_writer.token];
+        for issued in tokens.into_iter().flatten().filter(|issued| issued.gateway_id == gateway_id) {
+            issued.is_plain_name_fenced = false;
+        }
+    }
+}
+
 impl Transaction<'_> {
     /// Publishes `record`. Fences each gateway that thereby loses its attachment, and ends its token. A new token that plain names
     /// may share lifts the fence again.

@@ -7,6 +7,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{AttachmentGeneration, MAX_SNAPSHOT_COUNT, VolumeId};
 
+use super::attachment_state::Transition;
 use super::{
     ClusterState, SnapshotCommand, SnapshotCommandKind, Transaction, VolumeRecord, validate_snapshot_name,
     validate_volume,
@@ -138,7 +139,7 @@ impl VolumeRecord {
         let snapshot_count = self.registry.iter_visible_snapshots().count();
         validate_volume(&name, size_bytes)?;
         validate_snapshot_name(snapshot_name)?;
-        if let Some(gateway) = self.handoff_gateway.clone() {
+        if let Some(gateway) = self.find_handoff_gateway().map(str::to_owned) {
             Err(ApiError::HandoffPending { name, gateway })
         } else if request.base_snapshot_id.is_none() && (snapshot_count > 0 || self.import_token.is_none()) {
             Err(ApiError::VolumeExists { name })
@@ -163,9 +164,10 @@ impl VolumeRecord {
         match step {
             ImportStep::Abort(AbortImportQuery { base_snapshot_id: None }) => self.revoke_gateways(None),
             ImportStep::Abort(_) | ImportStep::Start(StartImportRequest { should_roll_back: true, .. }) => {
-                let reservation = (self.reserved_gateway.take(), self.config.writer.token);
+                let (reservation, token) = (self.find_reserved_gateway().map(str::to_owned), self.config.writer.token);
                 self.revoke_gateways(None);
-                (self.reserved_gateway, self.config.writer.token) = reservation;
+                self.change_attachment(Transition::SetReservation(reservation.as_deref()));
+                self.config.writer.token = token;
             }
             ImportStep::Start(_) | ImportStep::Finish(_) => {}
         }

@@ -2,6 +2,7 @@
 
 mod access;
 mod attachment;
+mod attachment_state;
 mod attribution;
 mod clone;
 mod command;

@@ -144,12 +144,11 @@ pub struct VolumeRecord {
     pub(crate) last_proposal: Option<(Epoch, ConfigVersion)>,
     #[n(7)]
     pub(super) attach_requests: VecDeque<AttachRequest>,
-    /// The only gateway that may attach without force.
+    /// Stores a part of `AttachmentState`, like `handoff_gateway`.
     #[n(8)]
-    pub(crate) reserved_gateway: Option<String>,
-    /// The gateway whose attach makes it the standby.
+    pub(super) reserved_gateway: Option<String>,
     #[n(9)]
-    pub(crate) handoff_gateway: Option<String>,
+    pub(super) handoff_gateway: Option<String>,
     /// The token of the last `Command::UpdateVolume`.
     #[n(10)]
     pub(crate) update_token: u64,

@@ -3,11 +3,14 @@
 mod earlier_releases;
 
 use tervol_api::TokenOrigin;
-use tervol_protocol::{AttachmentToken, ClusterVersion, GatewayId, IssuedToken, Revision, TokenIssuer};
+use tervol_protocol::{
+    AttachmentToken, ClusterVersion, GatewayId, IssuedToken, Revision, TokenBinding, TokenIssuer, WriterRecord,
+};
 
 pub(super) use self::earlier_releases::RECOVERY_UPDATE_TOKEN;
 use self::earlier_releases::decode_issuer;
 pub(crate) use self::earlier_releases::tag_update_token;
+use super::attachment_state::Transition;
 use super::{Transaction, VolumeRecord};
 
 pub(crate) fn get_token_origin(issued: IssuedToken) -> TokenOrigin {
@@ -15,6 +18,12 @@ pub(crate) fn get_token_origin(issued: IssuedToken) -> TokenOrigin {
         Some(TokenIssuer::Orchestrator) => TokenOrigin::Kept,
         Some(TokenIssuer::Recovery) => TokenOrigin::Recovery,
         Some(TokenIssuer::Operator) | None => TokenOrigin::Other,
+    }
+}
+
+pub(super) fn set_single_connection(writer: &mut WriterRecord) {
+    if let Some(binding) = writer.token.as_mut().and_then(|issued| issued.binding.as_mut()) {
+        binding.is_single_connection = true;
     }
 }
 
@@ -57,6 +66,21 @@ impl Transaction<'_> {
             is_unconfirmed: false,
             is_exclusive,
             issuer,
+            binding: (self.state.cluster_version >= ClusterVersion::V8).then(TokenBinding::default),
+        }
+    }
+
+    /// Part of the finalization to version 8. The gateway of each token then binds it to its present or next client.
+    pub(super) fn add_token_bindings(&mut self) {
+        let has_token =
+            |record: &&VolumeRecord| record.config.writer.token.or(record.config.standby_writer.token).is_some();
+        for mut record in Vec::from_iter(self.state.volumes.values().filter(has_token).cloned()) {
+            for issued in
+                [&mut record.config.writer.token, &mut record.config.standby_writer.token].into_iter().flatten()
+            {
+                issued.binding.get_or_insert_default();
+            }
+            self.publish_volume(record);
         }
     }
 
@@ -77,21 +101,21 @@ impl Transaction<'_> {
             record.revoke_gateways(Some(gateway_id));
         }
         self.forget_handoff(record);
-        let writer = &mut record.config.writer;
+        let writer = &record.config.writer;
         // The primary then refuses the old writer, also if its gateway does not learn of the new token.
         if writer.is_token_required() || is_token_only && writer.has_writer_without_token() {
-            record.fences.has_replaced_writer |= record.config.attachment.take().is_some();
-            writer.processes.clear();
+            record.fences.has_replaced_writer |= record.config.attachment.is_some();
+            record.change_attachment(Transition::DetachHolder);
         }
         record.config.writer.token = Some(self.issue_token(record, gateway_id, issuer, is_token_only));
         if !is_token_only {
             record.fences.lift_fence(gateway_id);
         }
         record.fences.readmit_displaced_machines();
-        record.reserved_gateway = Some(gateway.to_owned());
+        record.change_attachment(Transition::SetReservation(Some(gateway)));
     }
 
-    /// A repeated handoff keeps its token. The destination needs a token if the source does.
+    /// A repeated handoff keeps its token. The destination's token has the restrictions of the source's.
     pub(super) fn issue_handoff_token(&mut self, record: &mut VolumeRecord, gateway_id: GatewayId) {
         let issued = match record.config.standby_writer.token {
             Some(issued) => IssuedToken { update_token: record.update_token, ..issued },
@@ -100,5 +124,8 @@ impl Transaction<'_> {
             }
         };
         record.config.standby_writer.token = Some(issued);
+        if record.config.writer.find_binding().is_some_and(|binding| binding.is_single_connection) {
+            set_single_connection(&mut record.config.standby_writer);
+        }
     }
 }

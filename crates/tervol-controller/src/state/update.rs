@@ -4,7 +4,9 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, IoLimits, TokenIssuer, VolumeConfig, VolumeId};
 
+use super::attachment_state::{AttachmentState, Transition};
 use super::recovery::RecoveryOrder;
+use super::token::set_single_connection;
 use super::{ClusterState, TokenScope, Transaction, VolumeRecord, validate_name, validate_volume};
 use tervol_api::{ApiError, EventKind};
 
@@ -93,6 +95,20 @@ pub enum VolumeUpdate {
     /// Needs cluster version 8.
     #[n(30)]
     SetLabels(#[n(0)] tervol_api::LabelChanges),
+    /// `Attach` with `is_token_only`, for a token that admits one connection. Needs cluster version 8.
+    #[n(23)]
+    AttachSingleConnection {
+        #[n(0)]
+        gateway: String,
+        #[n(1)]
+        is_forced: bool,
+    },
+    /// Readmits the plain names of `gateway`. Changes no attachment, token or reservation. Needs cluster version 8.
+    #[n(24)]
+    Unfence {
+        #[n(0)]
+        gateway: String,
+    },
 }
 
 impl VolumeRecord {
@@ -103,12 +119,12 @@ impl VolumeRecord {
 
     /// Whether a gateway is connected, or the operator has reserved the volume for one.
     pub(crate) fn is_attached(&self) -> bool {
-        self.config.attachment.is_some() || self.find_reserved_id().is_some() || self.handoff_gateway.is_some()
+        self.get_attachment_state() != AttachmentState::Free || self.config.writer.token.is_some()
     }
 
-    /// A controller recovery keeps the token, but not the name in `reserved_gateway`.
+    /// A controller recovery keeps the token, but not the reservation's name.
     fn find_reserved_id(&self) -> Option<GatewayId> {
-        self.reserved_gateway.as_deref().map(GatewayId::from_name).or(self
+        self.find_reserved_gateway().map(GatewayId::from_name).or(self
             .config
             .writer
             .token
@@ -132,10 +148,9 @@ impl VolumeRecord {
 
     /// Ends the holder's attachment, token and reservation, but not a handoff.
     fn revoke_holder(&mut self) {
-        self.config.attachment = None;
-        self.config.writer.processes.clear();
+        self.change_attachment(Transition::DetachHolder);
+        self.change_attachment(Transition::SetReservation(None));
         self.config.writer.token = None;
-        self.reserved_gateway = None;
     }
 
     fn can_source_resume(&self, is_corrected: bool) -> bool {
@@ -145,7 +160,7 @@ impl VolumeRecord {
                 !self.is_held_by_other(source_id) && (passes_fence || !self.fences.is_fenced(source_id))
             }
             // Format 2 recorded no source, but a reservation for the destination implies its fence.
-            None => self.handoff_gateway.is_none() || self.handoff_gateway != self.reserved_gateway,
+            None => self.find_handoff_gateway().is_none_or(|gateway| Some(gateway) != self.find_reserved_gateway()),
         }
     }
 
@@ -162,6 +177,10 @@ impl VolumeRecord {
         let identify_gateway = |gateway: &String| match validate_gateway(gateway) {
             Ok(()) => Ok(GatewayId::from_name(gateway)),
             Err(_) => Err(ApiError::MalformedRequest { reason: format!("gateway={gateway:?} is not a node name") }),
+        };
+        let validate_token_only = |gateway: &String, is_forced| {
+            let attach = VolumeUpdate::Attach { gateway: gateway.clone(), is_forced, is_token_only: true };
+            self.validate_update(&attach, is_corrected)
         };
         match *update {
             VolumeUpdate::Resize { size_bytes } => {
@@ -188,13 +207,9 @@ impl VolumeRecord {
                     return Err(ApiError::VolumeInUse { name });
                 }
             }
-            VolumeUpdate::EnsureToken { ref gateway } => {
-                let gateway = gateway.clone();
-                self.validate_update(
-                    &VolumeUpdate::Attach { gateway, is_forced: false, is_token_only: true },
-                    is_corrected,
-                )?;
-            }
+            VolumeUpdate::EnsureToken { ref gateway } => validate_token_only(gateway, false)?,
+            VolumeUpdate::AttachSingleConnection { ref gateway, is_forced } => validate_token_only(gateway, is_forced)?,
+            VolumeUpdate::Unfence { ref gateway } => drop(identify_gateway(gateway)?),
             VolumeUpdate::DetachGateway { ref gateway, token_id, is_forced } => {
                 identify_gateway(gateway)?;
                 let is_connected = config.attachment.is_some() || config.standby.is_some() && !is_corrected;
@@ -206,7 +221,7 @@ impl VolumeRecord {
                 // The destination may have taken over by itself.
                 let is_completed = self.handoff_source_id.is_some_and(|source_id| self.is_held_by_other(source_id))
                     && self.handoff_destination_id.is_none_or(|destination_id| !self.is_held_by_other(destination_id));
-                if self.handoff_gateway.is_none() && (self.cancelled_destination_id.is_some() || !is_completed) {
+                if self.find_handoff_gateway().is_none() && (self.cancelled_destination_id.is_some() || !is_completed) {
                     return Err(ApiError::NoHandoff { name });
                 }
             }
@@ -219,13 +234,13 @@ impl VolumeRecord {
                 if !self.is_held_by_other(identify_gateway(gateway)?) {
                     return Err(ApiError::NoHandoffSource { name, gateway: gateway.clone() });
                 }
-                if let Some(other) = self.handoff_gateway.clone().filter(|other| other != gateway) {
-                    return Err(ApiError::HandoffPending { name, gateway: other });
+                if let Some(other) = self.find_handoff_gateway().filter(|other| other != gateway) {
+                    return Err(ApiError::HandoffPending { name, gateway: other.into() });
                 }
             }
             // Success tells the operator that the source may resume, which is false after a takeover.
             VolumeUpdate::SetHandoff { gateway: None } | VolumeUpdate::CancelHandoff => {
-                if self.handoff_gateway.is_none() && self.cancelled_destination_id.is_none() {
+                if self.find_handoff_gateway().is_none() && self.cancelled_destination_id.is_none() {
                     return Err(ApiError::NoHandoff { name });
                 }
             }
@@ -253,17 +268,10 @@ impl VolumeRecord {
 
     /// Fences every gateway but `kept_id`, and ends a handoff to another one.
     pub(super) fn revoke_gateways(&mut self, kept_id: Option<GatewayId>) {
-        let config = &mut self.config;
-        for (slot, writer) in
-            [(&mut config.attachment, &mut config.writer), (&mut config.standby, &mut config.standby_writer)]
-        {
-            if slot.take_if(|attachment| Some(attachment.gateway_id) != kept_id).is_some() {
-                writer.processes.clear();
-            }
+        self.change_attachment(Transition::Revoke { kept_id });
+        for writer in [&mut self.config.writer, &mut self.config.standby_writer] {
             writer.token.take_if(|issued| Some(issued.gateway_id) != kept_id);
         }
-        self.reserved_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
-        self.handoff_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
     }
 }
 
@@ -320,6 +328,16 @@ impl Transaction<'_> {
                     format!("reserved for gateway={gateway} is_forced={is_forced} is_token_only={is_token_only}"),
                 )
             }
+            VolumeUpdate::AttachSingleConnection { gateway, is_forced } => {
+                self.reserve_volume(&mut record, gateway, TokenIssuer::Operator, *is_forced, true);
+                set_single_connection(&mut record.config.writer);
+                let detail = format!("reserved for gateway={gateway} is_forced={is_forced} is_single_connection=true");
+                (EventKind::Attached, detail)
+            }
+            VolumeUpdate::Unfence { gateway } => {
+                record.readmit_plain_names(GatewayId::from_name(gateway));
+                (EventKind::Unfenced, format!("gateway={gateway}"))
+            }
             VolumeUpdate::CompleteHandoff => {
                 self.complete_handoff(&mut record);
                 return self.publish_with_fences(record);
@@ -348,14 +366,14 @@ impl Transaction<'_> {
             }
             VolumeUpdate::SetHandoff { gateway: Some(gateway) } => {
                 // A forced command has left the stamp of an earlier destination, whose processes are superseded.
-                if is_corrected && record.handoff_gateway.is_none() {
+                if is_corrected && record.find_handoff_gateway().is_none() {
                     record.config.standby_writer = Default::default();
                 }
                 self.issue_handoff_token(&mut record, GatewayId::from_name(gateway));
                 if !record.config.standby_writer.is_token_required() {
                     record.fences.lift_fence(GatewayId::from_name(gateway));
                 }
-                record.handoff_gateway = Some(gateway.clone());
+                record.change_attachment(Transition::StartHandoff { destination: gateway });
                 record.cancelled_destination_id = None;
                 let holder_id = record.config.attachment.map(|holder| holder.gateway_id);
                 record.handoff_source_id = holder_id.or(record.find_reserved_id());

@@ -35,6 +35,7 @@ impl Transaction<'_> {
         }
         if previous_version < ClusterVersion::V8 && version >= ClusterVersion::V8 {
             self.record_orchestrator_tokens();
+            self.add_token_bindings();
         }
         self.state.cluster_id?;
         let detail = format!("cluster_version={version} previous_version={previous_version}");

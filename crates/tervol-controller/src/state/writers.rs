@@ -60,7 +60,8 @@ impl VolumeRecord {
 
     fn refuse_pending_handoff(&self) -> Result<(), ApiError> {
         let name = self.config.name.to_string();
-        self.handoff_gateway.clone().map_or(Ok(()), |gateway| Err(ApiError::HandoffPending { name, gateway }))
+        self.find_handoff_gateway()
+            .map_or(Ok(()), |gateway| Err(ApiError::HandoffPending { name, gateway: gateway.into() }))
     }
 }
 
@@ -86,7 +87,8 @@ impl ClusterState {
         let config = &record.config;
         match update {
             // Cancelling the handoff instead would fence a running guest without force.
-            VolumeUpdate::Attach { is_forced: false, .. } => record.refuse_pending_handoff(),
+            VolumeUpdate::Attach { is_forced: false, .. }
+            | VolumeUpdate::AttachSingleConnection { is_forced: false, .. } => record.refuse_pending_handoff(),
             VolumeUpdate::EnsureToken { .. } if !record.has_token_to_keep() => record.refuse_pending_handoff(),
             // Before cluster version 7, it would also end the destination's token.
             VolumeUpdate::DetachGateway { gateway, token_id, .. }

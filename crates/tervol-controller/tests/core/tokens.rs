@@ -93,6 +93,25 @@ fn record_issuer_without_tag_or_event() {
 }
 
 #[test]
+fn bind_token_once_after_finalization() {
+    let fixture = &mut start_with_token(build_attach());
+    connect_gateway(fixture);
+    let find_client_after_claim = |fixture: &mut Fixture, client| {
+        let VolumeConfig { volume_id, attachment, writer, .. } = fixture.get_config().clone();
+        let token_claim = Some(TokenClaim { token: writer.token.unwrap().token, client, is_spent: false });
+        let update = WriterUpdate { version: writer.version + 1, token_claim, ..WriterUpdate::default() };
+        fixture.commit(Command::UpdateWriter { volume_id, generation: attachment.unwrap().generation, update });
+        fixture.get_config().writer.find_token_claim().map(|claim| claim.client)
+    };
+    assert_eq!(find_client_after_claim(fixture, TokenClient::Local), None);
+    fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::V8 });
+    let first_client = TokenClient::Tls { credentials_id: 1 };
+    for client in [first_client, TokenClient::Tls { credentials_id: 2 }, TokenClient::Local] {
+        assert_eq!(find_client_after_claim(fixture, client), Some(first_client));
+    }
+}
+
+#[test]
 fn end_no_token_of_operator_whose_event_has_expired_before_finalization() {
     let fixture = &mut start_with_token(build_attach());
     expire_events(fixture);

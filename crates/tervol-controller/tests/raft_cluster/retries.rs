@@ -138,6 +138,7 @@ fn build_attach_request(gateway: &str, is_forced: bool) -> tervol_api::AttachReq
         gateway: gateway.into(),
         is_forced,
         is_token_only: false,
+        is_single_connection: false,
         keeps_token: false,
         update_id: None,
     }

@@ -85,8 +85,7 @@ pub async fn publish_volume(
         if may_publish_token(token) { Ok(()) } else { Err(Status::failed_precondition(message)) }
     };
     volume.token.iter().try_for_each(check_token)?;
-    let (gateway, update_id) = (node_id.clone(), volume.update_id);
-    let request = AttachRequest { gateway, is_forced: false, is_token_only: true, keeps_token: true, update_id };
+    let request = AttachRequest { keeps_token: true, update_id: volume.update_id, ..AttachRequest::new(&node_id) };
     let token = service.api.attach_volume(&volume_id, &request).await.map_err(convert_error)?.token;
     let token = (token.filter(|token| token.gateway == Some(request.gateway)))
         .ok_or_else(|| Status::aborted(format!("another request has changed volume_id={volume_id:?}")))?;
@@ -146,6 +145,9 @@ mod tests {
             is_exclusive: false,
             origin: None,
             is_issuer_unknown: false,
+            is_bound: false,
+            is_single_connection: false,
+            is_spent: false,
         }
     }
 

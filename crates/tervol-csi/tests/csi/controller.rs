@@ -334,8 +334,14 @@ async fn reserve_no_volume_in_late_publish_after_unpublish_beside_plain_client()
         poll_until(async || api.get_volume(name).await?.attachment.map_or(Ok(()), |_| anyhow::bail!("is attached")))
             .await?;
         let gateway = "gateway-1".into();
-        let request =
-            tervol_api::AttachRequest { gateway, is_forced: false, is_token_only: true, keeps_token: true, update_id };
+        let request = tervol_api::AttachRequest {
+            gateway,
+            is_forced: false,
+            is_token_only: true,
+            keeps_token: true,
+            is_single_connection: false,
+            update_id,
+        };
         assert_eq!(poll_until(async || Ok(api.attach_volume(name, &request).await?)).await?.token, None);
     }
     fixture.cluster.close()
@@ -382,8 +388,14 @@ async fn reserve_no_volume_in_publish_whose_caller_has_gone() -> Result<()> {
     let api = fixture.cluster.create_api_client()?;
     let update_id = poll_until(async || Ok(api.get_volume("csi.db").await?)).await?.update_id;
     let gateway = "gateway-1".into();
-    let request =
-        tervol_api::AttachRequest { gateway, is_forced: false, is_token_only: true, keeps_token: true, update_id };
+    let request = tervol_api::AttachRequest {
+        gateway,
+        is_forced: false,
+        is_token_only: true,
+        keeps_token: true,
+        is_single_connection: false,
+        update_id,
+    };
     fixture.unpublish_volume("csi.db", "gateway-1").await?;
     assert_eq!(poll_until(async || Ok(api.attach_volume("csi.db", &request).await?)).await?.token, None);
     fixture.publish_volume("csi.db", "gateway-2").await?;

@@ -53,7 +53,12 @@ impl AttachedVolume {
     }
 
     /// `claim` has no conflict with the present writers.
-    fn decide_write_access(&self, client: &WaitingClient, claim: WriteClaim) -> Result<Decision, ControlError> {
+    fn decide_write_access(
+        &self,
+        client: &WaitingClient,
+        claim: WriteClaim,
+        pending_claims: &[WriteClaim],
+    ) -> Result<Decision, ControlError> {
         let (config, request) = (&self.config, &client.request);
         let record = config.get_writer_record(!self.is_holder());
         if ClientHistory::is_enforced_for(&request.name)
@@ -70,13 +75,20 @@ impl AttachedVolume {
             );
             return Ok(Decision::ReadOnly);
         }
-        // The gateway may have missed `multi-writer on`, and ending the other client cannot be undone.
-        Ok(match client.confirmed_revision {
-            _ if config.is_multi_writer || !self.write_access.supersedes_other_client(claim) => Decision::Write(claim),
-            None => Decision::Confirm,
-            Some(revision) if revision > config.revision => Decision::Wait,
-            Some(_) => Decision::Write(claim),
-        })
+        let Some(token_client) = claim.find_token_client() else { return Ok(Decision::Write(claim)) };
+        let name = config.name.to_string();
+        if self.write_access.is_token_spent(record, pending_claims) {
+            return Err(ControlError::TokenSpent { name });
+        }
+        let has_other_client = client.history.has_other_token_client
+            || self.write_access.find_token_client(record, pending_claims).is_some_and(|bound| bound != token_client);
+        match client.confirmed_revision {
+            _ if config.is_multi_writer || !has_other_client => Ok(Decision::Write(claim)),
+            // The gateway may have missed `multi-writer on`.
+            None => Ok(Decision::Confirm),
+            Some(revision) if revision > config.revision => Ok(Decision::Wait),
+            Some(_) => Err(ControlError::TokenBound { name }),
+        }
     }
 
     fn decide_admission(
@@ -128,12 +140,11 @@ impl AttachedVolume {
             }
             return Ok(Decision::ReadOnly);
         };
-        if client.history.is_token_superseded && !config.is_multi_writer {
-            return Err(ControlError::TokenSuperseded { name });
-        }
         let has_disconnected_process = !self.write_access.get_disconnected_processes().is_empty();
         match self.write_access.check_claim(config, !self.is_holder(), pending_claims, checked_claim, is_locking) {
-            Ok(()) => claim.map_or(Ok(Decision::ReadOnly), |claim| self.decide_write_access(client, claim)),
+            Ok(()) => {
+                claim.map_or(Ok(Decision::ReadOnly), |claim| self.decide_write_access(client, claim, pending_claims))
+            }
             Err(WriterConflict::OtherProcess(_)) if has_disconnected_process && probe_state != ProbeState::Finished => {
                 Ok(Decision::Probe)
             }
@@ -190,16 +201,18 @@ impl AttachedVolume {
         let is_multi_writer = self.config.is_multi_writer;
         // The source may have a later writer than this config shows, which supersedes a process with a lost connection.
         let source_revision = (!self.is_holder()).then(|| self.config.writer.first_revision.unwrap_or_default());
-        let has_update_changed = self.write_access.revise_update(record, &claims, source_revision);
+        let has_update_changed = self.write_access.revise_update(record, &claims, source_revision, is_multi_writer);
         for ((client, probe_state), claim) in claiming_clients.into_iter().zip(claims) {
             let client_id = client.client_id;
             if !self.write_access.is_committed(record, claim) {
                 self.waiting_clients.push((client, probe_state));
-            } else if self.write_access.is_superseded(claim, is_multi_writer) {
+            } else if self.write_access.is_superseded(claim) {
                 results
                     .push((client_id, Err(ControlError::ConnectionSuperseded { name: self.config.name.to_string() })));
             } else {
-                ended.superseded_ids.extend(self.write_access.add_writer(client_id, claim, is_multi_writer));
+                let superseded_ids = self.write_access.add_writer(client_id, claim);
+                self.write_access.token_access.record_admission(record, &superseded_ids, is_multi_writer);
+                ended.superseded_ids.extend(superseded_ids);
                 results.push((client_id, Ok(false)));
             }
         }

@@ -50,6 +50,7 @@ impl AttachedVolume {
         volume.has_reply_as_holder = volume.is_holder() && !has_taken_over && saved.last_saved > Position::default();
         volume.lock_token = saved.lock_token;
         volume.write_access = saved.write_access;
+        volume.write_access.restore_token_access();
         volume.replaced_token = saved.replaced_token;
         volume
     }

@@ -1,14 +1,18 @@
 //! Decides which clients of one attachment may write. `journal/attachment-tokens.md` has the proof.
 //!
 //! A client writes only after the controllers have committed its token or its process. A process leaves that record only when it has
-//! exited, or has closed all its connections and lost none.
+//! exited, or has closed all its connections and lost none. `token_access` has the rules for the clients of one token.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{AttachmentToken, ProcessId, Revision, VolumeConfig, WriterConflict, WriterRecord, WriterUpdate};
+use tervol_protocol::{
+    AttachmentToken, ProcessId, Revision, TokenClaim, TokenClient, VolumeConfig, WriterConflict, WriterRecord,
+    WriterUpdate,
+};
 
+use super::token_access::TokenAccess;
 use crate::{ClientId, ClientPeer, ClientProcess, ExportRequest, TlsConnection};
 
 /// The basis on which a client writes.
@@ -42,21 +46,22 @@ impl WriteClaim {
         process.into_iter().flat_map(|process| process.parent_id.into_iter().chain([process.id]))
     }
 
-    fn find_tls_connection(self) -> Option<TlsConnection> {
-        if let Self::Token(_, connection) = self { connection } else { None }
+    pub fn find_token_client(self) -> Option<TokenClient> {
+        let Self::Token(_, connection) = self else { return None };
+        Some(
+            connection.map_or(TokenClient::Local, |connection| TokenClient::Tls {
+                credentials_id: connection.credentials_id,
+            }),
+        )
     }
 
     /// Returns whether the connection of `earlier` must stop writing. A TCP connection that its client has abandoned can still
     /// deliver writes, after those of the client's next connection.
-    fn supersedes(self, earlier: Self, is_multi_writer: bool) -> bool {
-        match (self.find_tls_connection(), earlier.find_tls_connection()) {
-            _ if mutation::is_enabled(Mutation::KeepEarlierTlsConnection) => false,
-            (Some(own), Some(earlier)) => {
-                own.sequence > earlier.sequence && (!is_multi_writer || own.credentials_id == earlier.credentials_id)
-            }
-            (None, Some(_)) => !is_multi_writer,
-            (_, None) => false,
-        }
+    pub fn supersedes(self, earlier: Self) -> bool {
+        let (Self::Token(_, Some(own)), Self::Token(_, Some(earlier))) = (self, earlier) else { return false };
+        own.credentials_id == earlier.credentials_id
+            && own.sequence > earlier.sequence
+            && !mutation::is_enabled(Mutation::KeepEarlierTlsConnection)
     }
 }
 
@@ -74,6 +79,8 @@ pub(crate) struct WriteAccess {
     /// For each of `update.processes`, the version since which every update has had it.
     #[n(2)]
     first_versions: BTreeMap<ProcessId, u64>,
+    #[cbor(skip)]
+    pub token_access: TokenAccess,
 }
 
 impl WriteAccess {
@@ -90,7 +97,9 @@ impl WriteAccess {
                 has_lock_writer: record.has_lock_writer,
                 confirms_token: false,
                 source_revision: None,
+                token_claim: record.find_token_claim(),
             },
+            token_access: TokenAccess::new(record.find_token_claim()),
             first_versions: record.processes.iter().map(|process| (*process, record.version)).collect(),
         }
     }
@@ -132,6 +141,7 @@ impl WriteAccess {
             has_lock_writer: self.writers.values().chain(pending_claims).any(|claim| *claim == WriteClaim::Lock),
             confirms_token: false,
             source_revision: None,
+            token_claim: None,
         }
     }
 
@@ -171,14 +181,17 @@ impl WriteAccess {
         record: &WriterRecord,
         pending_claims: &[WriteClaim],
         source_revision: Option<Revision>,
+        is_multi_writer: bool,
     ) -> bool {
         let has_process = pending_claims.iter().any(|claim| matches!(claim, WriteClaim::Process(_)));
         let source_revision = source_revision.filter(|_| has_process);
-        let update = WriterUpdate { source_revision, ..self.build_update(record, pending_claims) };
+        let token_claim = self.build_token_claim(record, pending_claims, is_multi_writer);
+        let update = WriterUpdate { source_revision, token_claim, ..self.build_update(record, pending_claims) };
         let has_source_changed =
             self.find_uncommitted_update(record).is_some_and(|sent| sent.source_revision != source_revision);
         let has_token_changed = update.used_token != self.update.used_token && !record.is_token_required();
         if (&update.processes, update.has_lock_writer) == (&self.update.processes, self.update.has_lock_writer)
+            && token_claim == self.update.token_claim
             && !has_token_changed
             && !has_source_changed
         {
@@ -199,7 +212,13 @@ impl WriteAccess {
     pub fn is_committed(&self, record: &WriterRecord, claim: WriteClaim) -> bool {
         match claim {
             _ if mutation::is_enabled(Mutation::AdmitUnrecordedWriter) => true,
-            WriteClaim::Token(..) => record.is_token_required(),
+            WriteClaim::Token(..) => {
+                // An uncommitted update that only clears `is_spent` delays no client.
+                let is_claim_committed = |claim: TokenClaim| {
+                    record.find_token_claim().is_some() && (!claim.is_spent || self.update.version <= record.version)
+                };
+                record.is_token_required() && self.update.token_claim.is_none_or(is_claim_committed)
+            }
             WriteClaim::Lock => self.update.version <= record.version,
             WriteClaim::Process(_) => {
                 claim.iter_processes().all(|process| self.first_versions[&process] <= record.version)
@@ -208,19 +227,52 @@ impl WriteAccess {
     }
 
     /// Returns whether a later connection of the client has overtaken the handshake of `claim`.
-    pub fn is_superseded(&self, claim: WriteClaim, is_multi_writer: bool) -> bool {
-        let mut tls_claims = self.writers.values().filter(|other| other.find_tls_connection().is_some());
-        tls_claims.any(|other| other.supersedes(claim, is_multi_writer))
+    pub fn is_superseded(&self, claim: WriteClaim) -> bool {
+        self.writers.values().any(|other| other.supersedes(claim))
     }
 
-    /// Returns whether `claim` would end a connection that it leaves open on a multi-writer volume.
-    pub fn supersedes_other_client(&self, claim: WriteClaim) -> bool {
-        self.writers.values().any(|earlier| claim.supersedes(*earlier, false) && !claim.supersedes(*earlier, true))
+    /// Returns whether the token of `record` admits no connection beside `pending_claims`.
+    pub fn is_token_spent(&self, record: &WriterRecord, pending_claims: &[WriteClaim]) -> bool {
+        self.token_access.is_spent(record, pending_claims)
+    }
+
+    /// Returns the client to which the token of `record` is bound, or will be.
+    pub fn find_token_client(&self, record: &WriterRecord, pending_claims: &[WriteClaim]) -> Option<TokenClient> {
+        let sent_claim = self.update.token_claim.filter(|claim| record.has_token(claim.token));
+        let recorded_client = record.find_token_claim().or(sent_claim).map(|claim| claim.client);
+        recorded_client
+            .or_else(|| self.writers.values().chain(pending_claims).find_map(|claim| claim.find_token_client()))
+    }
+
+    fn build_token_claim(
+        &self,
+        record: &WriterRecord,
+        pending_claims: &[WriteClaim],
+        is_multi_writer: bool,
+    ) -> Option<TokenClaim> {
+        let (token, client) = (record.token?.token, self.find_token_client(record, pending_claims)?);
+        let is_superseding =
+            |claim: &WriteClaim| self.writers.values().chain(pending_claims).any(|earlier| claim.supersedes(*earlier));
+        let is_spent = self.token_access.is_spent(record, pending_claims)
+            || self.token_access.has_superseded_clients()
+            || !is_multi_writer && pending_claims.iter().any(is_superseding);
+        record.find_binding().map(|_| TokenClaim { token, client, is_spent })
+    }
+
+    pub fn has_uncommitted_claim(&self, record: &WriterRecord) -> bool {
+        self.find_uncommitted_update(record)
+            .and_then(|update| update.token_claim)
+            .is_some_and(|claim| record.has_token(claim.token))
+    }
+
+    /// A reload closes the superseded connections, whose clients then reconnect.
+    pub fn restore_token_access(&mut self) {
+        self.token_access = TokenAccess::new(self.update.token_claim);
     }
 
     /// Returns the clients that lose the right to write.
-    pub fn add_writer(&mut self, client_id: ClientId, claim: WriteClaim, is_multi_writer: bool) -> Vec<ClientId> {
-        let superseded = self.writers.extract_if(.., |_, earlier| claim.supersedes(*earlier, is_multi_writer));
+    pub fn add_writer(&mut self, client_id: ClientId, claim: WriteClaim) -> Vec<ClientId> {
+        let superseded = self.writers.extract_if(.., |_, earlier| claim.supersedes(*earlier));
         let superseded_ids = superseded.map(|(client_id, _)| client_id).collect();
         if mutation::is_enabled(Mutation::ReleaseReconnectedWriter) {
             self.remove_exited_processes(&Vec::from_iter(claim.iter_processes()));

@@ -1,6 +1,6 @@
 //! Opens and ends the clients of volumes.
 
-use tervol_protocol::{ExportIds, ExportMode, ExportName, ProcessId, Timestamp};
+use tervol_protocol::{ExportIds, ExportMode, ExportName, IssuedToken, ProcessId, Timestamp};
 
 use super::GatewayCore;
 use crate::attachment::{AttachedVolume, WriteClaim};
@@ -76,7 +76,10 @@ impl GatewayCore {
                 self.volumes.get_mut(&volume_id).expect("a client's volume is attached").release_client(client_id);
                 self.deadline = Timestamp::default();
             }
-            Some(Err(_)) => {}
+            Some(Err(_)) => {
+                self.volumes.values_mut().for_each(|volume| volume.write_access.token_access.remove_client(client_id));
+                self.deadline = Timestamp::default();
+            }
             None => {
                 self.readers.release_client(client_id, &mut self.outputs);
                 self.control_requests.release_client(client_id);
@@ -87,8 +90,9 @@ impl GatewayCore {
     /// Must precede [`Self::release_client`] if the gateway, not the client, closes the connection.
     pub fn mark_connection_lost(&mut self, client_id: ClientId) {
         if let Some(volume) = self.find_client_volume(client_id) {
-            volume.write_access.mark_connection_lost(client_id);
+            return volume.write_access.mark_connection_lost(client_id);
         }
+        self.volumes.values_mut().for_each(|volume| volume.write_access.token_access.mark_connection_lost(client_id));
     }
 
     pub(crate) fn has_other_clients(&mut self, client_id: ClientId) -> bool {
@@ -106,8 +110,11 @@ impl GatewayCore {
         self.clients.contains_key(&client_id) || self.volumes.values().any(|volume| volume.has_mutations(client_id))
     }
 
-    pub(crate) fn is_multi_writer(&mut self, client_id: ClientId) -> bool {
-        self.find_client_volume(client_id).is_some_and(|volume| volume.config.is_multi_writer)
+    /// Returns the token of a client that may write with it.
+    pub(crate) fn find_issued_token(&self, client_id: ClientId) -> Option<IssuedToken> {
+        let volume = &self.volumes[self.clients.get(&client_id)?.as_ref().ok()?];
+        volume.write_access.find_claim(client_id)?.find_token_client()?;
+        volume.config.get_writer_record(!volume.is_holder()).token
     }
 
     /// Returns `None` unless the client may write.

@@ -131,7 +131,7 @@ impl GatewayCore {
                 let volume = self.volumes.get_mut(&volume_id).expect("a client's volume is attached");
                 volume.client_count += 1;
                 if let Some(claim) = claim {
-                    volume.write_access.add_writer(client_id, claim, volume.config.is_multi_writer);
+                    volume.write_access.add_writer(client_id, claim);
                 }
                 self.clients.insert(client_id, Ok(volume_id));
             }

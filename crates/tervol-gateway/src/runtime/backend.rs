@@ -15,15 +15,16 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::driver::{Mailbox, OpenStep, SharedCore};
+use super::earlier_tokens::EarlierTokens;
 use super::export_filter::ExportFilter;
+use super::ledger_file::LedgerFile;
 use super::processes::{identify_peer, select_exited_processes};
-use super::reader_file::{LossCause, ReaderEntry, ReaderFile};
 use super::shards::Shards;
 use super::upgrade_file::{ClientStart, UpgradeFile};
 use super::usage::{VolumeMeter, get_unix_milliseconds};
 use crate::{
-    ClientHistory, ClientId, ClientPeer, ControlError, ExportRequest, IoError, IoOutput, IoRequest, LostConnection,
-    OpenedExport, TlsConnection,
+    ClientEntry, ClientHistory, ClientId, ClientPeer, ControlError, ExportRequest, IoError, IoOutput, IoRequest,
+    LostConnection, OpenedExport, TlsConnection,
 };
 
 /// How long a client waits for the answer to another client's attach with another lock token.
@@ -32,11 +33,11 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
-    pub reader_file: Arc<ReaderFile>,
-    /// The durable one for a connection over TLS.
+    pub ledger_file: Arc<LedgerFile>,
     upgrade_file: Arc<UpgradeFile>,
     pub rolling_upgrade_file: Arc<UpgradeFile>,
-    is_attach_forced: bool,
+    /// `None` without a TLS listener.
+    earlier_tokens: Option<Arc<EarlierTokens>>,
     is_user_isolated: bool,
     peer: ClientPeer,
     /// The processes between a forked worker and its `parent_id`.
@@ -50,67 +51,53 @@ pub(super) struct VolumeBackend {
 impl VolumeBackend {
     pub fn new(
         shards: Arc<Shards>,
-        reader_file: Arc<ReaderFile>,
+        ledger_file: Arc<LedgerFile>,
         upgrade_file: Arc<UpgradeFile>,
         rolling_upgrade_file: Arc<UpgradeFile>,
-        is_attach_forced: bool,
+        earlier_tokens: Option<Arc<EarlierTokens>>,
         is_user_isolated: bool,
     ) -> Self {
-        let (peer, tls_client) = (ClientPeer::Unidentified, OnceLock::new());
-        let client_start = ClientStart::Ticks(0);
         Self {
             shards,
-            reader_file,
+            ledger_file,
             upgrade_file,
             rolling_upgrade_file,
-            is_attach_forced,
+            earlier_tokens,
             is_user_isolated,
-            peer,
+            peer: ClientPeer::Unidentified,
             intermediate_ids: Vec::new(),
-            client_start,
+            client_start: ClientStart::Ticks(0),
             filter: None,
-            tls_client,
+            tls_client: OnceLock::new(),
         }
     }
 
     fn bind_connection(&self, peer: ClientPeer, filter: Option<ExportFilter>) -> Self {
-        let (shards, reader_file, upgrade_file) =
-            (self.shards.clone(), self.reader_file.clone(), self.upgrade_file.clone());
         let start_ticks = if let ClientPeer::Process(process) = peer { process.id.start_ticks } else { None };
-        let client_start = ClientStart::Ticks(start_ticks.unwrap_or(0));
-        let (intermediate_ids, tls_client) = Default::default();
-        let rolling_upgrade_file = self.rolling_upgrade_file.clone();
-        Self {
-            shards,
-            reader_file,
-            upgrade_file,
-            rolling_upgrade_file,
-            peer,
-            intermediate_ids,
-            client_start,
-            filter,
-            tls_client,
-            ..*self
-        }
-    }
-
-    /// Returns the backend for the TLS listener.
-    pub fn with_upgrade_file(&self, upgrade_file: Arc<UpgradeFile>) -> Self {
-        Self { upgrade_file, ..self.bind_connection(self.peer, None) }
+        let unbound_backend = Self::new(
+            self.shards.clone(),
+            self.ledger_file.clone(),
+            self.upgrade_file.clone(),
+            self.rolling_upgrade_file.clone(),
+            self.earlier_tokens.clone(),
+            self.is_user_isolated,
+        );
+        Self { peer, client_start: ClientStart::Ticks(start_ticks.unwrap_or(0)), filter, ..unbound_backend }
     }
 
     /// Returns the backend for one connection over TLS.
-    pub fn bind_tls_peer(&self, connection: TlsConnection, client_start: ClientStart, filter: ExportFilter) -> Self {
-        Self {
-            is_attach_forced: false,
-            client_start,
-            ..self.bind_connection(ClientPeer::Tls(connection), Some(filter))
-        }
+    pub fn bind_tls_peer(&self, connection: TlsConnection, filter: ExportFilter) -> Self {
+        self.bind_connection(ClientPeer::Tls(connection), Some(filter))
     }
 
-    pub fn mark_connection_lost(&self, cause: LossCause) {
+    fn is_over_tls(&self) -> bool {
+        matches!(self.peer, ClientPeer::Tls(_))
+    }
+
+    /// The gateway has ended the connection over TLS.
+    pub fn mark_connection_lost(&self) {
         if let Some(client) = self.tls_client.get() {
-            client.mark_connection_lost(cause);
+            client.mark_connection_lost();
         }
     }
 
@@ -127,6 +114,13 @@ impl VolumeBackend {
         let name: ExportName =
             text.parse().map_err(|error: ExportNameError| ExportError::Refused { reason: error.to_string() })?;
         self.filter.as_ref().map_or(Ok(()), |filter| filter.check_volume(&name.volume))?;
+        // A client over TLS has no identity that would tell its reconnection from a new client.
+        if self.is_over_tls() && !name.is_pinned() {
+            let reason = format!(
+                "export {text:?} lacks the IDs that TLS requires: use the URI of `tervol volume attach`, `volume uri` or `snapshot uri` with --tls"
+            );
+            return Err(ExportError::Refused { reason });
+        }
         Ok(name)
     }
 
@@ -167,7 +161,7 @@ impl VolumeBackend {
             return ClientHistory::default();
         }
         let processes = Vec::from_iter(self.iter_processes());
-        let mut lost_connections = self.reader_file.list_lost_connections(name, self.peer, &processes);
+        let mut lost_connections = self.ledger_file.lock_ledger().list_lost_connections(name, self.peer, &processes);
         lost_connections.extend(self.find_earlier_connection(name));
         let list_written_volumes =
             |file: &UpgradeFile| processes.iter().rev().find_map(|process| file.list_written_volumes(*process));
@@ -175,9 +169,8 @@ impl VolumeBackend {
             lost_connections,
             written_volume_ids: list_written_volumes(&self.upgrade_file),
             written_volume_ids_since_rolling_upgrade: list_written_volumes(&self.rolling_upgrade_file),
-            is_token_superseded: name
-                .find_token()
-                .is_some_and(|token| self.reader_file.is_token_superseded(token, self.peer)),
+            has_other_token_client: (name.find_token().zip(self.earlier_tokens.as_ref()))
+                .is_some_and(|(token, earlier_tokens)| earlier_tokens.has_other_client(token, self.peer)),
         }
     }
 
@@ -200,12 +193,12 @@ impl VolumeBackend {
         snapshot.is_some_and(|snapshot| self.upgrade_file.may_replace_snapshot(self.client_start, &snapshot))
     }
 
-    async fn open_client(&self, name: &ExportName, is_forced: bool) -> Result<VolumeExport, ControlError> {
+    async fn open_client(&self, name: &ExportName) -> Result<VolumeExport, ControlError> {
         let deadline = Instant::now() + LOCK_CONFLICT_TIMEOUT;
         let volume = &name.volume;
         let is_attached = || self.shards.select_shard(volume, Arc::clone).lock_state().core.is_volume_attached(volume);
         loop {
-            match self.try_open_client(name, is_forced).await {
+            match self.try_open_client(name).await {
                 // The controllers may yet refuse the other client.
                 Err(ControlError::InUse { .. } | ControlError::Locked { .. })
                     if Instant::now() < deadline && !is_attached() =>
@@ -217,7 +210,7 @@ impl VolumeBackend {
         }
     }
 
-    async fn try_open_client(&self, name: &ExportName, is_forced: bool) -> Result<VolumeExport, ControlError> {
+    async fn try_open_client(&self, name: &ExportName) -> Result<VolumeExport, ControlError> {
         let (sender, mut receiver) = mpsc::channel(OpenStep::MAX_COUNT);
         // Any shard can read a snapshot.
         let volume_name = if name.is_snapshot() { "" } else { &name.volume };
@@ -242,7 +235,7 @@ impl VolumeBackend {
                 // The answer to an earlier client's attach may precede a resize.
                 may_have_old_size = state.core.has_pending_attach(volume_name)
                     || !was_attached && state.core.is_volume_attached(volume_name);
-                let request = ExportRequest { name: name.clone(), peer: self.peer, is_forced };
+                let request = ExportRequest { name: name.clone(), peer: self.peer, is_forced: false };
                 let client_id = state.core.reopen_export(shard.get_time(), request, history);
                 state.mailboxes.insert(client_id, Mailbox { open_sender: Some(sender), ..Mailbox::default() });
                 client_id
@@ -268,48 +261,50 @@ impl VolumeBackend {
 
     async fn admit_client(&self, name: &ExportName) -> Result<VolumeExport, ExportError> {
         self.list_earlier_volume(name).await?;
-        let may_force = self.is_attach_forced && matches!(self.peer, ClientPeer::Process(_));
-        // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
-        let result = match self.open_client(name, may_force && name.mode == ExportMode::Force).await {
-            Err(ControlError::Refused(AttachError::AttachedElsewhere { .. })) if may_force => {
-                self.open_client(name, true).await
+        let export = self.open_client(name).await.map_err(convert_control_error)?;
+        if self.is_over_tls() {
+            self.tls_client.get_or_init(|| export.guard.clone());
+        }
+        if let Some(token) = name.find_token() {
+            export.shared.lock_state().wake_fenced_clients();
+            let issued = export.shared.lock_state().core.find_issued_token(export.client_id);
+            let lacks_binding = self.is_over_tls() && issued.is_some_and(|issued| issued.binding.is_none());
+            if let Some(earlier_tokens) = self.earlier_tokens.as_ref().filter(|_| lacks_binding) {
+                earlier_tokens.record_client(&name.volume, token, self.peer).await;
             }
-            result => result,
-        };
-        let export = result.map_err(convert_control_error)?;
-        let entry = self.describe_client(&export, name)?;
+        } else if !self.is_over_tls() {
+            self.record_local_client(&export, name).await?;
+        }
+        Ok(export)
+    }
+
+    /// Fails if the client may be reconnecting to an earlier export of `name`.
+    async fn record_local_client(&self, export: &VolumeExport, name: &ExportName) -> Result<(), ExportError> {
+        let entry = self.describe_client(export, name)?;
         // The gateway may have first reached the controllers for this client, or the volume may be new.
         self.list_earlier_volume(name).await?;
-        if self.reader_file.is_export_replaced(&entry)
+        let is_replaced = self.ledger_file.lock_ledger().is_export_replaced(&entry);
+        if is_replaced
             || self.find_earlier_connection(name).is_some_and(|lost| !lost.ids.has_same_volume(entry.ids))
-            || !entry.has_stated_ids && self.is_snapshot_newer_than_client(&export)
+            || !entry.has_stated_ids && self.is_snapshot_newer_than_client(export)
         {
             return Err(convert_control_error(ControlError::from_replacement(name, entry.ids, self.peer)));
         }
         if export.is_read_only {
-            self.reader_file.record_client(export.client_id, entry).await.map_err(convert_control_error)?;
-        } else if let Some(token) = name.find_token() {
-            export.shared.lock_state().wake_fenced_clients();
-            let is_multi_writer = export.shared.lock_state().core.is_multi_writer(export.client_id);
-            let record =
-                self.reader_file.record_token_client(export.client_id, entry, token, &name.volume, is_multi_writer);
-            record.await.map_err(convert_control_error)?;
+            self.ledger_file.record_reader(export.client_id, entry).await.map_err(convert_control_error)?;
         } else if self.find_process().is_some() && ClientHistory::is_enforced_for(name) {
             for process in self.iter_processes() {
                 for file in [&self.upgrade_file, &self.rolling_upgrade_file] {
                     file.record_writer(process, entry.ids.volume_id).await;
                 }
             }
-            self.reader_file.record_writer(export.client_id, entry).await;
+            self.ledger_file.record_writer(export.client_id, entry).await;
         }
-        if matches!(self.peer, ClientPeer::Tls(_)) {
-            self.tls_client.get_or_init(|| export.guard.clone());
-        }
-        Ok(export)
+        Ok(())
     }
 
-    fn describe_client(&self, export: &VolumeExport, name: &ExportName) -> Result<ReaderEntry, ExportError> {
-        ReaderEntry::describe_client(
+    fn describe_client(&self, export: &VolumeExport, name: &ExportName) -> Result<ClientEntry, ExportError> {
+        ClientEntry::describe_client(
             &export.shared.lock_state().core,
             export.client_id,
             name,
@@ -356,32 +351,38 @@ impl Backend for VolumeBackend {
 
     async fn list_exports(&self) -> Result<Vec<String>, ExportError> {
         self.filter.as_ref().map_or(Ok(()), ExportFilter::check_listing)?;
-        let names =
-            self.query_volumes(None).await.map_err(convert_control_error)?.into_iter().map(|volume| volume.name);
-        Ok(names.filter(|name| self.parse_name(name).is_ok()).collect())
+        let volumes = self.query_volumes(None).await.map_err(convert_control_error)?;
+        let format_name = |volume: VolumeSummary| match volume.ids.filter(|_| self.is_over_tls()) {
+            Some(ids) => ExportName::new(&volume.name, ExportMode::ReadOnly).with_ids(ids).to_string(),
+            None => volume.name,
+        };
+        Ok(volumes.into_iter().map(format_name).filter(|name| self.parse_name(name).is_ok()).collect())
     }
 
     fn is_read_only(&self, name: &str) -> bool {
-        self.parse_name(name).is_ok_and(|name| {
-            name.is_read_only() || matches!(self.peer, ClientPeer::Tls(_)) && name.mode != ExportMode::Token
-        })
+        self.parse_name(name)
+            .is_ok_and(|name| name.is_read_only() || self.is_over_tls() && name.mode != ExportMode::Token)
     }
 
-    /// A snapshot has a bitmap for each snapshot of its volume, in which the changes between the two are dirty.
+    /// A snapshot has a bitmap for each snapshot of its volume, in which the changes between the two are dirty. Over TLS, its name
+    /// has the ID of that base, so a client that reconnects cannot reach a later one.
     async fn list_bitmaps(&self, name: &str) -> Result<Vec<Bitmap>, ExportError> {
         let name = self.parse_name(name)?;
         if !name.is_snapshot() {
             return Ok(Vec::new());
         }
-        let export = self.open_client(&name, false).await.map_err(convert_control_error)?;
-        let last_base_id = self.reader_file.find_last_base_id(&self.describe_client(&export, &name)?);
+        let export = self.open_client(&name).await.map_err(convert_control_error)?;
+        let entry = self.describe_client(&export, &name)?;
+        let last_base_id = self.ledger_file.lock_ledger().find_last_base_id(&entry);
         let state = export.shared.lock_state();
         let snapshots =
             state.core.find_snapshot_listing(export.client_id).into_iter().flat_map(|listing| &listing.snapshots);
         let build_bitmap = |snapshot: &tervol_protocol::SnapshotSummary| {
             // No snapshot has the ID 0, so the queries fail as they would have on the client's lost connection.
             let is_later_base = last_base_id.is_some_and(|last_id| snapshot.id > last_id);
-            Bitmap { name: snapshot.name.clone(), id: if is_later_base { 0 } else { snapshot.id.0 } }
+            let name =
+                if self.is_over_tls() { format!("{}:{}", snapshot.name, snapshot.id) } else { snapshot.name.clone() };
+            Bitmap { name, id: if is_later_base { 0 } else { snapshot.id.0 } }
         };
         Ok(snapshots.map(build_bitmap).collect())
     }
@@ -389,7 +390,7 @@ impl Backend for VolumeBackend {
     async fn describe_export(&self, text: &str) -> Result<u64, ExportError> {
         let name = self.parse_name(text)?;
         if name.is_snapshot() {
-            return Ok(self.open_client(&name, false).await.map_err(convert_control_error)?.size_bytes);
+            return Ok(self.open_client(&name).await.map_err(convert_control_error)?.size_bytes);
         }
         let volume = self.query_own_volume(&name).await.map_err(convert_control_error)?;
         volume.map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: text.to_owned() })
@@ -409,14 +410,14 @@ impl Backend for VolumeBackend {
 /// Releases a client when it is dropped.
 struct ClientGuard {
     shared: Arc<SharedCore>,
-    reader_file: Arc<ReaderFile>,
+    ledger_file: Arc<LedgerFile>,
     client_id: ClientId,
 }
 
 impl ClientGuard {
-    fn mark_connection_lost(&self, cause: LossCause) {
+    fn mark_connection_lost(&self) {
         self.shared.lock_state().core.mark_connection_lost(self.client_id);
-        self.reader_file.mark_connection_lost(self.client_id, cause);
+        self.ledger_file.lock_ledger().mark_connection_lost(self.client_id);
     }
 }
 
@@ -434,7 +435,7 @@ impl VolumeExport {
     /// Returns an empty, read-only export.
     fn new(backend: &VolumeBackend, shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
         let guard =
-            Arc::new(ClientGuard { shared: shared.clone(), reader_file: backend.reader_file.clone(), client_id });
+            Arc::new(ClientGuard { shared: shared.clone(), ledger_file: backend.ledger_file.clone(), client_id });
         Self {
             guard,
             shared: shared.clone(),
@@ -467,8 +468,8 @@ impl VolumeExport {
         Self { meter, ..self }
     }
 
-    pub fn find_reader_entry(&self) -> Option<ReaderEntry> {
-        self.guard.reader_file.find_entry(self.client_id)
+    pub fn find_reader_entry(&self) -> Option<ClientEntry> {
+        self.guard.ledger_file.lock_ledger().find_entry(self.client_id).cloned()
     }
 }
 
@@ -495,6 +496,11 @@ impl Export for VolumeExport {
         self.is_read_only
     }
 
+    fn allows_multi_conn(&self) -> bool {
+        let issued = self.shared.lock_state().core.find_issued_token(self.client_id);
+        !issued.and_then(|issued| issued.binding).is_some_and(|binding| binding.is_single_connection)
+    }
+
     fn is_immutable(&self) -> bool {
         self.shared.lock_state().core.find_snapshot_listing(self.client_id).is_some()
     }
@@ -508,7 +514,7 @@ impl Export for VolumeExport {
     }
 
     fn mark_client_unreachable(&self) {
-        self.guard.mark_connection_lost(LossCause::Gateway);
+        self.guard.mark_connection_lost();
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {
@@ -570,7 +576,7 @@ impl Drop for ClientGuard {
             state.core.release_client(self.client_id);
             // The clients of a gateway that stops may reconnect to its next process.
             if !state.is_stopping {
-                self.reader_file.remove_client(self.client_id);
+                self.ledger_file.remove_client(self.client_id);
             }
         });
     }
@@ -611,7 +617,8 @@ fn convert_control_error(error: ControlError) -> ExportError {
         | ControlError::InUse { .. }
         | ControlError::OtherIds { .. }
         | ControlError::ConnectionSuperseded { .. }
-        | ControlError::TokenSuperseded { .. }
+        | ControlError::TokenBound { .. }
+        | ControlError::TokenSpent { .. }
         | ControlError::WriterSuperseded { .. }
         | ControlError::OtherWriter { .. } => ExportError::Refused { reason: error.to_string() },
         error => ExportError::Unavailable { reason: error.to_string() },

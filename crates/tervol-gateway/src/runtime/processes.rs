@@ -44,7 +44,7 @@ pub(super) fn is_other_boot(recorded_boot_id: Option<u64>) -> bool {
 }
 
 /// The kernel reuses the inode of a PID namespace only after all its processes have exited.
-fn read_namespace_inode() -> io::Result<u64> {
+pub(super) fn read_namespace_inode() -> io::Result<u64> {
     match std::fs::metadata("/proc/self/ns/pid") {
         // The kernel was built without PID namespaces.
         Err(error) if error.kind() == io::ErrorKind::NotFound && std::fs::exists("/proc/self/ns")? => {
@@ -158,11 +158,6 @@ pub(super) async fn select_exited_processes(mut processes: Vec<ProcessId>) -> Ve
         processes
     };
     tokio::task::spawn_blocking(select_processes).await.unwrap_or_default()
-}
-
-/// Returns whether `recorded` would have the same PID at a new connection.
-pub(super) fn is_in_own_namespace(recorded: ProcessId) -> bool {
-    read_namespace_inode().is_ok_and(|inode| inode == recorded.namespace_inode)
 }
 
 /// Returns `None` if `/proc` hides the process, or if it no longer exists.

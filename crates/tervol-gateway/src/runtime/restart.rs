@@ -26,12 +26,11 @@ use tokio::time::timeout;
 use super::RuntimeConfig;
 use super::backend::VolumeBackend;
 use super::driver::State;
-use super::reader_file::ReaderEntry;
 use super::servers::{SavedServers, Servers};
 use super::tls_listener::ConnectionCounter;
 use super::usage::{VolumeUsage, get_unix_milliseconds};
 use crate::gateway::saved_state::SavedState;
-use crate::{ClientId, GatewayCore};
+use crate::{ClientEntry, ClientId, GatewayCore};
 
 /// Names the descriptor of the file that holds the encoded [`InheritedState`].
 const STATE_VARIABLE: &str = "TERVOL_RESTART_STATE";
@@ -165,7 +164,7 @@ impl Restarter {
     }
 
     /// Returns the entries of the predecessor's read-only connections.
-    pub(super) fn list_reader_entries(&self) -> Vec<ReaderEntry> {
+    pub(super) fn list_reader_entries(&self) -> Vec<ClientEntry> {
         self.inherited_state.as_ref().map(|state| state.servers.list_reader_entries()).unwrap_or_default()
     }
 
@@ -240,10 +239,7 @@ impl Restarter {
             state.update_meters();
         }
         // The successor takes each saved connection that it does not inherit for a lost one.
-        backend
-            .reader_file
-            .save_files(true)
-            .unwrap_or_else(|error| tracing::error!(%error, "cannot record the clients"));
+        backend.ledger_file.save_entries().unwrap_or_else(|error| tracing::error!(%error, "cannot record the clients"));
         let mut descriptors = Vec::new();
         let state_file = create_state_file(&InheritedState {
             volume_usage: shards.ledger.as_ref().map(|ledger| ledger.list_usage(get_unix_milliseconds())),

@@ -11,9 +11,9 @@ use tervol_nbd::{ConnectionState, IdleConnection, ListenError, Listener, Server}
 use super::RuntimeConfig;
 use super::backend::{VolumeBackend, VolumeExport, convert_io_error};
 use super::driver::State;
-use super::reader_file::ReaderEntry;
+use super::processes::list_intermediate_processes;
 use super::restart::adopt_descriptor;
-use crate::{ClientId, IoOutput};
+use crate::{ClientEntry, ClientId, ClientPeer, GatewayCore, IoOutput};
 
 #[derive(Encode, Decode)]
 pub(super) struct SavedServers {
@@ -33,13 +33,21 @@ struct SavedConnection {
     state: ConnectionState,
     /// `None` if the connection writes under another name than a plain one.
     #[n(3)]
-    reader_entry: Option<ReaderEntry>,
+    reader_entry: Option<ClientEntry>,
 }
 
 impl SavedServers {
-    pub fn list_reader_entries(&self) -> Vec<ReaderEntry> {
+    pub fn list_reader_entries(&self) -> Vec<ClientEntry> {
         self.nbd_connections.iter().filter_map(|connection| connection.reader_entry.clone()).collect()
     }
+}
+
+/// Returns the entry of a connection that a reload has kept open. Release 0.3.0 passes on none for a writer, or drops its stamp.
+fn restore_entry(core: &GatewayCore, client_id: ClientId, saved_entry: Option<ClientEntry>) -> Option<ClientEntry> {
+    let has_stamp = saved_entry.as_ref().is_some_and(ClientEntry::has_writer_stamp);
+    let Some((name, process)) = core.find_plain_writer(client_id).filter(|_| !has_stamp) else { return saved_entry };
+    let intermediate_ids = list_intermediate_processes(process);
+    ClientEntry::describe_client(core, client_id, &name, ClientPeer::Process(process), &intermediate_ids)
 }
 
 pub(super) struct Servers {
@@ -109,12 +117,12 @@ impl Servers {
             let SavedConnection { socket, size_bytes, state, reader_entry } = saved;
             let export =
                 VolumeExport::restore(backend, &shards[shard_index], client_id, size_bytes, state.is_read_only());
-            let entry = ReaderEntry::restore_client(&shards[shard_index].lock_state().core, client_id, reader_entry);
+            let entry = restore_entry(&shards[shard_index].lock_state().core, client_id, reader_entry);
             if let Some(entry) = entry {
                 for process in entry.iter_writing_processes() {
                     backend.rolling_upgrade_file.insert_writer(process, entry.ids.volume_id);
                 }
-                backend.reader_file.insert_client(client_id, entry);
+                backend.ledger_file.lock_ledger().insert_client(client_id, entry);
             }
             nbd_connections.push(IdleConnection::restore(adopt_descriptor(socket)?, export, state)?);
         }

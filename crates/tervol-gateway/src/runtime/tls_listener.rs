@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tervol_nbd::{ConnectionError, Export, OpenExport, await_starttls, cancel_at_hangup};
 use tervol_protocol::GatewayId;
-use tervol_transport::{CertificateInfo, Credentials, Role, SerialFields, serve_tcp_connections};
+use tervol_transport::{CertificateInfo, Credentials, Role, serve_tcp_connections};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -21,9 +21,7 @@ use tokio_rustls::server::TlsStream;
 use super::RuntimeError;
 use super::backend::{VolumeBackend, VolumeExport};
 use super::export_filter::ExportFilter;
-use super::reader_file::LossCause;
 use super::tcp_liveness::{ClientTcpSocket, wait_for_acknowledgment_timeout};
-use super::upgrade_file::ClientStart;
 use crate::TlsConnection;
 
 const MAX_CONNECTION_COUNT: usize = 1024;
@@ -37,7 +35,7 @@ pub struct TlsConfig {
     pub credentials: Credentials,
     /// The volume patterns of each client, by the name in its credentials. The gateway's own grants apply as well.
     pub clients: BTreeMap<String, Vec<String>>,
-    /// Where the read-only clients are recorded. It must survive a reboot, as they do.
+    /// The directory of the file of `earlier_tokens`. It must survive a reboot.
     pub state_directory: std::path::PathBuf,
 }
 
@@ -109,9 +107,7 @@ async fn serve_socket(
     let _registration = patterns.map(|_| counter.register_connection());
     let credentials_id = GatewayId::from_name(&peer.identity.name).0;
     let filter = ExportFilter::new(peer.identity.to_string(), patterns.cloned().unwrap_or_default());
-    let client_start =
-        ClientStart::UnixMilliseconds(SerialFields::decode_serial(peer.serial).issued_at_microseconds / 1000);
-    let backend = backend.bind_tls_peer(TlsConnection { credentials_id, sequence }, client_start, filter);
+    let backend = backend.bind_tls_peer(TlsConnection { credentials_id, sequence }, filter);
     let _active_peer = config.credentials.register_active_peer(&peer);
     let monitored_socket = Arc::new(ClientTcpSocket(stream.get_ref().0.as_fd().try_clone_to_owned()?));
     let serve_stream = async {
@@ -129,11 +125,11 @@ async fn serve_socket(
         error = wait_for_acknowledgment_timeout(&monitored_socket) => Err(ConnectionError::from(error).into()),
     };
     drop(monitored_socket);
-    // Only NBD_CMD_DISC or a close_notify proves that the client has left. A firewall or proxy can send a reset or a FIN.
-    // Also after a revocation, the client may return with later credentials.
+    // After a revocation, the client may return with later credentials. Any other failure looks like that of a connection which its
+    // client has replaced.
     let is_revoked = || config.credentials.is_revoked(&peer);
-    if result.is_err() {
-        backend.mark_connection_lost(if is_revoked() { LossCause::Gateway } else { LossCause::Peer });
+    if result.is_err() && is_revoked() {
+        backend.mark_connection_lost();
     }
     let close_stream = async {
         // The client may have closed its end already.

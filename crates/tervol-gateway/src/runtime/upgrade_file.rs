@@ -1,7 +1,7 @@
 //! Identifies the clients that may have lost a connection to an earlier release, whose records this one lacks.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -23,8 +23,6 @@ const LISTING_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(super) enum ClientStart {
     /// That of a local process, in clock ticks since the kernel's boot. 0 if it is unknown.
     Ticks(u64),
-    /// The issuance of the credentials of a client over TLS.
-    UnixMilliseconds(u64),
 }
 
 /// The first start of a gateway that has found no record of earlier clients.
@@ -68,16 +66,6 @@ impl UpgradeFile {
         cluster_info: watch::Receiver<ClusterInfo>,
     ) -> Arc<Self> {
         Self::load_file(StateFile::new(socket_path, "upgrade"), start_ticks, is_upgrade, cluster_info)
-    }
-
-    /// Like [`Self::load`] for the clients over TLS, which outlive a reboot of this machine.
-    pub fn load_durable(
-        path: PathBuf,
-        has_predecessor: bool,
-        is_upgrade: bool,
-        cluster_info: watch::Receiver<ClusterInfo>,
-    ) -> Arc<Self> {
-        Self::load_file(StateFile::create_durable(path), (!has_predecessor).then_some(0), is_upgrade, cluster_info)
     }
 
     /// Returns the file for an upgrade from 0.3.0, which has recorded no writer's connection. It is used only for
@@ -187,7 +175,6 @@ impl UpgradeFile {
     fn inspect_client<T>(&self, client_start: ClientStart, inspect: impl FnOnce(&mut FirstStart) -> T) -> Option<T> {
         let is_earlier = |start: &&mut FirstStart| match client_start {
             ClientStart::Ticks(ticks) => ticks <= start.start_ticks,
-            ClientStart::UnixMilliseconds(milliseconds) => milliseconds <= start.unix_milliseconds,
         };
         self.lock_state().as_mut().filter(is_earlier).map(inspect)
     }
@@ -295,33 +282,5 @@ mod tests {
         load_file("nbd.sock", Some(10), 6).record_writer(build_process(8), VolumeId(1)).await;
         load_file("nbd.sock", Some(20), 6).record_writer(build_process(15), VolumeId(1)).await;
         assert_eq!(list_volumes(load_file("nbd.sock", Some(30), 7)), [Some(Vec::new()), Some(vec![VolumeId(1)]), None]);
-    }
-
-    #[tokio::test]
-    async fn restrict_only_credentials_that_precede_an_upgrade() {
-        let directory = tempfile::tempdir().unwrap();
-        let load_file = |has_predecessor, version| {
-            let cluster_info = watch::channel(ClusterInfo { version: Some(version), ..ClusterInfo::default() }).1;
-            UpgradeFile::load_durable(directory.path().join("upgrade"), has_predecessor, false, cluster_info)
-        };
-        let ids = ExportIds { cluster_id: Default::default(), volume_id: VolumeId(1), instance_id: None };
-        let volume = VolumeSummary {
-            name: "db".into(),
-            size_bytes: 0,
-            ids: Some(ids),
-            revision: None,
-            is_replacement_since_migration: false,
-        };
-        load_file(false, ClusterVersion::FIRST).record_volumes(vec![volume], None).await;
-        let file = load_file(true, ClusterVersion::CORRECTED_TRANSITIONS);
-        for (milliseconds, is_earlier) in [(1, true), (u64::MAX, false)] {
-            let client_start = ClientStart::UnixMilliseconds(milliseconds);
-            let volumes = ["db", "new"].map(|name| file.find_earlier_volume(client_start, name));
-            assert_eq!(volumes, [is_earlier.then_some(ids), None]);
-            assert_eq!(
-                [0, u64::MAX].map(|time| file.may_replace_snapshot(client_start, &build_snapshot(time))),
-                [false, is_earlier]
-            );
-        }
     }
 }

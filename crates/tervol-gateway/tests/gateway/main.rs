@@ -9,4 +9,5 @@ mod random_faults;
 mod requests;
 mod runtime;
 mod scenario;
+mod tokens;
 mod writers;

@@ -9,7 +9,7 @@ pub const SIZE_BYTES: u64 = 8 << 30;
 pub struct MockCluster {
     pub config: VolumeConfig,
     pub blocks: BTreeMap<u64, Vec<u8>>,
-    last_attach_id: u64,
+    pub last_attach_id: u64,
     stream_id: StreamId,
     /// `None` once the stream is closed. Each request gets one reply, so this also counts the replies.
     request_count: Option<u64>,

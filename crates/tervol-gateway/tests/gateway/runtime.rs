@@ -72,7 +72,6 @@ pub fn build_runtime_config(socket_path: &std::path::Path) -> RuntimeConfig {
         request_memory_bytes: 512 << 20,
         tls: None,
         is_tls_closed_by_reload: false,
-        is_attach_forced: false,
     }
 }
 

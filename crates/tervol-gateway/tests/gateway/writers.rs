@@ -5,11 +5,11 @@ use tervol_protocol::*;
 use crate::scenario::*;
 
 /// Returns the client, and whether it may write.
-fn open_export(scenario: &mut Scenario, name: &str, peer: ClientPeer) -> Result<(ClientId, bool), ControlError> {
+pub fn open_export(scenario: &mut Scenario, name: &str, peer: ClientPeer) -> Result<(ClientId, bool), ControlError> {
     reopen_export(scenario, name, peer, ClientHistory::default())
 }
 
-fn reopen_export(
+pub fn reopen_export(
     scenario: &mut Scenario,
     name: &str,
     peer: ClientPeer,
@@ -28,16 +28,16 @@ fn reopen_export(
     }
 }
 
-fn build_peer(pid: i32, parent_pid: Option<i32>) -> ClientPeer {
+pub fn build_peer(pid: i32, parent_pid: Option<i32>) -> ClientPeer {
     ClientPeer::Process(ClientProcess { id: build_process(pid), parent_id: parent_pid.map(build_process) })
 }
 
-fn build_tls_peer(credentials_id: u64, sequence: u64) -> ClientPeer {
+pub fn build_tls_peer(credentials_id: u64, sequence: u64) -> ClientPeer {
     ClientPeer::Tls(TlsConnection { credentials_id, sequence })
 }
 
 /// Returns the export name with the new token.
-fn issue_token(scenario: &mut Scenario) -> String {
+pub fn issue_token(scenario: &mut Scenario) -> String {
     let config = &mut scenario.cluster.config;
     config.revision.0 += 2;
     let revision = Revision(config.revision.0 - 1);
@@ -52,6 +52,7 @@ fn issue_token(scenario: &mut Scenario) -> String {
         is_plain_name_fenced: false,
         is_unconfirmed: false,
         is_exclusive: true,
+        binding: Some(TokenBinding::default()),
     });
     ExportName::from_token("db", token).to_string()
 }
@@ -215,35 +216,6 @@ fn keep_process_of_open_connection_across_reload() {
 }
 
 #[test]
-fn order_tls_connections_by_their_acceptance() {
-    for is_multi_writer in [false, true] {
-        let mut scenario = Scenario::new();
-        scenario.cluster.config.is_multi_writer = is_multi_writer;
-        let name = issue_token(&mut scenario);
-        let client_ids = [(1, 2), (2, 3), (2, 4)]
-            .map(|(id, sequence)| open_export(&mut scenario, &name, build_tls_peer(id, sequence)).unwrap().0);
-        let expected = Err(ControlError::ConnectionSuperseded { name: "db".into() });
-        assert_eq!(open_export(&mut scenario, &name, build_tls_peer(2, 1)), expected);
-        let results = client_ids.map(|client_id| scenario.execute_request(client_id, build_write(0, 1, 1)).is_ok());
-        assert_eq!(results, [is_multi_writer, false, true]);
-    }
-}
-
-#[test]
-fn refuse_superseded_tls_client_without_ending_its_successor() {
-    for is_multi_writer in [false, true] {
-        let mut scenario = Scenario::new();
-        scenario.cluster.config.is_multi_writer = is_multi_writer;
-        let name = issue_token(&mut scenario);
-        let (successor_id, _) = open_export(&mut scenario, &name, build_tls_peer(2, 1)).unwrap();
-        let history = ClientHistory { is_token_superseded: true, ..ClientHistory::default() };
-        let error = reopen_export(&mut scenario, &name, build_tls_peer(1, 2), history).err();
-        assert_eq!(error, (!is_multi_writer).then(|| ControlError::TokenSuperseded { name: "db".into() }));
-        assert_eq!(scenario.execute_request(successor_id, build_write(0, 1, 1)), Ok(IoOutput::Done));
-    }
-}
-
-#[test]
 fn readmit_token_while_controllers_are_down() {
     let mut scenario = Scenario::new();
     let name = issue_token(&mut scenario);
@@ -339,21 +311,6 @@ fn admit_worker_of_connected_writer_while_controllers_are_down() {
     let (mut scenario, _) = Scenario::create_attached();
     scenario.unreachable_nodes.push(NodeId::Controller);
     open_export(&mut scenario, "db", build_peer(2, Some(1))).expect("the worker is refused");
-}
-
-#[test]
-fn supersede_other_tls_client_only_with_confirmed_config() {
-    let mut scenario = Scenario::new();
-    let name = issue_token(&mut scenario);
-    let (source_id, _) = open_export(&mut scenario, &name, build_tls_peer(1, 1)).unwrap();
-    scenario.unreachable_nodes.push(NodeId::Controller);
-    scenario.cluster.config.is_multi_writer = true;
-    scenario.cluster.config.revision.0 += 1;
-    let expected = Err(ControlError::ControllerUnavailable { timeout: FAILURE_TIMEOUT * 10 });
-    assert_eq!(open_export(&mut scenario, &name, build_tls_peer(2, 2)), expected);
-    scenario.unreachable_nodes.clear();
-    assert!(open_export(&mut scenario, &name, build_tls_peer(2, 3)).unwrap().1);
-    assert_eq!(scenario.execute_request(source_id, build_write(0, 1, 1)), Ok(IoOutput::Done));
 }
 
 #[test]

@@ -20,6 +20,12 @@ impl VolumeConfig {
     /// The gateway and the controllers both apply this rule. It ignores `update.version`.
     pub fn check_writer_update(&self, is_standby: bool, update: &WriterUpdate) -> Result<(), WriterConflict> {
         let record = self.get_writer_record(is_standby);
+        if let Some(claim) = update.token_claim {
+            let binding = record.find_binding().filter(|_| record.has_token(claim.token));
+            if binding.ok_or(WriterConflict::TokenEnded)?.client.is_some_and(|client| client != claim.client) {
+                return Err(WriterConflict::OtherTokenClient);
+            }
+        }
         let is_new_writer = match (update.used_token, update.processes.first()) {
             (Some(token), _) if !record.has_token(token) => return Err(WriterConflict::TokenEnded),
             (Some(_), Some(process)) => return Err(WriterConflict::OtherProcess(*process)),
@@ -80,6 +86,9 @@ impl VolumeConfig {
         record.has_lock_writer = update.has_lock_writer;
         if let Some(issued) = &mut record.token {
             issued.is_required |= update.used_token.is_some();
+            if let Some((binding, claim)) = issued.binding.as_mut().zip(update.token_claim) {
+                (binding.client, binding.is_spent) = (Some(claim.client), claim.is_spent);
+            }
         }
         true
     }

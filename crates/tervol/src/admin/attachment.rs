@@ -1,15 +1,16 @@
-//! `tervol volume attach`, `detach`, `handoff` and `multi-writer`
+//! `tervol volume attach`, `detach`, `unfence`, `handoff` and `multi-writer`
 
 use anyhow::{Context, Result};
-use tervol_api::{AttachRequest, TokenStatus, VolumeStatus};
+use tervol_api::client::ClientError;
+use tervol_api::{ApiError, AttachRequest, TokenStatus, VolumeStatus};
 
 use super::Client;
 use super::uri::UriFormat;
-use crate::output::{print_line, print_note};
+use crate::output::{Format, print_line, print_note};
 
 #[derive(clap::Subcommand)]
 pub enum AttachmentCommand {
-    /// Reserve a volume for one gateway, and print a URI with a new token. Every earlier token is then refused
+    /// Reserve a volume for one gateway, and print a URI with a new token, which alone may write. Every earlier token is then refused
     Attach {
         name: String,
         /// [default: the first gateway of the client configuration]
@@ -18,8 +19,14 @@ pub enum AttachmentCommand {
         /// Take the volume from another gateway, whose requests then fail
         #[arg(long)]
         force: bool,
-        /// Let only the token write. Without it, a local process may use the plain name instead, so the gateway's fence is lifted
+        /// Let the token open one connection, and refuse every reconnection
         #[arg(long)]
+        single_connection: bool,
+        /// Let a local process use the plain name until the token's first use, and lift the gateway's fence
+        #[arg(long, conflicts_with_all = ["token_only", "single_connection"])]
+        allow_plain_name: bool,
+        /// The default. Scripts for release 0.3.1 pass it
+        #[arg(long, hide = true)]
         token_only: bool,
         #[command(flatten)]
         format: UriFormat,
@@ -30,6 +37,15 @@ pub enum AttachmentCommand {
         /// Also fence a gateway that has clients or is gone
         #[arg(long)]
         force: bool,
+    },
+    /// Let a fenced gateway's local processes use a volume's plain name again. Stop its old guest first
+    Unfence {
+        name: String,
+        /// [default: the first gateway of the client configuration]
+        #[arg(long, value_name = "NAME")]
+        gateway: Option<String>,
+        #[command(flatten)]
+        format: Format,
     },
     /// Prepare a live migration: a second gateway may read the volume, and takes it over with its first write
     Handoff {
@@ -59,24 +75,42 @@ pub enum AttachmentCommand {
 impl AttachmentCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
         let api = &client.api;
+        let resolve_gateway =
+            |gateway: Option<String>| gateway.map_or_else(|| client.get_default_gateway().map(str::to_owned), Ok);
         match self {
-            Self::Attach { name, gateway, force, token_only, format } => {
-                let gateway = gateway.map_or_else(|| client.get_default_gateway().map(str::to_owned), Ok)?;
+            Self::Attach { name, gateway, force, single_connection, allow_plain_name, token_only: _, format } => {
+                let gateway = resolve_gateway(gateway)?;
                 format.check_gateway(client, &gateway)?;
                 let request = AttachRequest {
-                    gateway: gateway.clone(),
                     is_forced: force,
-                    is_token_only: token_only,
-                    keeps_token: false,
-                    update_id: None,
+                    is_token_only: !allow_plain_name,
+                    is_single_connection: single_connection,
+                    ..AttachRequest::new(&gateway)
                 };
-                let export_name = get_export_name(api.attach_volume(&name, &request).await?.token)?;
+                let result = api.attach_volume(&name, &request).await;
+                if single_connection && is_malformed(&result) {
+                    require_version_8(client, "single-connection tokens").await?;
+                }
+                let export_name = get_export_name(result?.token)?;
                 print_note(format_args!("Attached {name} to {gateway}"));
                 format.print_uri_or_name(client, &export_name, &gateway)
             }
             Self::Detach { name, force } => {
                 let volume = api.detach_volume(&name, force).await?;
                 print_line(format_args!("Detached {name}{}", format_fence_suffix(&volume)))
+            }
+            Self::Unfence { name, gateway, format } => {
+                let gateway = resolve_gateway(gateway)?;
+                let result = api.unfence_gateway(&name, &gateway).await;
+                if is_malformed(&result) {
+                    require_version_8(client, "unfence requests, unlike `tervol volume attach --allow-plain-name`,")
+                        .await?;
+                }
+                let volume = result?;
+                if volume.token.as_ref().is_some_and(|token| token.is_required) {
+                    print_note(format_args!("Only the token of {name} may write until `tervol volume detach {name}`"));
+                }
+                format.print_value(&volume, |_| format!("{gateway} is no longer fenced from {name}"))
             }
             Self::MultiWriter { name, is_enabled } => {
                 api.set_multi_writer(&name, is_enabled).await?;
@@ -100,11 +134,26 @@ impl AttachmentCommand {
     }
 }
 
+fn is_malformed(result: &Result<VolumeStatus, ClientError>) -> bool {
+    matches!(result, Err(ClientError::Api(ApiError::MalformedRequest { .. })))
+}
+
+/// A leader of release 0.3.1 reports a later request as malformed. If the query fails, as for a tenant, the leader decides.
+async fn require_version_8(client: &Client, feature: &str) -> Result<(), ApiError> {
+    let required_version = tervol_protocol::ClusterVersion::V8.0;
+    match client.api.get_upgrade_status().await.map(|status| status.cluster_version) {
+        Ok(cluster_version) if cluster_version < required_version => {
+            Err(ApiError::ClusterVersionTooLow { feature: feature.into(), required_version, cluster_version })
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Returns one line for each fenced gateway, with the command that readmits it.
 pub fn format_fence_suffix(volume: &VolumeStatus) -> String {
     let name = &volume.name;
     let format_line = |gateway| {
-        format!("\n{gateway} is fenced. Once its guest has stopped: tervol volume attach {name} --gateway {gateway}")
+        format!("\n{gateway} is fenced. Once its guest has stopped: tervol volume unfence {name} --gateway {gateway}")
     };
     volume.fenced_gateways.iter().map(format_line).collect()
 }

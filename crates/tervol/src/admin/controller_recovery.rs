@@ -89,9 +89,7 @@ impl ControllerRecoveryCommand {
                     api.accept_unconfirmed_volume(&volume, from).await?;
                     print_line(format_args!("Accepted {}", volume.name))?;
                 }
-                print_note(
-                    "Next: run `tervol volume attach --token-only` for each volume, and restart its guest with that URI",
-                );
+                print_note("Next: run `tervol volume attach` for each volume, and restart its guest with that URI");
             }
             Self::Discard { volume_ids, obsolete } => {
                 for volume in select_volumes(client, &volume_ids, obsolete).await? {

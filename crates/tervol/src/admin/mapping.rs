@@ -191,8 +191,7 @@ async fn map_volume(client: &Client, driver: &Driver, name: &str, gateway: &str,
     }
     // The checks above do not cover a token that is issued after the read.
     let update_id = volume.update_id.filter(|_| !is_forced);
-    let request =
-        AttachRequest { gateway: gateway.into(), is_forced, is_token_only: true, keeps_token: false, update_id };
+    let request = AttachRequest { is_forced, update_id, ..AttachRequest::new(gateway) };
     let idempotency_token: u64 = rand::random();
     fs::create_dir_all(TOKEN_DIRECTORY).with_context(|| format!("cannot create {TOKEN_DIRECTORY}"))?;
     replace_file(&locate_request_file(&volume), &serde_json::to_string(&(&request, idempotency_token))?)?;

@@ -160,7 +160,15 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
     let writer = volume.attachment.as_ref().and_then(|attachment| attachment.writer.as_ref());
     lines.extend(writer.map(|writer| format!("Writer:\t{writer}")));
     let required_token = volume.token.as_ref().filter(|token| token.is_required);
-    lines.extend(required_token.map(|token| format!("Required token:\t{}", token.export_name)));
+    lines.extend(required_token.map(|token| {
+        let suffix = match (token.is_single_connection, token.is_spent) {
+            (true, true) => " (single connection, used)",
+            (true, false) => " (single connection, unused)",
+            (false, true) => " (two clients may have it: a restarted gateway refuses both)",
+            (false, false) => "",
+        };
+        format!("Required token:\t{}{suffix}", token.export_name)
+    }));
     lines.extend(volume.creation_unix_milliseconds.map(|milliseconds| {
         let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(milliseconds);
         format!("Created:\t{}", humantime::format_rfc3339_seconds(time))

@@ -120,8 +120,8 @@ pub struct GatewayConfig {
     pub shard_count: Option<usize>,
     /// Requests that would exceed it wait in their sockets.
     pub memory_limit: Option<ByteSize>,
-    /// Whether a connection to the socket takes its volume from another gateway, instead of being refused.
-    #[serde(default)]
+    /// Must be false. Release 0.3.1 writes the key into the configurations of a local cluster.
+    #[serde(default, skip_serializing)]
     pub force_attach: bool,
 }
 

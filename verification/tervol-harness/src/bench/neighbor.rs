@@ -59,7 +59,7 @@ fn measure_latencies<T>(
 }
 
 fn select_gateway(cluster: &LocalCluster, gateway: &str) -> Result<[FioTarget; 1]> {
-    cluster.run_tervol(&["volume", "attach", HEAVY_VOLUME, "--gateway", gateway, "--force"])?;
+    cluster.run_tervol(&["volume", "attach", HEAVY_VOLUME, "--gateway", gateway, "--force", "--allow-plain-name"])?;
     let uri = cluster.run_tervol(&["volume", "uri", HEAVY_VOLUME, "--gateway", gateway])?;
     Ok([vec!["--ioengine=nbd".into(), format!("--uri={}", uri.trim())]])
 }

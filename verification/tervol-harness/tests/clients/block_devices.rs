@@ -273,7 +273,7 @@ fn map_volume_with_token_only_if_this_machine_had_it() -> Result<()> {
     let Machine { mut guest, _relays, cluster } = start_cluster()?;
     let guest = &mut guest;
     guest.run_command("tervol volume create db --size 1MiB")?;
-    for command in ["tervol volume attach db", "tervol volume attach db --token-only"] {
+    for command in ["tervol volume attach db --allow-plain-name", "tervol volume attach db"] {
         guest.run_command(command)?;
         check_refusal(guest, "tervol volume map db", "another client has the token")?;
     }

@@ -260,12 +260,12 @@ fn acknowledge_no_token_of_held_volume_that_its_primary_lacks() -> Result<()> {
     cluster.create_volume("db", MIB)?;
     let mut reader = cluster.connect_export("db+read-only")?;
     reader.read_at(0, 1)?;
-    run_line(&cluster, "volume attach db")?;
+    run_line(&cluster, "volume attach db --allow-plain-name")?;
     let (mut servers, spare_servers) = (cluster.list_node_names("server")?, cluster.list_spare_servers("db")?);
     servers.retain(|name| !spare_servers.contains(name));
     spare_servers.iter().try_for_each(|name| run_line(&cluster, &format!("server cordon {name}")).map(drop))?;
     servers.iter().try_for_each(|name| cluster.kill_node(name))?;
-    assert_error(run_line(&cluster, "volume attach db"), "the primary of volume=db");
+    assert_error(run_line(&cluster, "volume attach db --allow-plain-name"), "the primary of volume=db");
     cluster.close();
     Ok(())
 }

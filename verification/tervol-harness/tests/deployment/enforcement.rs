@@ -136,13 +136,8 @@ fn fail_grant_removal_while_a_replica_serves_snapshots() -> Result<()> {
     Ok(())
 }
 
-/// Returns a writer of `db` on `gateway-1`, and the volume's URI on `gateway-2`, which has `force_attach`.
-fn connect_beside_forcing_gateway(cluster: &LocalCluster) -> Result<(NbdClient, String)> {
-    cluster.set_config_value("gateway-2", "force_attach", true)?;
-    cluster.restart_node("gateway-2")?;
-    cluster.create_volume("probe", MIB)?;
-    let probe_uri = run_line(cluster, "volume uri probe --gateway gateway-2")?;
-    wait_until(TIMEOUT, || Ok(NbdClient::connect(&probe_uri)?))?;
+/// Returns a writer of `db` on `gateway-1`, and the volume's URI on `gateway-2`.
+fn connect_beside_second_gateway(cluster: &LocalCluster) -> Result<(NbdClient, String)> {
     let writer = cluster.create_volume("db", MIB)?.connect()?;
     Ok((writer, run_line(cluster, "volume uri db --gateway gateway-2")?))
 }
@@ -150,7 +145,7 @@ fn connect_beside_forcing_gateway(cluster: &LocalCluster) -> Result<(NbdClient, 
 #[test]
 fn keep_holder_when_pinned_export_is_refused() -> Result<()> {
     let cluster = start_with_gateways(2)?;
-    let (mut writer, uri) = connect_beside_forcing_gateway(&cluster)?;
+    let (mut writer, uri) = connect_beside_second_gateway(&cluster)?;
     assert!(NbdClient::connect(&uri.replace("/db?", "/db:1.1?")).is_err());
     assert_eq!(show_volume(&cluster, "db")?["attachment"]["gateway"], "gateway-1");
     writer.write_at(0, &[1; 4096])?;
@@ -161,7 +156,7 @@ fn keep_holder_when_pinned_export_is_refused() -> Result<()> {
 #[test]
 fn refuse_late_destination_of_cancelled_handoff() -> Result<()> {
     let cluster = start_with_gateways(2)?;
-    let (mut writer, uri) = connect_beside_forcing_gateway(&cluster)?;
+    let (mut writer, uri) = connect_beside_second_gateway(&cluster)?;
     run_line(&cluster, "volume handoff db --to gateway-2")?;
     run_line(&cluster, "volume handoff db --cancel")?;
     assert!(NbdClient::connect(&uri).is_err(), "the destination has taken the volume");
@@ -174,8 +169,12 @@ fn refuse_late_destination_of_cancelled_handoff() -> Result<()> {
 fn end_reservation_and_handoff_with_last_grant() -> Result<()> {
     let cluster = start_cluster()?;
     let volume = cluster.create_volume("db", MIB)?;
-    for line in ["grant add h1 db d*", "grant add h2 db", "volume attach db --gateway h1", "volume handoff db --to h2"]
-    {
+    for line in [
+        "grant add h1 db d*",
+        "grant add h2 db",
+        "volume attach db --gateway h1 --allow-plain-name",
+        "volume handoff db --to h2",
+    ] {
         run_line(&cluster, line)?;
     }
     run_line(&cluster, "grant remove h2 db")?;
@@ -385,7 +384,7 @@ fn refuse_guest_of_volume_that_is_accepted_after_admission() -> Result<()> {
     assert!(matches!(result, Err(ClientError::RequestFailed { error_code: 5 })), "expected EIO: result={result:?}");
     assert_error(volume.connect().map(drop), "fenced");
     drop(guest);
-    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    run_line(&cluster, "volume unfence db --gateway gateway-1")?;
     wait_until(TIMEOUT, || Ok(volume.connect()?.write_at(0, &[2; 4096])?))?;
     cluster.close();
     Ok(())

@@ -11,7 +11,8 @@ use anyhow::{Context, Result};
 use rand::prelude::*;
 use rustix::process::Signal;
 use tervol_harness::process::{ChildGuard, run_command};
-use tervol_harness::{LocalCluster, wait_until};
+use tervol_harness::upgrade::VersionOverride;
+use tervol_harness::{ClusterOptions, LocalCluster, wait_until};
 use tervol_transport::{Role, rustls};
 
 use crate::support::*;
@@ -32,7 +33,7 @@ fn assert_read_only(cluster: &LocalCluster, uri: &str) {
 /// Returns a read-only `qemu-io` that has opened the plain name over TLS.
 fn start_reader(cluster: &LocalCluster) -> Result<ChildGuard> {
     let mut command = cluster.get_network().create_command("qemu-io");
-    command.arg("-r").args(build_tls_arguments(cluster, "db")?.split(' '));
+    command.arg("-r").args(build_plain_tls_arguments(cluster)?.split(' '));
     let mut reader = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
     // The first prompt follows the handshake.
     reader.stdout.as_mut().context("no stdout")?.read_exact(&mut [0])?;
@@ -52,7 +53,7 @@ fn transfer_data_with_libnbd_and_qemu() -> Result<()> {
     assert!(volume.connect()?.read_at(0, 32 << 20)? == expected);
     for options in ["--tls --qemu", "--qemu"] {
         // One large read fills the socket, so its reply ends in the buffer of the TLS layer.
-        let arguments = run_line(&cluster, &format!("volume uri db --with-token {options}"))?;
+        let arguments = run_line(&cluster, &format!("volume attach db {options}"))?;
         let mut command = cluster.get_network().create_command("qemu-io");
         run_command(command.args(arguments.split(' ')).args(["-c", "read 0 32M", "-c", "write -P 7 513 1000"]))?;
         expected[513..1513].fill(7);
@@ -64,8 +65,31 @@ fn transfer_data_with_libnbd_and_qemu() -> Result<()> {
         .write_at(8192, b"change")?;
     run_line(&cluster, "snapshot create db second")?;
     let uri = run_line(&cluster, "snapshot uri db second --tls")?;
-    let totals = run_tool(&cluster, &format!("nbdinfo --map=qemu:dirty-bitmap:first --totals {uri}"))?;
+    let map_changes =
+        |base: &str| run_tool(&cluster, &format!("nbdinfo --map=qemu:dirty-bitmap:{base} --totals {uri}"));
+    let snapshots: serde_json::Value = serde_json::from_str(&run_line(&cluster, "snapshot list db --json")?)?;
+    let base = format!("first:{}", snapshots[0]["snapshot_id"]);
+    let totals = map_changes(&base)?;
     assert!(totals.lines().any(|line| line.trim().starts_with("4096 ") && line.ends_with("dirty")), "{totals}");
+    assert_error(map_changes("first"), "does not support");
+    run_line(&cluster, "snapshot delete db first")?;
+    run_line(&cluster, "snapshot create db first")?;
+    assert_error(map_changes(&base), "does not support");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_export_without_ids() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let uri: serde_json::Value = serde_json::from_str(&run_line(&cluster, "volume uri db --tls --json")?)?;
+    let (_, ids) = uri["export_name"].as_str().and_then(|name| name.split_once(':')).context("the name has no IDs")?;
+    for name in ["db", "db+read-only", "db+7", "db@first", &format!("db@first:{ids}")] {
+        let arguments = build_tls_arguments(&cluster, name)?;
+        assert_error(run_tool(&cluster, &format!("qemu-img info {arguments}")), "lacks the IDs that TLS requires");
+    }
     cluster.close();
     Ok(())
 }
@@ -151,12 +175,22 @@ fn refuse_credentials_on_nbd_port() -> Result<()> {
     let format_uri = |name: &str, export: &str| {
         tervol_nbd::format_tls_uri(&format!("{ip}:{NBD_PORT}"), export, &directory.join(name))
     };
-    let get_size = |name, export| run_tool(&cluster, &format!("nbdinfo --size {}", format_uri(name, export)));
+    let mut export_names = std::collections::BTreeMap::new();
+    for volume in ["db", "web-1"] {
+        let uri: serde_json::Value =
+            serde_json::from_str(&run_line(&cluster, &format!("volume uri {volume} --tls --json"))?)?;
+        export_names.insert(volume, uri["export_name"].as_str().context("the output has no export_name")?.to_owned());
+    }
+    let get_size =
+        |name, volume| run_tool(&cluster, &format!("nbdinfo --size {}", format_uri(name, &export_names[volume])));
     let list_exports = |name| run_tool(&cluster, &format!("nbdinfo --list --no-content {}", format_uri(name, "")));
 
     assert_eq!(get_size("web", "web-1")?.trim(), MIB.to_string());
     let exports = list_exports("web")?;
-    assert!(exports.contains("export=\"web-1\"") && !exports.contains("export=\"db\""), "{exports}");
+    assert!(
+        exports.contains(&format!("export=\"{}\"", export_names["web-1"])) && !exports.contains("export=\"db"),
+        "{exports}"
+    );
     assert_error(get_size("web", "db"), "policy");
     // One has the wrong role, and the other is not listed.
     for name in ["admin", "nbd-client"] {
@@ -180,7 +214,7 @@ fn refuse_credentials_on_nbd_port() -> Result<()> {
     assert!(!copy.wait()?.success());
     assert!(get_size("web", "web-1").is_err());
     run_line(&cluster, "volume detach web-1 --force")?;
-    run_line(&cluster, "volume attach web-1 --gateway gateway-1")?;
+    run_line(&cluster, "volume unfence web-1")?;
 
     // The successor of a graceful restart serves an attached volume before it has heard from a controller.
     let _guest = wait_until(TIMEOUT, || cluster.connect_export("web-1"))?;
@@ -254,52 +288,122 @@ fn fail_earlier_connection_with_same_token_and_credentials() -> Result<()> {
     Ok(())
 }
 
-/// The client `nbd-client` has the token of `db`, then `successor` writes with it, and the gateway crashes. Checks that the first
-/// client is refused after that, until a new token.
-fn check_superseded_client_after_restart(successor: &str) -> Result<()> {
-    let cluster = start_cluster()?;
+/// Adds the volume `db`, and the client `other` beside `nbd-client`.
+fn add_second_client(cluster: LocalCluster) -> Result<LocalCluster> {
     cluster.set_config_value("gateway-1", "tls_clients", toml::toml! { nbd-client = ["*"] other = ["*"] })?;
     cluster.restart_node("gateway-1")?;
     issue_credentials(&cluster, "other", Role::NbdClient)?;
     run_line(&cluster, "credentials export other.pem --output-directory other")?;
     cluster.create_volume("db", MIB)?;
+    Ok(cluster)
+}
+
+/// Writes with the current token of `db`, and the credentials of `name`.
+fn write_as_client(cluster: &LocalCluster, name: &str) -> Result<String> {
+    let arguments = run_line(cluster, "volume uri db --with-token --tls --qemu")?;
+    let arguments = arguments.replace("credentials/nbd-client", &format!("credentials/{name}"));
+    run_command(cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 0 4k"]))
+}
+
+/// Only a connection that the gateway does not answer is repeated.
+fn wait_for_refusal(cluster: &LocalCluster, name: &str, expected: &str) -> Result<()> {
+    wait_until(TIMEOUT, || {
+        let error = write_as_client(cluster, name).expect_err("the client has written");
+        if format!("{error:#}").contains(expected) { Ok(()) } else { Err(error) }
+    })
+}
+
+/// The gateway's next process has none of its files, as if every save had failed.
+fn restart_gateway_without_files(cluster: &LocalCluster) -> Result<()> {
+    cluster.kill_node("gateway-1")?;
+    let patterns = ["(", "-name", "readers.*", "-o", "-name", "*.readers", ")", "-delete"];
+    run_command(std::process::Command::new("find").arg(cluster.get_cluster_directory()).args(patterns))?;
+    cluster.start_node("gateway-1")
+}
+
+#[test]
+fn refuse_other_clients_of_token_after_gateway_restart() -> Result<()> {
+    const REFUSAL: &str = "another client has used this token";
+    let cluster = add_second_client(start_cluster()?)?;
+    let mut qemu = wait_until(TIMEOUT, || start_qemu_writer(&cluster, "--tls --qemu"))?;
+    assert_eq!(show_volume(&cluster, "db")?["token"]["is_bound"], true);
+    assert_error(write_as_client(&cluster, "other"), REFUSAL);
+    let local_uri = run_line(&cluster, "volume uri db --with-token")?;
+    assert_error(run_tool(&cluster, &format!("qemu-io -f raw {local_uri} -c flush")), REFUSAL);
+    restart_gateway_without_files(&cluster)?;
+    wait_for_refusal(&cluster, "other", REFUSAL)?;
+    wait_for_log(&cluster, "gateway-1", REFUSAL)?;
+    qemu.stdin.take().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
+    assert!(qemu.wait()?.success());
+    run_line(&cluster, "volume attach db")?;
+    write_as_client(&cluster, "other")?;
+    cluster.close();
+    Ok(())
+}
+
+/// The successor is refused too, because the gateway receives the same bytes from both.
+#[test]
+fn refuse_superseded_client_with_same_credentials_after_failed_save() -> Result<()> {
+    let cluster = add_second_client(start_cluster()?)?;
     // It stays paused. A later command with its credentials stands for its reconnection.
     let first_client = wait_until(TIMEOUT, || start_qemu_writer(&cluster, "--tls --qemu"))?;
     rustix::process::kill_process(rustix::process::Pid::from_child(&first_client), Signal::STOP)?;
-    let write_as = |name: &str| {
-        let arguments = run_line(&cluster, "volume uri db --with-token --tls --qemu")?;
-        let arguments = arguments.replace("credentials/nbd-client", &format!("credentials/{name}"));
-        run_command(
-            cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 0 4k"]),
-        )
-    };
-    write_as(successor)?;
-    cluster.kill_node("gateway-1")?;
-    cluster.start_node("gateway-1")?;
-    // A successor with the same credentials name is refused too, because the gateway receives the same bytes from both.
-    let write_as_other_successor = || if successor == "nbd-client" { Ok(()) } else { write_as(successor).map(drop) };
-    wait_until(TIMEOUT, write_as_other_successor)?;
-    wait_until(TIMEOUT, || {
-        let error = write_as("nbd-client").expect_err("the superseded client has written");
-        if format!("{error:#}").contains("get a new token") { Ok(()) } else { Err(error) }
-    })?;
-    wait_for_log(&cluster, "gateway-1", "another client has used this token")?;
-    write_as_other_successor()?;
+    write_as_client(&cluster, "nbd-client")?;
+    restart_gateway_without_files(&cluster)?;
+    wait_for_refusal(&cluster, "nbd-client", "two clients may have it: get a new token")?;
     run_line(&cluster, "volume attach db --gateway gateway-1 --force")?;
-    write_as("nbd-client")?;
+    write_as_client(&cluster, "nbd-client")?;
     drop(first_client);
     cluster.close();
     Ok(())
 }
 
 #[test]
-fn refuse_superseded_client_after_gateway_restart() -> Result<()> {
-    check_superseded_client_after_restart("other")
+fn keep_client_of_token_through_finalization() -> Result<()> {
+    const REFUSAL: &str = "another client has used this token";
+    let version_override = VersionOverride::create(Some(7))?;
+    let environment = version_override.build_environment();
+    let cluster = add_second_client(LocalCluster::start(ClusterOptions { environment, ..Default::default() })?)?;
+    for line in ["volume unfence db", "volume attach db --single-connection"] {
+        assert_error(run_line(&cluster, line), "tervol upgrade finalize");
+    }
+    run_line(&cluster, "volume attach db")?;
+    wait_until(TIMEOUT, || write_as_client(&cluster, "nbd-client"))?;
+    assert_error(write_as_client(&cluster, "other"), REFUSAL);
+    cluster.kill_all_nodes()?;
+    version_override.set_version(None)?;
+    cluster.start_all_nodes()?;
+    wait_for_refusal(&cluster, "other", REFUSAL)?;
+    wait_until(TIMEOUT, || run_line(&cluster, "upgrade finalize"))?;
+    wait_for_refusal(&cluster, "other", REFUSAL)?;
+    write_as_client(&cluster, "nbd-client")?;
+    restart_gateway_without_files(&cluster)?;
+    wait_for_refusal(&cluster, "other", REFUSAL)?;
+    cluster.close();
+    Ok(())
 }
 
 #[test]
-fn refuse_superseded_client_with_same_credentials_after_gateway_restart() -> Result<()> {
-    check_superseded_client_after_restart("nbd-client")
+fn refuse_client_of_single_connection_token_after_connection_reset() -> Result<()> {
+    const REFUSAL: &str = "has had its single connection";
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let mut qemu = start_qemu_writer(&cluster, "--tls --qemu --single-connection")?;
+    assert_error(write_as_client(&cluster, "nbd-client"), REFUSAL);
+    let rules = format!(
+        "add table ip faults; add chain ip faults input {{ type filter hook input priority 0; }}; \
+         add rule ip faults input tcp sport {NBD_PORT} reject with tcp reset"
+    );
+    run_command(cluster.get_network().create_command("nft").arg(rules))?;
+    qemu.stdin.as_mut().context("no stdin")?.write_all(b"read 0 4k\n")?;
+    wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
+    run_command(cluster.get_network().create_command("nft").arg("delete table ip faults"))?;
+    assert_error(write_as_client(&cluster, "nbd-client"), REFUSAL);
+    restart_gateway_without_files(&cluster)?;
+    wait_for_refusal(&cluster, "nbd-client", REFUSAL)?;
+    assert_eq!(volume.connect()?.read_at(0, 1)?, [0].as_slice());
+    cluster.close();
+    Ok(())
 }
 
 fn wait_for_write_requests(cluster: &LocalCluster, expected_count: u64) -> Result<()> {

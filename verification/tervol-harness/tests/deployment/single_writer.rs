@@ -32,11 +32,10 @@ fn wait_for_disconnected_writer(uri: &str) -> Result<()> {
 #[test]
 fn refuse_fenced_gateway_after_its_restart() -> Result<()> {
     let cluster = start_with_gateways(2)?;
-    cluster.set_config_value("gateway-1", "force_attach", true)?;
     let uri = cluster.create_volume("db", MIB)?.uri;
     for commands in [
         ["volume detach db --force", "snapshot create db first"],
-        ["volume attach db --gateway gateway-2 --force", "volume detach db"],
+        ["volume attach db --gateway gateway-2 --force --allow-plain-name", "volume detach db"],
         ["grant remove gateway-1 * --force", "grant add gateway-1 *"],
     ] {
         let _client = NbdClient::connect(&uri)?;
@@ -49,7 +48,7 @@ fn refuse_fenced_gateway_after_its_restart() -> Result<()> {
         cluster.start_node("gateway-1")?;
         assert_error(write_block(&uri), "was fenced");
         assert_eq!(show_volume(&cluster, "db")?["fenced_gateways"][0], "gateway-1");
-        run_line(&cluster, "volume attach db --gateway gateway-1")?;
+        run_line(&cluster, "volume unfence db --gateway gateway-1")?;
         write_block(&uri)?;
     }
     cluster.close();
@@ -154,7 +153,7 @@ fn keep_write_access_for_writer_across_gateway_restarts() -> Result<()> {
         wait_until(TIMEOUT, || Ok(std::net::TcpStream::connect((cluster.get_node("gateway-1")?.ip, NBD_PORT))?))
     };
     let volume = cluster.create_volume("db", MIB)?;
-    let clients = [run_line(&cluster, "volume uri db --qemu")?, build_tls_arguments(&cluster, "db")?];
+    let clients = [run_line(&cluster, "volume uri db --qemu")?, build_plain_tls_arguments(&cluster)?];
     let assert_no_other_writer = || -> Result<()> {
         for arguments in &clients {
             let mut command = cluster.get_network().create_command("qemu-io");

@@ -352,7 +352,7 @@ fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalClust
             // The killed gateway of the archive holds the volume, and had another `socket_path`. Version 0.1.0 did not
             // record that, so its attachments must continue without an operator.
             run_line(&cluster, &format!("volume detach {name} --force"))?;
-            run_line(&cluster, &format!("volume attach {name}"))?;
+            run_line(&cluster, &format!("volume attach {name} --allow-plain-name"))?;
         }
         let mut client = check_export(&cluster, name, window)?;
         if is_volume {
@@ -497,14 +497,9 @@ fn refuse_replaced_exports_to_clients_from_before_upgrade() -> Result<()> {
     cluster.start_node("gateway-1")?;
     let uri = wait_until(TIMEOUT, || run_line(&cluster, "volume uri empty"))?;
     let (_, socket_path) = uri.split_once("?socket=").context("the URI has no socket")?;
-    let credentials_directory = cluster.get_cluster_directory().join("credentials");
     wait_until(TIMEOUT, || {
-        let paths = fs::read_dir(&credentials_directory)?.flatten().map(|entry| entry.path());
-        let durable_path = paths.into_iter().find(|path| path.file_stem().is_some_and(|stem| stem == "upgrade"));
-        for path in [durable_path.context("the gateway has no durable file")?, format!("{socket_path}.upgrade").into()]
-        {
-            ensure!(fs::read(&path)?.windows(5).any(|bytes| bytes == b"empty"), "path={path:?} has no listing");
-        }
+        let bytes = fs::read(format!("{socket_path}.upgrade"))?;
+        ensure!(bytes.windows(5).any(|bytes| bytes == b"empty"), "the file has no listing");
         Ok(())
     })?;
     replace_empty_volume(&cluster)?;
@@ -520,15 +515,11 @@ fn refuse_replaced_exports_to_clients_from_before_upgrade() -> Result<()> {
     for export_name in ["empty", "empty+read-only", "new@first"] {
         let result = NbdClient::connect(&uri.replace("/empty?", &format!("/{export_name}?")));
         assert_error(result.map(drop).map_err(Into::into), "was replaced");
-        assert_error(read_over_tls(export_name), "was replaced");
+        assert_error(read_over_tls(export_name), "lacks the IDs");
     }
     cluster.connect_export("new")?.read_at(0, 1)?;
-    read_over_tls("new")?;
     // These processes follow the upgrade.
     run_command(Command::new("qemu-io").args(["-r", "-f", "raw", &uri, "-c", "read 0 1"]))?;
-    run_line(&cluster, "credentials rotate nbd-client.pem --authority authority.pem")?;
-    run_line(&cluster, "credentials export nbd-client.pem --output-directory nbd-client")?;
-    ["empty", "new@first"].into_iter().try_for_each(|export_name| read_over_tls(export_name).map(drop))?;
     cluster.close();
     Ok(())
 }

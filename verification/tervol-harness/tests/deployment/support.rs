@@ -144,6 +144,11 @@ pub fn build_tls_arguments(cluster: &LocalCluster, export_name: &str) -> Result<
     Ok(format!("{prefix}export={export_name}{}", remainder.trim_start_matches(|character| character != ',')))
 }
 
+/// Like [`build_tls_arguments`], for the plain name of `db` with its IDs.
+pub fn build_plain_tls_arguments(cluster: &LocalCluster) -> Result<String> {
+    Ok(run_line(cluster, "volume uri db --tls --qemu")?.replace("+read-only", ""))
+}
+
 /// Returns a `qemu-io` that has opened the volume `db`, reconnects by itself, and waits for commands. Over TLS, it has a new token.
 pub fn start_qemu_writer(cluster: &LocalCluster, uri_options: &str) -> Result<ChildGuard> {
     let command = if uri_options.contains("--tls") { "attach" } else { "uri" };

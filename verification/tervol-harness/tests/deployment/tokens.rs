@@ -1,6 +1,9 @@
 //! Attachment tokens, as the command line issues them.
 
+use std::process::Command;
+
 use anyhow::{Context, Result};
+use tervol_harness::process::run_command;
 use tervol_harness::wait_until;
 use tervol_nbd::client::NbdClient;
 
@@ -75,10 +78,11 @@ fn supersede_process_with_token_only_attachment() -> Result<()> {
     let cluster = start_cluster()?;
     let volume = cluster.create_volume("db", MIB)?;
     let mut process_client = write_block(&volume.uri, 1)?;
-    assert_error(write_block(&run_line(&cluster, "volume attach db")?, 2).map(drop), "has the right to write");
-    assert_error(run_line(&cluster, "volume attach db --token-only"), "a gateway holds");
+    let shared_uri = run_line(&cluster, "volume attach db --allow-plain-name")?;
+    assert_error(write_block(&shared_uri, 2).map(drop), "has the right to write");
+    assert_error(run_line(&cluster, "volume attach db"), "a gateway holds");
     process_client.write_at(0, &[1; 4096])?;
-    let uri = run_line(&cluster, "volume attach db --token-only --force")?;
+    let uri = run_line(&cluster, "volume attach db --force")?;
     assert!(process_client.write_at(0, &[1; 4096]).is_err());
     assert_error(write_block(&volume.uri, 1).map(drop), "was fenced");
     let token_client = write_block(&uri, 2)?;
@@ -87,6 +91,65 @@ fn supersede_process_with_token_only_attachment() -> Result<()> {
     wait_until_detached(&cluster, "db")?;
     run_line(&cluster, "volume detach db")?;
     assert_error(write_block(&volume.uri, 1).map(drop), "was fenced");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn lift_fence_only_with_unfence() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _old_client = write_block(&volume.uri, 1)?;
+    for line in
+        ["volume detach db --force", "volume attach db", "volume detach db", "volume unfence db --gateway gateway-2"]
+    {
+        run_line(&cluster, line)?;
+        assert_error(write_block(&volume.uri, 1).map(drop), "run `tervol volume unfence`");
+    }
+    assert_error(run_line(&cluster, "volume unfence db --gateway gatewy-1"), "not granted");
+    for _ in 0..2 {
+        let status: serde_json::Value = serde_json::from_str(&run_line(&cluster, "volume unfence db --json")?)?;
+        assert_eq!(status["fenced_gateways"], serde_json::json!([]));
+        assert!(status["token"].is_null() && status["reserved_gateway"].is_null(), "status={status}");
+    }
+    write_block(&volume.uri, 2)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn admit_one_connection_for_each_single_connection_token() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    let volume = cluster.create_volume("db", 8 * MIB)?;
+    let assert_token_spent = |uri: &str| assert_error(write_block(uri, 9).map(drop), "has had its single connection");
+    // `nbdcopy` opens several connections if the export permits that.
+    let input_path = cluster.get_scratch_directory().join("in.raw");
+    std::fs::write(&input_path, vec![7; 8 << 20])?;
+    let uri = run_line(&cluster, "volume attach db --single-connection")?;
+    run_command(Command::new("nbdcopy").args(["--threads=4", "--connections=4"]).arg(&input_path).arg(&uri))?;
+    assert_token_spent(&uri);
+    assert_eq!(volume.connect()?.read_at(0, 1)?, [7].as_slice());
+
+    let source_uri = run_line(&cluster, "volume attach db --single-connection")?;
+    let _source = write_block(&source_uri, 1)?;
+    let destination_uri = run_line(&cluster, "volume handoff db --to gateway-2")?;
+    let mut destination = write_block(&destination_uri, 2)?;
+    assert_token_spent(&destination_uri);
+    destination.write_at(0, &[3; 4096])?;
+    assert!(run_line(&cluster, "volume show db")?.contains("(single connection, used)"));
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_reload_of_gateway_with_force_attach() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.set_config_value("gateway-1", "force_attach", true)?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "force_attach=true is no longer supported")?;
+    cluster.set_config_value("gateway-1", "force_attach", false)?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
     cluster.close();
     Ok(())
 }

@@ -126,7 +126,7 @@ fn keep_writes_when_import_is_refused() -> Result<()> {
     let [full, changes] = export_streams(&cluster)?;
     run_line(&cluster, &format!("snapshot import db {full} --gateway gateway-2"))?;
     connect_guest(&cluster, "gateway-2")?.write_at(0, &[3])?;
-    for cause in ["volume attach db --gateway gateway-2", "grant remove gateway-1 * --force"] {
+    for cause in ["volume attach db --gateway gateway-2 --allow-plain-name", "grant remove gateway-1 * --force"] {
         wait_until_detached(&cluster, "db")?;
         run_line(&cluster, "volume detach db")?;
         run_line(&cluster, cause)?;

@@ -41,7 +41,7 @@ fn reserve_volume_and_take_it_by_force() -> Result<()> {
     scenario.check_refusal(&["volume", "attach", VOLUME, "--gateway", SECOND_GATEWAY], "another gateway")?;
     scenario.check_refusal(&["volume", "detach", VOLUME], "disconnect its clients")?;
     scenario.check_refusal(&["volume", "delete", VOLUME], "is attached")?;
-    scenario.run_tervol(&["volume", "attach", VOLUME, "--gateway", GATEWAY])?;
+    scenario.run_tervol(&["volume", "attach", VOLUME, "--gateway", GATEWAY, "--allow-plain-name"])?;
     scenario.wait_for_progress()?;
     scenario.stop_load()?.check_no_errors()?;
     wait_for_condition("the gateway has detached", || Ok(scenario.show_volume(VOLUME)?["attachment"].is_null()))?;
@@ -50,7 +50,7 @@ fn reserve_volume_and_take_it_by_force() -> Result<()> {
 
     let (first_volume, mut first_client) = (scenario.volume.clone(), scenario.volume.connect()?);
     scenario.pause_node(GATEWAY)?;
-    scenario.run_tervol(&["volume", "attach", VOLUME, "--gateway", SECOND_GATEWAY, "--force"])?;
+    scenario.run_tervol(&["volume", "attach", VOLUME, "--gateway", SECOND_GATEWAY, "--force", "--allow-plain-name"])?;
     scenario.volume = second_volume;
     scenario.start_load()?;
     scenario.resume_node(GATEWAY)?;
@@ -60,7 +60,7 @@ fn reserve_volume_and_take_it_by_force() -> Result<()> {
 
     tervol_harness::wait_until(TIMEOUT, || scenario.run_tervol(&["volume", "detach", VOLUME]))?;
     assert_refused(&first_volume);
-    scenario.run_tervol(&["volume", "attach", VOLUME])?;
+    scenario.run_tervol(&["volume", "unfence", VOLUME])?;
     scenario.volume = first_volume;
     scenario.start_load()?;
     scenario.finish()
@@ -87,7 +87,7 @@ fn wait_for_release_before_refusing_end_of_multi_writer() -> Result<()> {
         ("volume multi-writer db off", "disconnect its clients"),
         ("snapshot rollback-group cut", "is attached"),
         ("volume attach db --gateway gateway-2", "another gateway"),
-        ("volume attach db --gateway gateway-1 --token-only", "disconnect its clients"),
+        ("volume attach db --gateway gateway-1", "disconnect its clients"),
         ("grant remove gateway-1 *", "--force"),
         ("credentials revoke gateway-1 --role gateway", "--force"),
     ];

@@ -64,20 +64,19 @@ fn get_second_uri(scenario: &Scenario) -> Result<String> {
     Ok(scenario.run_tervol(&["volume", "uri", VOLUME, "--gateway", SECOND_GATEWAY])?.trim().to_owned())
 }
 
-/// The second gateway forces an attachment. If `is_paused`, the first one resumes only afterwards.
+/// A forced attach gives the volume to the second gateway. If `is_paused`, the first one resumes only afterwards.
 fn check_forced_attachment(is_paused: bool) -> Result<()> {
     let mut scenario = Scenario::start(FaultOptions { gateway_count: 2, ..FaultOptions::default() })?;
     let second_uri = get_second_uri(&scenario)?;
     let refusal = NbdClient::connect(&second_uri).map(drop);
     assert!(matches!(refusal, Err(ClientError::ExportRefused { reply_type: REPLY_ERROR_POLICY, .. })), "{refusal:?}");
     scenario.wait_for_progress()?;
-    scenario.set_config_value(SECOND_GATEWAY, "force_attach", true)?;
-    scenario.restart_node(SECOND_GATEWAY)?;
 
     let (mut sender, mut receiver) = scenario.volume.connect()?.split();
     if is_paused {
         scenario.pause_node(GATEWAY)?;
     }
+    scenario.run_tervol(&["volume", "attach", VOLUME, "--gateway", SECOND_GATEWAY, "--force", "--allow-plain-name"])?;
     scenario.volume.uri = second_uri;
     let second_client = scenario.volume.connect()?;
     scenario.volume.fill()?;

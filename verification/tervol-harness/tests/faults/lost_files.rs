@@ -76,7 +76,7 @@ fn recover_volume_and_snapshot_despite_missing_redirected_write() -> Result<()> 
     recover_volume(&scenario, &[])?;
     scenario.wait_for_health()?;
     assert!(scenario.run_tervol(&["snapshot", "list", VOLUME])?.contains("first"));
-    scenario.run_tervol(&["volume", "attach", VOLUME])?;
+    scenario.run_tervol(&["volume", "unfence", VOLUME])?;
     scenario.start_load()?;
     scenario.finish()
 }
@@ -116,7 +116,7 @@ fn recover_volume_despite_damaged_index_logs_on_all_servers() -> Result<()> {
     // The primary reports the usage, and only the survivor reads from quarantined files.
     scenario.run_tervol(&["volume", "set-primary", VOLUME, &survivor])?;
     scenario.wait_for(|status| status.used_bytes >= Some(30 * MIB))?;
-    scenario.run_tervol(&["volume", "attach", VOLUME])?;
+    scenario.run_tervol(&["volume", "unfence", VOLUME])?;
     scenario.start_load()?;
     scenario.finish()
 }

@@ -92,7 +92,7 @@ fn recover_from_evicted_replica_and_retain_returning_ones() -> Result<()> {
     assert!(old_client.read_at(extra_offset, 4096).is_err(), "the old attachment is not fenced");
     scenario.resume_node(&lost_servers[0])?;
     scenario.start_node(&lost_servers[1])?;
-    scenario.run_tervol(&["volume", "attach", VOLUME])?;
+    scenario.run_tervol(&["volume", "unfence", VOLUME])?;
     scenario.start_load()?;
     scenario.write_extent(63 * MIB, generate_data(2, MIB))?;
     scenario.wait_for_health()?;

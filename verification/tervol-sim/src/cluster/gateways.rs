@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use rand::Rng;
 use tervol_gateway::{
-    ClientId, ClientPeer, ClientProcess, ExportRequest, GatewayCore, GatewayOptions, GuestEvent, IoError, IoOutput,
-    IoRequest,
+    ClientEntry, ClientHistory, ClientId, ClientLedger, ClientPeer, ClientProcess, ExportRequest, GatewayCore,
+    GatewayOptions, GuestEvent, IoError, IoOutput, IoRequest,
 };
 use tervol_protocol::{
     AttachmentGeneration, BootId, ControlRequest, ExportMode, ExportName, GATEWAY_REPORT_INTERVAL, GatewayReport, Lane,
     Message, NetworkOutput, NodeId, ShardIndex, Timestamp,
 };
 
-use super::guests::build_default_process;
+use super::guests::{build_default_process, find_guest_process};
 use super::{Input, Simulation, advance_node, deliver_input, get_volume_name};
 use crate::content::{find_cell, generate_content, get_cell_bytes};
 use crate::history::OperationKind;
@@ -39,7 +39,21 @@ pub(super) struct Gateway {
     released_ids: BTreeSet<ClientId>,
     pending_operations: BTreeSet<OperationId>,
     generations: BTreeMap<ClientId, AttachmentGeneration>,
+    /// It outlasts the process, as its file does.
+    ledger: ClientLedger,
+    /// The names that the processes of guests are opening.
+    process_requests: BTreeMap<ClientId, ExportRequest>,
     pub readers: super::snapshot_reads::Readers,
+}
+
+impl Gateway {
+    /// Enters an answered client into the ledger, if it is a guest's process and has not been released.
+    fn record_process(&mut self, shard_index: usize, client_id: ClientId) {
+        let Some(ExportRequest { name, peer, .. }) = self.process_requests.remove(&client_id) else { return };
+        if let Some(entry) = ClientEntry::describe_client(&self.shards[shard_index], client_id, &name, peer, &[]) {
+            self.ledger.record_writer(client_id, entry);
+        }
+    }
 }
 
 impl Simulation {
@@ -56,7 +70,9 @@ impl Simulation {
                 batch_interval: Default::default(),
             };
             let shards = GatewayCore::create_shards(&options, self.config.gateway_shard_count);
-            self.gateways[gateway] = Gateway { shards, boot_id, ..Gateway::default() };
+            let ledger =
+                ClientLedger::new(Some(gateway as u64), self.gateways[gateway].ledger.list_entries(), Vec::new());
+            self.gateways[gateway] = Gateway { shards, boot_id, ledger, ..Gateway::default() };
             self.start_process(Address::Gateway(gateway));
         }
     }
@@ -99,7 +115,13 @@ impl Simulation {
         self.schedule_batch(Address::Gateway(gateway));
         let state = &mut self.gateways[gateway];
         let shard_index = tervol_gateway::select_shard(&state.shards, &get_volume_name(volume));
-        let id = state.shards[shard_index].open_export(now, request);
+        let mut history = ClientHistory::default();
+        let guest_process = find_guest_process(request.peer);
+        if let Some(process) = guest_process {
+            history.lost_connections = state.ledger.list_lost_connections(&request.name, request.peer, &[process]);
+        }
+        let id = state.shards[shard_index].reopen_export(now, request.clone(), history);
+        state.process_requests.extend(guest_process.map(|_| (id, request)));
         state.clients.insert(id, ClientState::Attaching);
         Client { gateway, volume, shard_index, boot_id: state.boot_id, id, guest_id: None, tls_sequence: None }
     }
@@ -132,6 +154,8 @@ impl Simulation {
         if let Some(core) = gateway.shards.get_mut(client.shard_index).filter(|_| gateway.boot_id == client.boot_id) {
             gateway.released_ids.extend(gateway.clients.remove(&client.id).map(|_| client.id));
             core.release_client(client.id);
+            gateway.ledger.remove_client(client.id);
+            gateway.process_requests.remove(&client.id);
             self.schedule_batch(Address::Gateway(client.gateway));
         }
     }
@@ -343,6 +367,7 @@ impl Simulation {
                         self.gateways[gateway].shards[index].release_client(client_id);
                         self.schedule_batch(Address::Gateway(gateway));
                     }
+                    self.gateways[gateway].record_process(index, client_id);
                     let generation = self.gateways[gateway].shards[index].find_generation(client_id);
                     self.gateways[gateway].generations.extend(generation.map(|generation| (client_id, generation)));
                     self.gateways[gateway].clients.entry(client_id).and_modify(|client| *client = state);

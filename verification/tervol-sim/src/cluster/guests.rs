@@ -12,6 +12,8 @@ pub enum GuestKind {
     Process,
     LocalToken(AttachmentToken),
     TlsToken(AttachmentToken),
+    /// Like `TlsToken`, with a second credentials name.
+    OtherTlsToken(AttachmentToken),
 }
 
 pub(super) struct Guest {
@@ -25,6 +27,12 @@ pub(super) struct Guest {
 /// Returns the process behind the clients without a [`GuestId`]. It exits with its gateway's process, which has `boot_id`.
 pub(super) fn build_default_process(gateway: usize, boot_id: BootId) -> ProcessId {
     ProcessId { start_ticks: Some(boot_id.0), ..build_process(gateway, -1) }
+}
+
+/// Returns `None` unless `peer` is a [`GuestKind::Process`].
+pub(super) fn find_guest_process(peer: ClientPeer) -> Option<ProcessId> {
+    let ClientPeer::Process(process) = peer else { return None };
+    (process.id.pid >= 0).then_some(process.id)
 }
 
 fn build_process(gateway: usize, pid: i32) -> ProcessId {
@@ -51,8 +59,9 @@ impl Simulation {
                 (ExportName::new(&name, ExportMode::Plain), ClientPeer::Process(process))
             }
             GuestKind::LocalToken(token) => (ExportName::from_token(&name, token), ClientPeer::Unidentified),
-            GuestKind::TlsToken(token) => {
-                (ExportName::from_token(&name, token), ClientPeer::Tls(TlsConnection { credentials_id: 1, sequence }))
+            GuestKind::TlsToken(token) | GuestKind::OtherTlsToken(token) => {
+                let credentials_id = if kind == GuestKind::TlsToken(token) { 1 } else { 2 };
+                (ExportName::from_token(&name, token), ClientPeer::Tls(TlsConnection { credentials_id, sequence }))
             }
         };
         let client = self.open_export(gateway, volume, ExportRequest { name, peer, is_forced: false });

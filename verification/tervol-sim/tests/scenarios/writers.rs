@@ -15,6 +15,9 @@ define_tests!(
     refuse_replaced_token_on_gateway_without_controllers,
     keep_volume_for_disconnected_token,
     fail_earlier_tls_connection,
+    refuse_other_clients_of_bound_token,
+    refuse_reconnection_of_single_connection_token,
+    refuse_superseded_process_after_unfence,
     keep_volume_for_process_with_lost_connection,
     admit_no_process_before_its_record,
     ignore_late_writer_update,
@@ -131,6 +134,54 @@ pub fn fail_earlier_tls_connection(seed: u64) -> Outcome {
     Ok(())
 }
 
+pub fn refuse_other_clients_of_bound_token(seed: u64) -> Outcome {
+    let simulation = &mut Simulation::start(SimulationConfig::new(seed))?;
+    let token = issue_token(simulation, 0)?;
+    let (guest, _) = start_writer(simulation, 0, GuestKind::TlsToken(token))?;
+    for kind in [GuestKind::OtherTlsToken(token), GuestKind::LocalToken(token)] {
+        let other_guest = simulation.start_guest(0, 0, kind);
+        assert!(!connect_and_write(simulation, other_guest)?, "kind={kind:?}");
+        restart_gateway(simulation, 0);
+        assert!(!connect_and_write(simulation, other_guest)? && connect_and_write(simulation, guest)?, "kind={kind:?}");
+    }
+    Ok(())
+}
+
+/// Both guests have one credentials name, and the network ends the first one's connection.
+pub fn refuse_reconnection_of_single_connection_token(seed: u64) -> Outcome {
+    let simulation = &mut Simulation::start(SimulationConfig::new(seed))?;
+    let update = VolumeUpdate::AttachSingleConnection { gateway: Gateway(0).to_string(), is_forced: false };
+    submit_update(simulation, update)?;
+    let kind =
+        GuestKind::TlsToken(simulation.get_volume_config(0).writer.token.expect("the attach has issued it").token);
+    let (guest, client) = start_writer(simulation, 0, kind)?;
+    let other_guest = simulation.start_guest(0, 0, kind);
+    assert!(!connect_and_write(simulation, other_guest)? && try_write(simulation, client)?);
+    simulation.release_client(client);
+    for _ in 0..2 {
+        assert!(!connect_and_write(simulation, other_guest)? && !connect_and_write(simulation, guest)?);
+        restart_gateway(simulation, 0);
+    }
+    Ok(())
+}
+
+pub fn refuse_superseded_process_after_unfence(seed: u64) -> Outcome {
+    let simulation = &mut Simulation::start(SimulationConfig::new(seed))?;
+    let (old_guest, _) = start_writer(simulation, 0, GuestKind::Process)?;
+    restart_gateway(simulation, 0);
+    submit_update(simulation, VolumeUpdate::Detach { is_forced: true })?;
+    let new_guest = simulation.start_guest(0, 0, GuestKind::Process);
+    assert!(!connect_and_write(simulation, new_guest)?, "the gateway is not fenced");
+    submit_update(simulation, VolumeUpdate::Unfence { gateway: Gateway(0).to_string() })?;
+    let (guest, client) = start_writer(simulation, 0, GuestKind::Process)?;
+    simulation.stop_guest(guest);
+    simulation.release_client(client);
+    simulation.run_for(SETTLE_DURATION)?;
+    restart_gateway(simulation, 0);
+    assert!(!connect_and_write(simulation, old_guest)? && connect_and_write(simulation, new_guest)?);
+    Ok(())
+}
+
 /// After the crash, the process opens and closes a connection that does not replace the lost one.
 pub fn keep_volume_for_process_with_lost_connection(seed: u64) -> Outcome {
     let simulation = &mut Simulation::start(SimulationConfig::new(seed))?;
@@ -241,7 +292,8 @@ fn sample_update(random: &mut StdRng, uses_tokens: bool) -> VolumeUpdate {
     let gateway = Gateway(random.random_range(0..2)).to_string();
     match random.random_range(if uses_tokens { 0..8 } else { 0..1 }) {
         0 => VolumeUpdate::Detach { is_forced: uses_tokens && random.random() },
-        1..4 => VolumeUpdate::Attach { gateway, is_forced: random.random_bool(0.8), is_token_only: true },
+        1 => VolumeUpdate::AttachSingleConnection { gateway, is_forced: random.random_bool(0.8) },
+        2..4 => VolumeUpdate::Attach { gateway, is_forced: random.random_bool(0.8), is_token_only: true },
         4..6 => VolumeUpdate::SetHandoff { gateway: Some(gateway) },
         6 => VolumeUpdate::CancelHandoff,
         _ => VolumeUpdate::CompleteHandoff,
@@ -264,8 +316,11 @@ pub fn compete_for_volume_under_random_faults(seed: u64) -> Outcome {
             if !tokens.contains(&issued.token) {
                 tokens.push(issued.token);
                 let is_first = issued.gateway_id == tervol_protocol::GatewayId::from_name(&Gateway(0).to_string());
-                let kind = [GuestKind::LocalToken, GuestKind::TlsToken].choose(random).unwrap()(issued.token);
-                guests.push(simulation.start_guest(usize::from(!is_first), 0, kind));
+                // Two guests compete for each token.
+                let kinds = [GuestKind::LocalToken, GuestKind::TlsToken, GuestKind::OtherTlsToken];
+                for build_kind in kinds.choose_multiple(random, 2) {
+                    guests.push(simulation.start_guest(usize::from(!is_first), 0, build_kind(issued.token)));
+                }
             }
         }
         clients.retain(|client| simulation.is_attached(*client) || simulation.is_attaching(*client));

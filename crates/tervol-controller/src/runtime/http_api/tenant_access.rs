@@ -47,6 +47,7 @@ fn list_body_volumes(method: &str, route: &str, body: &[u8]) -> Result<Vec<Strin
         | ("PUT", "/labels" | "/protection" | "/size" | "/writers")
         | ("PUT" | "DELETE", "/attachment" | "/handoff" | "/imports/{import_token}")
         | ("POST", "/handoff/completion" | "/imports/{import_token}/completion" | "/rollbacks" | "/snapshots")
+        | ("POST", "/unfence")
         | ("DELETE", "" | "/parent" | "/snapshots/{snapshot}") => Vec::new(),
         _ => return Err(ApiError::Forbidden),
     })

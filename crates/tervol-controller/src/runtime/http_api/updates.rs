@@ -47,6 +47,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(set_rebuild_priority))
         .routes(routes!(attach_volume))
         .routes(routes!(detach_volume))
+        .routes(routes!(unfence_gateway))
         .routes(routes!(start_handoff))
         .routes(routes!(complete_handoff))
         .routes(routes!(cancel_handoff))
@@ -78,7 +79,7 @@ async fn update_volume_after(
     query: TokenQuery,
     update_id: Option<u64>,
 ) -> ApiResult {
-    let is_attach = matches!(update, VolumeUpdate::Attach { .. });
+    let is_attach = matches!(update, VolumeUpdate::Attach { .. } | VolumeUpdate::AttachSingleConnection { .. });
     let kept_gateway = if let VolumeUpdate::EnsureToken { gateway } = &update { Some(gateway.clone()) } else { None };
     let issues_token = is_attach || kept_gateway.is_some() || matches!(update, VolumeUpdate::SetHandoff { .. });
     let token = bind_token(query.idempotency_token, &update).or(issues_token.then(rand::random));
@@ -86,6 +87,7 @@ async fn update_volume_after(
     let token = if kept_gateway.is_some() && lacks_issuers { token.map(tag_update_token) } else { token };
     let enforced_change = match update {
         VolumeUpdate::Attach { .. }
+        | VolumeUpdate::AttachSingleConnection { .. }
         | VolumeUpdate::EnsureToken { .. }
         | VolumeUpdate::Detach { .. }
         | VolumeUpdate::DetachGateway { .. }
@@ -94,14 +96,20 @@ async fn update_volume_after(
         _ => None,
     };
     let ends_multi_writer = update == VolumeUpdate::SetMultiWriter(false);
-    let is_conditional = matches!(update, VolumeUpdate::EnsureToken { .. } | VolumeUpdate::DetachGateway { .. });
-    let sets_labels = matches!(update, VolumeUpdate::SetLabels(_));
-    let check_state = |state: &crate::ClusterState| {
-        if sets_labels {
-            state.require_version(ClusterVersion::V8, "labels")?;
+    let required_version = match update {
+        VolumeUpdate::EnsureToken { .. } | VolumeUpdate::DetachGateway { .. } => {
+            Some((ClusterVersion::CONDITIONAL_ATTACHMENTS, "conditional attach and detach requests"))
         }
-        if is_conditional {
-            state.require_version(ClusterVersion::CONDITIONAL_ATTACHMENTS, "conditional attach and detach requests")?;
+        VolumeUpdate::AttachSingleConnection { .. } => Some((ClusterVersion::V8, "single-connection tokens")),
+        VolumeUpdate::Unfence { .. } => {
+            Some((ClusterVersion::V8, "unfence requests, unlike `tervol volume attach --allow-plain-name`,"))
+        }
+        VolumeUpdate::SetLabels(_) => Some((ClusterVersion::V8, "labels")),
+        _ => None,
+    };
+    let check_state = |state: &crate::ClusterState| {
+        if let Some((version, feature)) = required_version {
+            state.require_version(version, feature)?;
         }
         check_volume_id(state, &name, query.volume_id)
     };
@@ -271,8 +279,12 @@ async fn attach_volume(
     Query(query): Query<TokenQuery>,
     Json(request): Json<AttachRequest>,
 ) -> ApiResult {
-    let AttachRequest { gateway, is_forced, is_token_only, keeps_token, update_id } = request;
+    let AttachRequest { gateway, is_forced, is_token_only, keeps_token, is_single_connection, update_id } = request;
     let update = match keeps_token {
+        false if is_single_connection && is_token_only => VolumeUpdate::AttachSingleConnection { gateway, is_forced },
+        _ if is_single_connection => Err(ApiError::MalformedRequest {
+            reason: "is_single_connection needs is_token_only, and excludes keeps_token".into(),
+        })?,
         false => VolumeUpdate::Attach { gateway, is_forced, is_token_only },
         true if is_token_only && !is_forced => VolumeUpdate::EnsureToken { gateway },
         true => Err(ApiError::MalformedRequest {
@@ -294,6 +306,19 @@ async fn detach_volume(context: SharedContext, name: Path<String>, Query(query):
         None => Err(ApiError::MalformedRequest { reason: "token_id needs gateway".into() })?,
     };
     update_volume(context, name, update, TokenQuery { volume_id, idempotency_token }).await
+}
+
+/// Lifts a gateway's fence, so that its local processes may use the volume's plain name again. Stop its old clients first.
+#[utoipa::path(
+    post, path = "/v1/volumes/{name}/unfence", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn unfence_gateway(
+    context: SharedContext,
+    name: Path<String>,
+    Query(query): Query<TokenQuery>,
+    Json(request): Json<tervol_api::UnfenceRequest>,
+) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::Unfence { gateway: request.gateway }, query).await
 }
 
 /// Lets a second gateway read a volume, and take it over with its first write. Issues its `handoff_token`.

@@ -4,6 +4,7 @@ use tervol_api::EventKind;
 use tervol_protocol::{GatewayId, VolumeId, WriterRecord};
 
 use super::former_servers::FormerServers;
+use crate::state::attachment_state::Transition;
 use crate::state::{ClusterState, Transaction, VolumeRecord};
 
 impl ClusterState {
@@ -69,7 +70,7 @@ impl Transaction<'_> {
 
     /// Ends the restored attachment and token of a gateway that has lost its access to `record` since the start of the recovery.
     pub(super) fn end_lost_access(&self, record: &mut VolumeRecord) {
-        let (config, reconstruction) = (&mut record.config, &self.state.reconstruction);
+        let (config, reconstruction) = (&record.config, &self.state.reconstruction);
         let holder_id = config.attachment.map(|holder| holder.gateway_id);
         let has_lost_access = |gateway_id: &GatewayId| {
             reconstruction.revoked_gateways.contains(gateway_id)
@@ -79,8 +80,10 @@ impl Transaction<'_> {
         if let Some(gateway_id) =
             holder_id.or(config.writer.token.map(|issued| issued.gateway_id)).filter(has_lost_access)
         {
-            (config.attachment, config.takeover) = (None, None);
-            config.writer = WriterRecord { first_revision: Some(self.state.revision), ..WriterRecord::default() };
+            record.change_attachment(Transition::DetachHolder);
+            record.config.takeover = None;
+            record.config.writer =
+                WriterRecord { first_revision: Some(self.state.revision), ..WriterRecord::default() };
             record.fences.add_fence(gateway_id);
         }
     }

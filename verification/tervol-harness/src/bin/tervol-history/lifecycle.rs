@@ -206,10 +206,10 @@ impl Lifecycle<'_> {
     /// This process keeps a volume after it has lost a connection to it. Does nothing unless the socket is newer than `creation_time`,
     /// so that an attachment which a running gateway leaks still fails the check.
     fn release_crashed_attachment(&self, volume: &str, creation_time: SystemTime) {
-        let socket = &self.options.socket;
+        let (_, socket) = crate::recorder::split_socket(&self.options.socket);
         if fs::metadata(socket).and_then(|metadata| metadata.modified()).is_ok_and(|time| time > creation_time) {
-            // The last two commands lift the fence, which the volume's name would otherwise keep.
-            let commands = [&["detach", volume, "--force"][..], &["attach", volume], &["detach", volume]];
+            // The volume's name would keep the fence.
+            let commands = [&["detach", volume, "--force"][..], &["unfence", volume]];
             for command in commands {
                 exit_on_error(run_until_effective(&[&["volume"], command].concat(), || {
                     Ok(find_volume(volume)?.is_none())

@@ -46,10 +46,40 @@ struct Connection {
     volume_sector_count: u64,
 }
 
+/// Splits `[GATEWAY=]PATH`.
+pub fn split_socket(socket: &str) -> (Option<&str>, &str) {
+    socket.split_once('=').map_or((None, socket), |(gateway, path)| (Some(gateway), path))
+}
+
 impl Connection {
+    /// If `socket` names its gateway, that takes the volume from any other, and its fence is lifted.
     fn open(volume: &str, socket: &str) -> Result<Self, ClientError> {
+        /// Without it, a refused connection would fence the gateway for which another has just taken the volume.
+        static TAKEOVER_LOCK: Mutex<()> = Mutex::new(());
+        let (gateway, socket_path) = split_socket(socket);
+        let open_export = || Self::open_export(volume, socket_path);
+        let (gateway, _guard) = match (open_export(), gateway) {
+            (Err(ClientError::ExportRefused { .. }), Some(gateway)) => (gateway, TAKEOVER_LOCK.lock().unwrap()),
+            (result, _) => return result,
+        };
+        let commands = [
+            ("was fenced", &["volume", "unfence", volume, "--gateway", gateway][..]),
+            ("another gateway", &["volume", "detach", volume, "--force"]),
+        ];
+        let mut result = open_export();
+        for (refusal, command) in commands {
+            if result.as_ref().is_err_and(|error| error.to_string().contains(refusal))
+                && crate::admin::run_command(command).is_ok()
+            {
+                result = open_export();
+            }
+        }
+        result
+    }
+
+    fn open_export(volume: &str, socket: &str) -> Result<Self, ClientError> {
         let connect_time = get_time();
-        // The gateways fence each other in turn, so each connection lifts the fence of its own.
+        // This process writes again after other writers and rollbacks.
         let suffix = if volume.contains('@') { "" } else { "+force" };
         let client = NbdClient::connect(&format!("nbd+unix:///{volume}{suffix}?socket={socket}"))?;
         let volume_sector_count = client.get_size_bytes() / SECTOR_SIZE as u64;

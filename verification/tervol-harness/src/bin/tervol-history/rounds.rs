@@ -18,7 +18,7 @@ pub struct RecordOptions {
     history: PathBuf,
     #[arg(long)]
     volume: String,
-    /// A gateway's NBD socket. Several gateways need force_attach, and take the volume in turn
+    /// A gateway's NBD socket. With GATEWAY=PATH, `tervol` commands take the volume for it. Several gateways do so in turn
     #[arg(long = "socket", required = true)]
     sockets: Vec<String>,
     /// At this interval, read the volume back, check the history, print a report and restart the history from that

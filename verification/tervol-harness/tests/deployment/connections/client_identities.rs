@@ -31,16 +31,11 @@ fn refuse_second_writer_after_gateway_leaves_initial_pid_namespace() -> Result<(
     Ok(())
 }
 
-/// Returns a `qemu-io` command that opens `export_name` over TLS, without IDs.
-fn create_tls_command(cluster: &LocalCluster, export_name: &str) -> Result<Command> {
-    let arguments = build_tls_arguments(cluster, export_name)?;
+/// `uri_command` prints the export's URI.
+fn start_tls_reader(cluster: &LocalCluster, uri_command: &str) -> Result<ChildGuard> {
+    let arguments = run_line(cluster, &format!("{uri_command} --tls --qemu"))?;
     let mut command = cluster.get_network().create_command("qemu-io");
     command.args(format!("{arguments},file.reconnect-delay=10").split(' '));
-    Ok(command)
-}
-
-fn start_tls_reader(cluster: &LocalCluster, export_name: &str) -> Result<ChildGuard> {
-    let mut command = create_tls_command(cluster, export_name)?;
     let mut reader = ChildGuard::spawn(command.arg("-r").stdin(Stdio::piped()).stdout(Stdio::piped()))?;
     // The first prompt follows the handshake.
     reader.stdout.as_mut().context("no stdout")?.read_exact(&mut [0])?;
@@ -55,7 +50,7 @@ fn refuse_replaced_snapshot_to_tls_reader_after_gateway_reboot() -> Result<()> {
     volume.connect()?.write_at(0, &[2; 4096])?;
     wait_until_detached(&cluster, "db")?;
     // An idle `qemu-io` reconnects only at its next request.
-    let mut reader = start_tls_reader(&cluster, "db@nightly")?;
+    let mut reader = start_tls_reader(&cluster, "snapshot uri db nightly")?;
     cluster.kill_node("gateway-1")?;
     // A reboot empties the socket's directory.
     let socket_path = volume.uri.split_once("?socket=").context("the URI has no socket")?.1;
@@ -76,7 +71,7 @@ fn refuse_replaced_snapshot_to_tls_reader_after_gateway_reboot() -> Result<()> {
 fn admit_new_tls_client_to_replaced_volume_after_reader_has_exited() -> Result<()> {
     let cluster = start_cluster()?;
     cluster.create_volume("db", MIB)?;
-    let reader = start_tls_reader(&cluster, "db+read-only")?;
+    let reader = start_tls_reader(&cluster, "volume uri db")?;
     cluster.kill_node("gateway-1")?;
     drop(reader);
     cluster.start_all_nodes()?;

@@ -55,7 +55,7 @@ fn discard_saved_writer_after_forced_detach() -> Result<()> {
     let uri = crash_gateway_without_controllers(&cluster)?;
     cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.start_node(name))?;
     wait_until(TIMEOUT, || run_line(&cluster, "volume detach db --force"))?;
-    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    run_line(&cluster, "volume unfence db --gateway gateway-1")?;
     cluster.start_all_nodes()?;
     let _reader = connect_reader(&uri)?;
     write_from_other_process(&uri)?;
@@ -75,7 +75,7 @@ fn restrict_superseded_writer_that_a_reload_has_inherited_without_record() -> Re
     drop(connect_reader(&uri)?);
     cluster.kill_node("gateway-1")?;
     run_line(&cluster, "volume detach db --force")?;
-    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    run_line(&cluster, "volume unfence db --gateway gateway-1")?;
     cluster.start_node("gateway-1")?;
     wait_until(TIMEOUT, || write_from_other_process(&uri))?;
     wait_until_detached(&cluster, "db")?;
@@ -95,7 +95,7 @@ fn refuse_superseded_process_with_lock_token() -> Result<()> {
     second_writer.write_at(0, &[1; 4096])?;
     cluster.kill_node("gateway-1")?;
     run_line(&cluster, "volume detach db --force")?;
-    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    run_line(&cluster, "volume unfence db --gateway gateway-1")?;
     cluster.start_node("gateway-1")?;
     wait_until(TIMEOUT, || write_from_other_process(&uri))?;
     wait_until_detached(&cluster, "db")?;
@@ -126,7 +126,7 @@ fn restrict_superseded_writer_that_has_lost_its_connection_before_rolling_upgrad
     let (_, socket_path) = uri.split_once("?socket=").context("the URI has no socket")?;
     run_command(Command::new("rm").arg("--force").arg(format!("{socket_path}.rolling-upgrade")))?;
     run_line(&cluster, "volume detach db --force")?;
-    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    run_line(&cluster, "volume unfence db --gateway gateway-1")?;
     cluster.start_node("gateway-1")?;
     for (name, uri, is_writable) in [("db", uri, false), ("other", other_uri, true)] {
         wait_until(TIMEOUT, || write_from_other_process(&uri))?;
@@ -174,7 +174,7 @@ print_access()
     // The worker exits, so only the daemon keeps the record of its connection.
     input.write_all(b"1")?;
     run_line(&cluster, "volume detach db --force")?;
-    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    run_line(&cluster, "volume unfence db --gateway gateway-1")?;
     cluster.start_node("gateway-1")?;
     wait_until(TIMEOUT, || write_from_other_process(&uri))?;
     wait_until_detached(&cluster, "db")?;
@@ -508,7 +508,7 @@ fn keep_superseded_process_from_writing_after_its_fence_is_lifted() -> Result<()
     cluster.kill_node("gateway-1")?;
     cluster.start_node("gateway-1")?;
     run_line(&cluster, "volume detach db --force")?;
-    run_line(&cluster, "volume attach db")?;
+    run_line(&cluster, "volume unfence db")?;
     wait_until(TIMEOUT, || write_from_other_process(&volume.uri))?;
     wait_until_detached(&cluster, "db")?;
     assert!(volume.connect()?.write_at(0, &[1]).is_err(), "the superseded process has written");

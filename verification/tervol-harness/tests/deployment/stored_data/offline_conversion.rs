@@ -59,7 +59,7 @@ fn hold_stale_blocks_that_have_been_converted_offline() -> Result<()> {
         ensure!(export_replica(server)?[..3 * 4096] != expected[..3 * 4096], "server={server} has no wrong block");
     }
     cluster.start_all_nodes()?;
-    run_lines_with_retries(&cluster, &["volume detach db --force", "volume attach db"])?;
+    run_lines_with_retries(&cluster, &["volume detach db --force", "volume attach db --allow-plain-name"])?;
     let mut client = NbdClient::connect(&run_line(&cluster, "volume uri db")?)?;
     ensure!(client.read_at(0, 3 * 4096).is_err(), "a wrong block was read");
     assert_error(run_line(&cluster, "volume verify db"), "differ");

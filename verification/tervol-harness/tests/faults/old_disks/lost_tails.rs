@@ -147,7 +147,7 @@ fn resume_all_volumes_with_one_command_and_let_absent_servers_return() -> Result
     wait_for_condition("all volumes are healthy", || {
         Ok(scenario.run_tervol(&["volume", "list"])?.matches("healthy").count() == 13)
     })?;
-    scenario.run_tervol(&["volume", "attach", VOLUME])?;
+    scenario.run_tervol(&["volume", "unfence", VOLUME])?;
     scenario.volume.read_back().map(drop)
 }
 
@@ -228,7 +228,7 @@ fn keep_and_report_returning_replica_that_proves_a_loss() -> Result<()> {
 
     recover_volume(&scenario, &["--from", holder])?;
     scenario.wait_for_health()?;
-    scenario.run_tervol(&["volume", "attach", VOLUME])?;
+    scenario.run_tervol(&["volume", "unfence", VOLUME])?;
     assert!(scenario.volume.connect()?.read_at(offset, 4096)?[..] == BLOCK);
     Ok(())
 }

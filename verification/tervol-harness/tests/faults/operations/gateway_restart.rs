@@ -102,7 +102,7 @@ fn keep_fenced_client_fenced_and_slow_client_connected() -> Result<()> {
     assert!(matches!(result, Err(ClientError::RequestFailed { error_code: EIO })), "{result:?}");
     load.wait_for_progress(10, TIMEOUT)?;
     load.stop().check_no_errors()?;
-    scenario.run_tervol(&["volume", "attach", "fenced"])?;
+    scenario.run_tervol(&["volume", "unfence", "fenced"])?;
     volume.read_back()?;
     scenario.finish()
 }
