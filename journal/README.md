@@ -24,6 +24,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [No authority for restored controllers](controller-authority.md)
 - [Rejoining from the log](rejoin.md)
 - [A second fault during a catch-up or a rebuild](second-faults.md)
+- [Verification after a start](verification-after-start.md)
 - [Which learner, and when to give up on one](repair-policy.md)
 - [Stalls in handovers and failovers](handover-stalls.md)
 - [Resuming after an outage](outages.md)
@@ -482,7 +483,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A restart lost the epochs that showed a former member's write to be committed](bugs/restart-lost-epoch-history.md)
 - [`server restart` missed a start on a new disk](bugs/restart-missed-new-disk.md)
 - [A server's restart purged deleted volumes](bugs/restart-purged-retained-items.md)
-- [A member that restarts without an eviction does not read its blocks (kept)](bugs/restarted-member-is-not-read.md)
+- [A member that restarts without an eviction does not read its blocks (kept until 0.4.0)](bugs/restarted-member-is-not-read.md)
 - [`server restart` undid a `server remove`](bugs/restart-undid-removal.md)
 - [A restore whose host had failed named no way to resume it](bugs/restore-could-not-resume-on-other-host.md)
 - [A connection reset left a restore unprotected, or its backup protected forever](bugs/restore-protection-lost-with-a-connection.md)

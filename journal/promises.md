@@ -405,6 +405,9 @@ These replace the rows and corrections above where they differ.
 | Subject | Promise | Page |
 |---|---|---|
 | Catch-up reads (P3, R1) | **Weaker:** the read of a replica's blocks continues across elections and interrupted sessions, unless it has not advanced for 24 hours, and clones share the read of their image. Damage that follows the read of a block, also in its later writes, is left to later reads and the scrub | guarantees |
+| Verification | From cluster version 8, nothing reports `in_sync`, `healthy` or `Safe` until the replica's process has read or written all its blocks, and repaired them. No move or drain discards a copy before that. An alert fires 10 minutes behind the minimum rate | failures |
+| Restart (O14), stops | `server restart` waits for the first rack's verification, and stops at any damage. No server is safe to stop while a volume of it replays or is pinned. **Weaker:** the two other replicas may be unverified | operations |
+| Lost racks (R8) | **Weaker:** their replicas are replaced after 30 minutes, unless a volume has one replica left | failures |
 | Second faults (D4)† | If the last backup is silent during a catch-up or a rebuild, guest I/O continues as soon as it is back, also after a reboot. A third failure can evict it earlier | failures |
 | Rebuild rate (R10, R18) | Distance, jitter and pauses leave a rebuild a third of what its path delivers, up to 8 MiB per round trip from each source. Rebuilds and active guests use at most 80% of a CPU quota | failures |
 | Flapping servers (R8) | A server's outages under one leader add up toward `replacement_delay`, except in maintenance. A rebuild that fails three times without progress moves to another server | failures |

@@ -135,6 +135,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: 'The disk of a is full', runbook: 'docs/runbook.md#tervoldiskfull'}
+  - name: TervolVerificationOverdue fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_overdue_verifications_by_server{server="b", instance="a"}', values: '1x70'}
+      - {series: 'tervol_controller_overdue_verifications_by_server{instance="a"}', values: '0x70'}
+    alert_rule_test:
+      - {alertname: TervolVerificationOverdue, eval_time: 0m}
+      - alertname: TervolVerificationOverdue
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, server: b}
+            exp_annotations: {summary: 'Server b has not verified its replicas in time', runbook: 'docs/runbook.md#tervolverificationoverdue'}
   - name: TervolServerFilling fires
     interval: 1m
     input_series:

@@ -95,6 +95,14 @@ groups:
         annotations:
           summary: 'The disk of {{ $labels.instance }} is full'
           runbook: docs/runbook.md#tervoldiskfull
+      - alert: TervolVerificationOverdue
+        expr: max by (server) (tervol_controller_overdue_verifications_by_server) > 0
+        for: 5m
+        keep_firing_for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Server {{ $labels.server }} has not verified its replicas in time'
+          runbook: docs/runbook.md#tervolverificationoverdue
       - alert: TervolServerFilling
         expr: max by (server) (tervol_controller_filling_disks_by_server) > 0
         for: 1h

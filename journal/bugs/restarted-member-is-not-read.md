@@ -1,4 +1,4 @@
-# A member that restarts without an eviction does not read its blocks (kept)
+# A member that restarts without an eviction does not read its blocks (kept until 0.4.0)
 
 **Found by** a model tester, with the controllers paused during the restart of a backup that had a damaged block.
 
@@ -9,3 +9,5 @@ The README had promised that read after every restart; the [guarantees](../../do
 to avoid two copies of one. After a power loss all members have restarted, so none could stay. Nothing was built.
 
 **Test.** `scrub_end_of_replica_despite_frequent_restarts` shows that the scrub repairs such a member, however often it restarts.
+
+**Since cluster version 8,** it stays a member and is [verified in the background](../verification-after-start.md).

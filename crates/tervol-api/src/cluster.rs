@@ -40,6 +40,10 @@ pub struct ClusterStatus {
     pub volume_count: usize,
     pub degraded_volume_count: usize,
     pub unavailable_volume_count: usize,
+    #[serde(default)]
+    pub verifying_volume_count: usize,
+    #[serde(default)]
+    pub verification: VerificationSummary,
     /// Otherwise healthy volumes whose import is running or was killed. They do not affect `health`.
     #[serde(default)]
     pub incomplete_volume_count: usize,
@@ -96,11 +100,29 @@ pub struct AddControllerRequest {
     pub node_address: Option<String>,
 }
 
+/// The read of all blocks that follows each start of a server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VerificationSummary {
+    /// Volumes of any health with a member in the state `verifying`.
+    pub volume_count: usize,
+    /// What the online servers have yet to read, in whole regions of 1 MiB.
+    pub remaining_bytes: u64,
+    /// The servers whose verification is behind its minimum rate, or waits for a block that no peer can repair.
+    pub overdue_server_count: usize,
+    /// The first 200 of their names.
+    pub overdue_servers: Vec<String>,
+    /// The first 200 servers whose verification has found damage since their start, each with the number of its damaged replicas.
+    pub damaged_servers: BTreeMap<String, usize>,
+}
+
 /// Redundancy, and the work that remains to restore it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RepairSummary {
     /// Volumes with two reachable in-sync replicas.
     pub two_replica_volume_count: usize,
+    /// Volumes with a member that replays the writes which it has missed.
+    #[serde(default)]
+    pub replaying_volume_count: usize,
     pub one_replica_volume_count: usize,
     pub no_replica_volume_count: usize,
     /// Volumes with two members on one host.

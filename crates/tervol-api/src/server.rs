@@ -67,9 +67,15 @@ pub struct ServerDetails {
     /// The volumes whose elections wait for this server or its previous disk.
     #[serde(default)]
     pub waiting_volumes: Vec<String>,
-    /// The volumes whose replica here is not in sync, or has not been confirmed by its primary since a restart.
+    /// The volumes whose replica here counts in no commit, or has not been confirmed by its primary since a restart.
     #[serde(default)]
     pub lagging_volumes: Vec<String>,
+    /// The volumes whose member here has not read all its blocks since the server's start.
+    #[serde(default)]
+    pub unverified_volumes: Vec<String>,
+    /// The volumes in whose replica here the verification since that start has found damage, even if it is repaired.
+    #[serde(default)]
+    pub damaged_volumes: Vec<String>,
 }
 
 /// The work in progress after one round of rebalancing. The cluster is balanced when there is none.

@@ -15,6 +15,9 @@ pub enum Health {
     /// Three voting members on reachable servers, and the primary reports no problem.
     #[display("healthy")]
     Healthy,
+    /// Like `healthy`, but a member has not read all its blocks since its server started.
+    #[display("verifying")]
+    Verifying,
     #[display("degraded")]
     Degraded,
     /// Guest I/O waits.
@@ -27,10 +30,23 @@ pub enum Health {
 pub enum ReplicaState {
     #[display("in_sync")]
     InSync,
+    /// It has the whole log and counts in commits, but has not read all its blocks since its server started.
+    #[display("verifying")]
+    Verifying,
+    /// A member that receives the writes which it has missed. It counts in no commit.
+    #[display("replaying")]
+    Replaying,
     #[display("rebuilding")]
     Rebuilding,
     #[display("offline")]
     Offline,
+}
+
+impl ReplicaState {
+    /// Returns whether the replica has every saved write, and counts in commits.
+    pub fn is_current(self) -> bool {
+        matches!(self, Self::InSync | Self::Verifying)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -257,12 +273,18 @@ impl VolumeStatus {
         ))
     }
 
+    /// Lists the servers whose replica counts in commits, verified or not.
     pub fn list_in_sync_servers(&self) -> Vec<String> {
-        let replicas = self.replicas.iter().filter(|replica| replica.state == ReplicaState::InSync);
+        let replicas = self.replicas.iter().filter(|replica| replica.state.is_current());
         replicas.map(|replica| replica.server.clone()).collect()
     }
 
+    /// Returns whether the server's replica counts in commits, verified or not.
     pub fn is_in_sync_on(&self, server: &str) -> bool {
+        self.replicas.iter().any(|replica| replica.server == server && replica.state.is_current())
+    }
+
+    pub fn is_verified_on(&self, server: &str) -> bool {
         self.replicas.iter().any(|replica| replica.server == server && replica.state == ReplicaState::InSync)
     }
 

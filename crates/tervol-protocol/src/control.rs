@@ -402,6 +402,13 @@ pub enum ControlCommand {
     /// For the requests in one `GatewayReport`, by the volume's name. Needs cluster version 8.
     #[n(19)]
     LatencyParts(#[n(0)] Vec<(String, crate::LatencyParts)>),
+    /// Replaces the previous list. Needs cluster version 8.
+    #[n(25)]
+    PrioritizeVerification {
+        /// The server's unverified volumes that have fewer than two verified members, each with their number.
+        #[n(0)]
+        verified_counts: std::collections::BTreeMap<VolumeId, u8>,
+    },
 }
 
 impl ControlCommand {

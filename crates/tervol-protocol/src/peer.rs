@@ -190,6 +190,9 @@ pub struct Acknowledgment {
     /// The follower's process, which a [`crate::PinnedBackup`] names. `None` from a follower of release 0.3.1.
     #[serde(with = "crate::wire::field_since_v8")]
     pub boot_id: Option<crate::BootId>,
+    /// See [`crate::VerificationReport`]. `None` from a follower of release 0.3.1.
+    #[serde(with = "crate::wire::field_since_v8")]
+    pub is_verified: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

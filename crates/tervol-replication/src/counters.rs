@@ -74,6 +74,7 @@ pub struct Counters {
     pub corrupt_payloads: u64,
     pub repairs: u64,
     pub scrubbed_regions: u64,
+    pub verified_regions: u64,
     pub converted_bytes: u64,
 }
 

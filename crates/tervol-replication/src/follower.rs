@@ -209,6 +209,9 @@ impl Follower {
         self.is_reply_requested |= append.is_reply_requested || append.probe_sequence > self.probe_sequence;
         self.probe_sequence = self.probe_sequence.max(append.probe_sequence);
         self.is_replaying = append.is_replay;
+        if append.is_replay {
+            context.server.record_replay_receipt();
+        }
         // A primary never sends beyond the window, but copies of its old appends can arrive in any number.
         let is_window_full =
             local.log.count_bytes_after(local.log.get_durable_lsn()) >= context.server.limits.window_bytes;
@@ -389,6 +392,7 @@ impl Follower {
                 base_lane_count: context.server.link_shaper.lanes.count_lanes(),
                 unconverted_region_count: if is_converting { context.io.count_unconverted_regions() } else { 0 },
                 boot_id: Some(context.server.boot_id),
+                is_verified: Some(local.is_verified),
             };
             upstream.send(local, context, FollowerMessage::Acknowledge(acknowledgment));
         }

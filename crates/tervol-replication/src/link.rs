@@ -108,6 +108,8 @@ pub(crate) struct FollowerLink {
     pub digest_step_count: Option<u64>,
     /// `None` before the first acknowledgment.
     pub unconverted_region_count: Option<u64>,
+    /// As of the last acknowledgment.
+    pub is_verified: bool,
     pub is_disk_full: bool,
     pub is_trim_reserve_exhausted: bool,
     pub is_wal_exhausted: bool,
@@ -167,6 +169,7 @@ impl FollowerLink {
             is_copy_paused: false,
             digest_step_count: None,
             unconverted_region_count: None,
+            is_verified: false,
             is_disk_full: false,
             is_trim_reserve_exhausted: false,
             is_wal_exhausted: false,
@@ -312,6 +315,7 @@ impl FollowerLink {
         self.is_copy_paused = acknowledgment.is_copy_paused;
         self.digest_step_count = Some(acknowledgment.digest_step_count);
         self.unconverted_region_count = Some(acknowledgment.unconverted_region_count);
+        self.is_verified = acknowledgment.is_verified == Some(true);
         self.is_disk_full = acknowledgment.is_disk_full;
         self.is_trim_reserve_exhausted = acknowledgment.is_trim_reserve_exhausted;
         self.is_wal_exhausted = acknowledgment.is_wal_exhausted;

@@ -27,6 +27,10 @@ pub(crate) struct LocalState {
     pub pinned_epoch: Option<Epoch>,
     /// False from a restart until the replica is known to hold everything committed.
     pub is_confirmed: bool,
+    /// This process has written or read all blocks, without a pending repair. It is never stored.
+    pub is_verified: bool,
+    /// A read has found damage before `is_verified` was set.
+    pub had_latent_damage: bool,
     /// The replica counts as damaged until then: a failure timeout after its last repair, whose read-back may yet fail.
     pub damage_deadline: Timestamp,
     /// Since the start of this process, or since a proof last read the whole replica.

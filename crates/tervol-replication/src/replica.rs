@@ -2,6 +2,7 @@
 
 #[cfg(feature = "test-util")]
 pub(crate) mod test_util;
+mod verification;
 
 use std::ops::Range;
 
@@ -57,6 +58,8 @@ impl Replica {
             led_epoch: None,
             pinned_epoch: None,
             is_confirmed,
+            is_verified: false,
+            had_latent_damage: false,
             damage_deadline: context.server.now,
             has_found_damage: false,
             read_regions: Default::default(),
@@ -336,6 +339,7 @@ impl Replica {
     pub fn handle_damage(&mut self, context: &mut Context, blocks: Range<u64>) {
         context.server.counters.damaged_reads += 1;
         self.local.has_found_damage = true;
+        self.record_latent_damage();
         if !mutation::is_enabled(Mutation::KeepDamagedReadRegions) {
             self.local.read_regions.remove(get_damaged_regions(&blocks));
         }

@@ -73,6 +73,10 @@ pub struct Timeouts {
     pub handover_interval: Duration,
     /// How long a delayed write is reported. It covers two heartbeats to the controller.
     pub paced_guest_report: Duration,
+    /// How far the verification may get ahead of its minimum rate. It exceeds the time of one step at the lowest rate.
+    pub verification_lead: Duration,
+    /// How far the verification must be behind its minimum rate for an alert.
+    pub overdue_verification: Duration,
 }
 
 impl Timeouts {
@@ -118,6 +122,8 @@ impl Timeouts {
             heartbeat_suppression: period / 10,
             handover_interval: period * 2,
             paced_guest_report: period,
+            verification_lead: period * 120,
+            overdue_verification: period * 600,
         }
     }
 }

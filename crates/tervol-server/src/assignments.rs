@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     BootId, ChecksumPhase, ClusterId, ClusterVersion, ControlCommand, ControlRequest, ControllerPosition, Coverage,
     Holdings, Inventory, InventoryEntry, LineageId, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId,
@@ -205,6 +206,11 @@ impl Assignments {
         current.fold(0, |fingerprint, config| fingerprint ^ config.compute_fingerprint())
     }
 
+    /// Yields the volumes of the stored replicas that no config has claimed yet.
+    pub fn iter_recovered_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.recovered.values().map(|stored| stored.header.volume_id)
+    }
+
     /// Sends nothing while the seals are being written. The controller repeats its request.
     pub fn send_inventory(&mut self, set: &mut ReplicaSet, generation: u64) {
         if generation == 0 || self.revision >= Some(Revision::from_generation(generation)) {
@@ -355,12 +361,17 @@ impl Assignments {
             learners = ?config.learners.iter().map(|learner| (learner.location.replica_id.0, learner.session_id)).collect::<Vec<_>>(),
             "config changed",
         );
+        set.has_new_config = true;
         if existing_id == assigned_id {
             return set.deliver(volume_id, |replica, context| replica.handle_config(context, config));
         }
         let recovered = self.recovered.remove(&replica_id);
         let is_confirmed = recovered.as_ref().is_none_or(|stored| self.has_stop_record(stored));
         let is_new_clone = recovered.is_none() && is_cloned_member(replica_id, &config);
+        let is_verified = recovered.is_none()
+            && (config.find_member(replica_id).is_none()
+                || iter_origin_holders(set, &config).all(Replica::is_verified)
+                || mutation::is_enabled(Mutation::TrustCloneOfUnverifiedReplica));
         let stored = match recovered {
             Some(stored) => stored,
             None => match create_stored_replica(set, replica_id, &config) {
@@ -372,6 +383,9 @@ impl Assignments {
             let mut replica = Replica::new(context, stored, is_confirmed, config);
             if is_new_clone {
                 replica.mark_origin_compared();
+            }
+            if is_verified {
+                replica.mark_verified();
             }
             replica
         });

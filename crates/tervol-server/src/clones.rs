@@ -22,9 +22,10 @@ pub(crate) fn iter_origin_holders<'a>(
     set: &'a ReplicaSet,
     config: &'a VolumeConfig,
 ) -> impl Iterator<Item = &'a Replica> {
-    set.replicas
-        .values()
-        .filter(|replica| config.origin.is_some_and(|origin| replica.has_intact_snapshot(origin.snapshot_id)))
+    config
+        .origin
+        .into_iter()
+        .flat_map(|origin| set.replicas.values().filter(move |replica| replica.has_intact_snapshot(origin.snapshot_id)))
 }
 
 /// Creates a member of a clone that has had no primary. Returns `None` unless a local replica has its origin.

@@ -20,6 +20,7 @@ use crate::replicas::ReplicaSet;
 use crate::scrub::Scrubber;
 use crate::shared_resources::{ShardLoad, SharedResources};
 use crate::tasks::TaskSet;
+use crate::verification::Verifier;
 use crate::{ServerError, ServerOptions, ShardContent, ShardInput, registration};
 
 /// For replicas that wait for a shared resource or a short timer.
@@ -32,6 +33,7 @@ struct RunningServer {
     quarantine_gate: Option<QuarantineGate>,
     history: DiskHistory,
     scrubber: Scrubber,
+    verifier: Verifier,
     clone_tasks: CloneTasks,
     conversion_pacer: ConversionPacer,
     performance: PerformanceMonitor,
@@ -225,6 +227,7 @@ impl RunningServer {
             quarantine_gate,
             history: DiskHistory { disk_id, boot_generation, recent_boot_ids, wal_position },
             scrubber: Scrubber::new(options.scrub, now),
+            verifier: Verifier::new(options.scrub.verification_step_count),
             clone_tasks: CloneTasks::new(),
             conversion_pacer: ConversionPacer::new(options.scrub.conversion_bytes_per_second),
             performance: PerformanceMonitor::default(),
@@ -274,6 +277,9 @@ impl RunningServer {
             }
             ControlCommand::BypassFollower { volume_id, replica_id } => {
                 self.set.deliver(volume_id, |replica, context| replica.handle_bypass_request(context, replica_id));
+            }
+            ControlCommand::PrioritizeVerification { verified_counts } => {
+                self.verifier.verified_counts = verified_counts
             }
             command => self.set.handle_command(command),
         }
@@ -329,6 +335,7 @@ impl RunningServer {
                 &mut self.set,
                 &self.assignments,
                 &self.clone_tasks,
+                &self.verifier,
                 is_disk_stalled,
                 performance,
             );
@@ -337,6 +344,7 @@ impl RunningServer {
         self.assignments.acknowledge_durable_position(&mut self.set);
         self.assignments.install_waiting_clones(&mut self.set);
         let is_clone_task_runnable = self.clone_tasks.poll_tasks(&mut self.set);
+        let is_verifier_runnable = self.verifier.poll_steps(&mut self.set);
         let scrub_time = self.scrubber.poll_reads(&mut self.set, other_load);
         let conversion_time = self.conversion_pacer.poll_conversions(&mut self.set, other_load);
         let mut bulk_time = None;
@@ -360,6 +368,7 @@ impl RunningServer {
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let is_runnable = self.store_task.is_runnable()
             || is_clone_task_runnable
+            || is_verifier_runnable
             || self.set.effects.jobs.is_runnable()
             || self.set.has_scheduled() && !is_disk_stalled;
         let wait_time = self.set.has_waiting().then_some(now + WAIT_POLL_INTERVAL);

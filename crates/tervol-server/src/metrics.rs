@@ -139,6 +139,7 @@ pub(crate) fn add_server_metrics(metrics: &mut MetricSet, counters: Counters, ga
         corrupt_payloads: add_counter("Writes and hedged reads whose data was corrupted in memory or in transit"),
         repairs: add_counter("Completed writes of blocks from a peer over damaged ones"),
         scrubbed_regions: add_counter("Regions of 1 MiB that the scrub has read"),
+        verified_regions: add_counter("Regions of 1 MiB that the verification after the start has found intact"),
         converted_bytes: add_counter("Bytes of data that were read to convert their checksums"),
     }
     metrics.add_guest_latency(guest_latency, "from the arrival at the primary to the reply");

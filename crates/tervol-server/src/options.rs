@@ -48,6 +48,8 @@ pub struct ScrubOptions {
     pub interval: Duration,
     /// The limit on the conversion of earlier checksums, for the whole server. Zero disables it.
     pub conversion_bytes_per_second: u64,
+    /// The concurrent steps of the verification after a start, per shard. With zero, a restarted replica stays unverified.
+    pub verification_step_count: usize,
 }
 
 impl Default for ScrubOptions {
@@ -58,6 +60,7 @@ impl Default for ScrubOptions {
             initial_delay: Duration::from_secs(10),
             interval: Duration::from_secs(3600),
             conversion_bytes_per_second: 64 << 20,
+            verification_step_count: 2,
         }
     }
 }

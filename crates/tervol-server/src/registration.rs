@@ -8,6 +8,7 @@ use crate::ServerOptions;
 use crate::assignments::Assignments;
 use crate::clones::CloneTasks;
 use crate::replicas::ReplicaSet;
+use crate::verification::Verifier;
 
 /// The identity and age of the disk as recovery found it. The controller compares them with its record.
 pub(crate) struct DiskHistory {
@@ -41,6 +42,7 @@ pub(crate) fn send_heartbeat(
     set: &mut ReplicaSet,
     assignments: &Assignments,
     clone_tasks: &CloneTasks,
+    verifier: &Verifier,
     is_disk_stalled: bool,
     performance: Option<PerformanceReport>,
 ) {
@@ -68,7 +70,7 @@ pub(crate) fn send_heartbeat(
         telemetry: set.telemetry.take_telemetry(&set.server, performance, set.effects.replica_delays.drain().collect()),
         volumes: reports.filter(is_abnormal).collect(),
         unconfirmed_volumes: unconfirmed_members.map(|(volume_id, _)| *volume_id).collect(),
-        verification: None,
+        verification: verifier.build_report(set, assignments).map(Box::new),
     };
     set.effects.send_to_controller(ControlRequest::Heartbeat(heartbeat));
 }

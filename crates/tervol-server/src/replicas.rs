@@ -19,6 +19,8 @@ pub(crate) struct ReplicaSet {
     pub replicas: FxHashMap<VolumeId, Replica>,
     /// The first block of each damaged range that a job has found since the scrubber last took them.
     pub damaged_blocks: Vec<(VolumeId, u64)>,
+    /// Set for the verifier when a replica is inserted, or gets a config.
+    pub has_new_config: bool,
     /// Replicas with an input since their last `advance`.
     scheduled: BTreeSet<VolumeId>,
     /// Replicas that wait for a shared resource or a short timer.
@@ -36,6 +38,7 @@ impl ReplicaSet {
             telemetry: TelemetryCollector::default(),
             replicas: FxHashMap::default(),
             damaged_blocks: Vec::new(),
+            has_new_config: false,
             scheduled: BTreeSet::new(),
             waiting: BTreeSet::new(),
             active: Vec::new(),

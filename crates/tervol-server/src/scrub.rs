@@ -243,7 +243,7 @@ impl Scrubber {
         while let Some(scan) = self.take_next_scan(set) {
             let replica_id = set.replicas[&scan.volume_id].get_id();
             let read = match scan.next_block {
-                None => store.scrub_metadata(replica_id).map(|()| Ok(ScrubStep::default())).left_future(),
+                None => store.scrub_metadata(replica_id).map(|_| Ok(ScrubStep::default())).left_future(),
                 Some(next_block) => {
                     let Some(region) = scan.find_region(store, replica_id, next_block / BLOCKS_PER_REGION) else {
                         continue;

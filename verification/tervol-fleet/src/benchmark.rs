@@ -223,6 +223,12 @@ impl Benchmark {
             Condition::Partitioned => self.processes.resume_controller(&before.leader)?,
         }
 
+        // A lost rack has a replacement delay of 30 minutes, which only a removal ends.
+        let removed_names = Vec::from_iter(names.iter().filter(|_| indexes.len() > SERVERS_PER_HOST as usize));
+        for name in &removed_names {
+            self.processes.client.set_server_mode(name, tervol_api::ServerMode::Removed).await?;
+        }
+
         // The status lists at most 200 volumes, which covers one server.
         let mut sources = BTreeSet::new();
         let mut targets = BTreeSet::new();
@@ -241,6 +247,9 @@ impl Benchmark {
         if indexes.len() == 1 {
             print_figure(step, "distinct_sources", sources.len() as f64);
             print_figure(step, "distinct_targets", targets.len() as f64);
+        }
+        for name in removed_names {
+            self.processes.client.set_server_mode(name, tervol_api::ServerMode::Active).await?;
         }
         self.processes.set_condition(indexes, Condition::Running).await
     }

@@ -86,6 +86,10 @@ impl DamageLog {
             .any(|key| self.damage_times.get(&key) >= Some(&since) || self.hidden_pages.contains(&key))
     }
 
+    pub fn has_damage_before(&self, end_time: Duration) -> bool {
+        self.damage_times.values().any(|time| *time <= end_time)
+    }
+
     pub fn has_file_damage(&self, since: Duration, is_selected: impl Fn(FileName) -> bool) -> bool {
         self.damage_times.iter().any(|((file, _), time)| *time >= since && is_selected(*file))
     }

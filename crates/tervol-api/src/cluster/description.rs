@@ -53,23 +53,39 @@ impl ClusterStatus {
                 format!("{} {finding}", format_volume_count(count, singular, plural))
             })
             .collect();
+        let is_verifying = self.verification.volume_count > 0;
+        let degraded_verdict =
+            if is_verifying { "Verifying, with reduced redundancy" } else { "Safe, with reduced redundancy" };
         let verdict = match self.health {
             Health::Unavailable if findings.is_empty() => return "UNKNOWN: the controllers lack volumes".into(),
             _ if repair.no_replica_volume_count + repair.one_replica_volume_count > 0 => "AT RISK",
             _ if repair.shared_host_volume_count + repair.divergent_volume_count > 0 => "AT RISK",
             Health::Unavailable if self.state_problem.is_some() => "UNKNOWN",
+            Health::Unavailable if is_verifying => "Verifying, but unavailable",
             Health::Unavailable => "Safe, but unavailable",
+            Health::Degraded if is_verifying && self.space.out_of_space_volume_count > 0 => {
+                "Verifying, but OUT OF SPACE"
+            }
             Health::Degraded if self.space.out_of_space_volume_count > 0 => "Safe, but OUT OF SPACE",
             Health::Degraded if findings.is_empty() => {
                 let subject = format_volume_count(self.degraded_volume_count, "has", "have");
-                return format!(
-                    "Safe, with reduced redundancy: {subject} a restarted replica that is not confirmed yet"
-                );
+                return format!("{degraded_verdict}: {subject} a restarted replica that is not confirmed yet");
             }
-            Health::Degraded => "Safe, with reduced redundancy",
+            Health::Degraded => degraded_verdict,
+            Health::Verifying => {
+                let subject = format_volume_count(self.verifying_volume_count, "has", "have");
+                return format!("Verifying: {subject} a restarted replica that has not read all its blocks yet");
+            }
             Health::Healthy => return "Safe: every volume has 3 in-sync replicas".into(),
         };
         format!("{verdict}: {}", findings.join(", "))
+    }
+
+    /// Returns `None` unless a server is verifying its replicas.
+    pub fn describe_verification(&self) -> Option<String> {
+        let subject = format_volume_count(self.verification.volume_count, "has", "have");
+        let remaining_size = ByteSize(self.verification.remaining_bytes);
+        (self.verification.volume_count > 0).then(|| format!("{subject} an unverified replica, {remaining_size} left"))
     }
 
     /// Returns the problems that do not affect `health`.
@@ -80,7 +96,12 @@ impl ClusterStatus {
             .take(MAX_ADVISED_SERVER_COUNT)
             .filter_map(|node| Some(format!("{} is refused, because {}", node.name, node.refusal.as_ref()?)));
         let nodes = refusals.chain(self.describe_offline_gateways()).chain(self.describe_maintenance());
-        nodes.chain(self.describe_expiring_credentials()).collect()
+        nodes.chain(self.describe_overdue_verifications()).chain(self.describe_expiring_credentials()).collect()
+    }
+
+    fn describe_overdue_verifications(&self) -> Option<String> {
+        let names = join_names(self.verification.overdue_servers.iter())?;
+        Some(format!("The verification of {names} is overdue: see TervolVerificationOverdue in docs/runbook.md"))
     }
 
     fn describe_maintenance(&self) -> Option<String> {
@@ -146,6 +167,10 @@ impl ClusterStatus {
                 repair.extended_delay_seconds.map(describe_extension).unwrap_or_default()
             ));
         }
+        if repair.replaying_volume_count > 0 {
+            let subject = format_volume_count(repair.replaying_volume_count, "has", "have");
+            sentences.push(format!("{subject} a replica that replays the writes which it has missed"));
+        }
         if repair.blocked_volume_count > 0 {
             let subject = format_volume_count(repair.blocked_volume_count, "is", "are");
             sentences.push(format!("{subject} BLOCKED: no server can take a new replica"));
@@ -172,9 +197,8 @@ impl ClusterStatus {
     /// Answers what to do about the unavailable ones of `volumes`. Returns `None` if there are none.
     fn describe_volume_advice(&self, volumes: &[VolumeStatus]) -> Option<String> {
         let volumes = volumes.iter().filter(|volume| volume.health == Health::Unavailable && !volume.is_incomplete);
-        let count_in_sync = |volume: &VolumeStatus| {
-            volume.replicas.iter().filter(|replica| replica.state == ReplicaState::InSync).count()
-        };
+        let count_in_sync =
+            |volume: &VolumeStatus| volume.replicas.iter().filter(|replica| replica.state.is_current()).count();
         let min_in_sync_count = volumes.clone().map(count_in_sync).min()?;
         let election_wait = volumes
             .clone()

@@ -47,7 +47,7 @@ impl Fleet<'_> {
     fn find_movable_volume(&self, volume_id: VolumeId) -> Option<VolumeView<'_>> {
         let view = self.build_view(volume_id);
         let is_movable = view.record.is_settled()
-            && view.count_in_sync() == REPLICA_COUNT
+            && view.count_verified() == REPLICA_COUNT
             && view.iter_voters().all(|voter| view.get_mode(voter).allows_primaries())
             && !(self.is_volume_busy)(volume_id);
         is_movable.then_some(view)

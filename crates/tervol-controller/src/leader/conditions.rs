@@ -18,7 +18,7 @@ pub(super) enum RepairStage {
     Queued,
     /// The volume waits for a server or for `replacement_delay`.
     Waiting,
-    /// The volume has all its replicas.
+    /// The volume has all its replicas, or lacks only a replay.
     Complete,
 }
 
@@ -32,6 +32,8 @@ pub(super) struct Condition {
     pub is_incomplete: bool,
     pub has_shared_host: bool,
     pub has_held_regions: bool,
+    pub has_replaying_member: bool,
+    pub has_unverified_member: bool,
 }
 
 #[derive(Default)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Member, REPLICA_COUNT, ServerId, Timestamp};
 
 use super::view::VolumeView;
@@ -71,6 +72,13 @@ pub(super) fn describe_move_wait(view: &VolumeView) -> Option<String> {
     if view.is_move_behind_repairs() && view.record.find_moving_member().is_none() {
         return Some(format!("the move of volume {:?} waits for the rebuilds of degraded volumes", view.config.name));
     }
+    if let Some(voter) = view.iter_voters().find(|voter| {
+        let is_staying = view.get_mode(voter).allows_replicas();
+        is_staying && view.get_server(voter).is_online() && (view.is_replaying(voter) || !view.is_verified(voter))
+    }) {
+        let server = view.state.get_server_name(voter.server_id);
+        return Some(format!("volume {:?} discards no replica until {server} has verified its own", view.config.name));
+    }
     let is_rebuilding = view.config.learners.iter().any(|learner| learner.session_id.is_some());
     if is_rebuilding || !(2..REPLICA_COUNT).contains(&view.count_in_sync()) {
         return None;
@@ -88,6 +96,17 @@ pub(super) fn describe_move_wait(view: &VolumeView) -> Option<String> {
 pub(super) fn has_caught_up(view: &VolumeView, server_id: ServerId) -> bool {
     view.config.members.iter().any(|member| member.location.server_id == server_id && view.is_in_sync(member))
         && !view.servers.get_observation(server_id).unconfirmed_volumes.contains(&view.config.volume_id)
+}
+
+/// A volume with a backlog tolerates no further absence. The absent member's own server may stay stopped.
+fn describe_backlog(view: &VolumeView, server_id: ServerId) -> Option<String> {
+    let report = view.find_report().filter(|_| !mutation::is_enabled(Mutation::StopServerDuringPin))?;
+    let is_absent = view.iter_voters().any(|voter| voter.server_id == server_id && !view.get_server(voter).is_online());
+    let replaying_ids = report.replaying_members.iter().map(|id| (*id, "has yet to replay its missed writes"));
+    let mut members = replaying_ids.chain(report.pinned_member.map(|id| (id, "is pinned")));
+    let (replica_id, state) = members.next().filter(|_| !is_absent)?;
+    let server = view.state.get_server_name(view.record.find_server(replica_id)?);
+    Some(format!("the replica of volume {:?} on server {server:?} {state}", view.config.name))
 }
 
 /// Returns why the volume's guest could stall if `server_id`, which is in maintenance, stopped now.
@@ -108,6 +127,9 @@ pub(super) fn find_stop_blocker(
     };
     if let Some(primary_id) = view.record.find_primary_server().filter(|primary_id| may_stop(*primary_id)) {
         return Some(format!("volume {name:?} has its primary on server {:?}", view.state.get_server_name(primary_id)));
+    }
+    if let Some(blocker) = describe_backlog(view, server_id) {
+        return Some(blocker);
     }
     let min_online_duration = view.timeouts.min_online_duration;
     let is_remaining = |member: &&Member| {

@@ -52,6 +52,7 @@ mod summary;
 mod telemetry;
 mod throttle_log;
 mod top;
+mod unverified_members;
 mod used_space;
 mod verify;
 mod view;
@@ -228,6 +229,7 @@ impl Leader {
             self.outbox.send_assignments(state, server_id);
             let volume_ids = state.get_servers()[&server_id].load.volumes.iter().copied().collect();
             self.servers.set_unconfirmed_volumes(server_id, volume_ids);
+            self.reset_verification(state, server_id);
             self.mark_server_dirty(state, server_id);
         }
         if let Command::ProposeMembers { proposal, .. } = command
@@ -254,6 +256,7 @@ impl Leader {
         for change in &applied.changes {
             self.outbox.publish_change(state, change);
             self.volumes.record_change(change);
+            self.record_new_clone(state, change);
             self.ended_access.record_change(now, state, command, change);
             self.gateways.record_unconfirmed_tokens(state.get_volumes().get(&change.volume_id).into_iter());
         }

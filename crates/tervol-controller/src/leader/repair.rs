@@ -206,11 +206,13 @@ impl Repair {
         Some(build_removal(view, learner))
     }
 
-    /// Whether a member still counts toward the three replicas. With two survivors, the primary evicts a failed
-    /// member by itself, and the delay then applies to it as a learner.
+    /// Whether a member still counts toward the three replicas. The delay applies to a failed member whether the primary keeps
+    /// it or evicts it. One that replays is lost only if its server keeps failing.
     fn is_member_retained(&self, view: &VolumeView, member: &Member, delay: Duration) -> bool {
         let is_failed = !member.has_vote || view.is_reported_unreachable(&member.location);
-        let is_expired = is_failed && self.absences.is_outage_expired(view, &member.location, delay);
+        let is_expired = is_failed && self.absences.is_outage_expired(view, &member.location, delay)
+            || view.is_replaying(&member.location) && self.absences.is_flapping(view, &member.location)
+            || self.absences.is_partition_expired(view, &member.location);
         !is_expired && (member.has_vote || view.count_survivors() >= 2)
     }
 
@@ -487,6 +489,7 @@ fn build_admission(view: &VolumeView, learner: &Learner, survivor_count: usize) 
                 !view.record.is_primary(voter.replica_id)
                     && view.get_server(voter).is_online()
                     && !view.is_reported_unreachable(voter)
+                    && !view.is_replaying(voter)
             };
             let mut backups = view.iter_voters().filter(is_healthy).map(|voter| (voter.replica_id, voter.server_id));
             [backups.next(), backups.next()]

@@ -110,6 +110,7 @@ impl Leader {
             let volume_ids = heartbeat.unconfirmed_volumes.iter().copied().collect();
             self.volumes.mark_volumes_dirty(self.servers.set_unconfirmed_volumes(server_id, volume_ids));
         }
+        self.record_verification(state, server_id, &mut heartbeat, has_all_configs);
         self.record_space(now, state, server_id, &mut heartbeat);
         self.record_server_return(now, server_id);
         let has_changed = self.servers.record_heartbeat(now, state, server_id, heartbeat, has_all_configs);
@@ -124,6 +125,7 @@ impl Leader {
                 self.mark_server_dirty(state, server_id);
             }
         }
+        self.send_verification_priorities(now, state, server_id);
         let limits = state.get_limits();
         let settings = RebuildSettings {
             max_bytes_per_second: limits.max_bytes_per_second,

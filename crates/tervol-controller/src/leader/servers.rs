@@ -14,7 +14,7 @@ use super::image_index::ImageIndex;
 use super::ledger::SpaceAccount;
 use super::outbox::Outbox;
 use super::performance::PerformanceTable;
-use crate::{ClusterState, Command, Timeouts, VolumeChange};
+use crate::{ClusterState, Command, ServerRecord, Timeouts, VolumeChange};
 use tervol_api::ServerMode;
 
 /// More lost servers than both of these, in several racks, are a partition or a power failure, not a set of dead disks.
@@ -42,6 +42,16 @@ pub(super) struct OutageTotal {
     pub duration: Duration,
 }
 
+/// Is empty below cluster version 8.
+#[derive(Default)]
+pub(super) struct ServerVerification {
+    pub unverified_volumes: BTreeSet<VolumeId>,
+    pub damaged_volumes: Vec<VolumeId>,
+    pub remaining_bytes: u64,
+    pub is_overdue: bool,
+    pub next_priority_time: Timestamp,
+}
+
 /// A server is online, lost, or neither while a new leader has not heard it yet. Only online servers get new
 /// work, and only lost ones are acted against.
 #[derive(Default)]
@@ -63,6 +73,8 @@ pub(super) struct ServerObservation {
     pub ended_outages: OutageTotal,
     /// The part of the current outage that earlier leaders have recorded.
     inherited_outage: Duration,
+    /// The last sweep at which most of its rack was lost.
+    pub rack_outage_at: Option<Timestamp>,
     pub is_disk_stalled: bool,
     pub space: SpaceAccount,
     space_logged_at: Option<Timestamp>,
@@ -78,6 +90,7 @@ pub(super) struct ServerObservation {
     pub written_volumes: BTreeSet<VolumeId>,
     /// From the last heartbeat of a boot that has its assignments. Until then, all of the server's volumes.
     pub unconfirmed_volumes: BTreeSet<VolumeId>,
+    pub verification: ServerVerification,
     sent_settings: Option<((RebuildSettings, ClusterVersion), Timestamp)>,
     /// The online servers on its host at the last sweep.
     pub host_server_count: u32,
@@ -207,6 +220,10 @@ impl ServerTable {
         &mut self.observations[&server_id].space
     }
 
+    pub fn get_verification_mut(&mut self, server_id: ServerId) -> &mut ServerVerification {
+        &mut self.observations[&server_id].verification
+    }
+
     /// At least one region, so that empty replicas have a weight too.
     pub fn get_free_bytes_per_replica(&self) -> u64 {
         self.free_bytes_per_replica.max(tervol_protocol::REGION_BYTES)
@@ -256,7 +273,7 @@ impl ServerTable {
     fn record_contact(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId, is_disk_stalled: bool) {
         if let Some((since, inherited_outage)) = self.find_outage(server_id).filter(|_| !is_disk_stalled)
             && state.get_servers()[&server_id].mode != ServerMode::Maintenance
-            && self.mass_outage_at < Some(since)
+            && self.find_shared_outage_time(server_id) < Some(since)
         {
             let outages = &mut self.observations[&server_id].ended_outages;
             outages.count += 1;
@@ -276,7 +293,7 @@ impl ServerTable {
         self.next_outage_record_at = now + ((now - self.started_at).min(replacement_delay / 4) / 4).max(failure);
         let find_duration = |server_id: ServerId| {
             let (since, inherited) = self.find_outage(server_id)?;
-            let mass_outage_at = self.mass_outage_at.filter(|outage_at| *outage_at >= since);
+            let mass_outage_at = self.find_shared_outage_time(server_id).filter(|outage_at| *outage_at >= since);
             let duration = mass_outage_at.map_or(inherited + (now - since), |outage_at| now - outage_at);
             (duration >= failure).then(|| (server_id, duration.min(replacement_delay.max(extended_replacement_delay))))
         };
@@ -518,6 +535,7 @@ impl ServerTable {
         if self.is_mass_outage(Some(now), state) {
             self.mass_outage_at = Some(now);
         }
+        self.record_rack_outages(now, state);
         silent_servers
     }
 
@@ -541,6 +559,39 @@ impl ServerTable {
         lost_racks.len() > 1
             && lost_count > MASS_OUTAGE_SERVER_COUNT
             && lost_count as f64 > MASS_OUTAGE_FRACTION * f64::from(used_count)
+    }
+
+    /// Most servers of a rack, on several hosts, fail together with their switch or their power, and not with their disks.
+    fn record_rack_outages(&mut self, now: Timestamp, state: &ClusterState) {
+        if state.get_cluster_version() < ClusterVersion::V8 {
+            return;
+        }
+        let is_used = |record: &ServerRecord| record.mode != ServerMode::Removed && !record.load.volumes.is_empty();
+        let mut lost_servers = FxHashMap::<&str, Vec<&str>>::default();
+        for (record, server) in state.get_servers().values().zip(self.iter_observations()) {
+            if server.is_unreachable && is_used(record) {
+                lost_servers.entry(&record.registration.rack).or_default().push(&record.registration.host);
+            }
+        }
+        lost_servers.retain(|_, hosts| hosts.iter().any(|host| *host != hosts[0]));
+        if lost_servers.is_empty() {
+            return;
+        }
+        let mut used_counts = FxHashMap::<&str, usize>::default();
+        for record in state.get_servers().values().filter(|record| is_used(record)) {
+            *used_counts.entry(&record.registration.rack).or_default() += 1;
+        }
+        lost_servers.retain(|rack, hosts| 2 * hosts.len() > used_counts[rack]);
+        for (record, server) in state.get_servers().values().zip(self.observations.values_mut()) {
+            if server.is_unreachable && lost_servers.contains_key(record.registration.rack.as_str()) {
+                server.rack_outage_at = Some(now);
+            }
+        }
+    }
+
+    /// Returns the last sweep at which the server was part of a mass outage, or of the loss of its rack.
+    pub fn find_shared_outage_time(&self, server_id: ServerId) -> Option<Timestamp> {
+        self.mass_outage_at.max(self.get_observation(server_id).rack_outage_at)
     }
 
     /// Returns a periodic batch of the WAL positions that are ahead of the committed ones.

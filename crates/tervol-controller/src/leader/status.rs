@@ -69,6 +69,8 @@ impl<'a> StatusReader<'a> {
             volume_count: self.state.count_live_volumes(),
             degraded_volume_count: count_volumes(Health::Degraded),
             unavailable_volume_count: count_volumes(Health::Unavailable),
+            verifying_volume_count: count_volumes(Health::Verifying),
+            verification: self.summarize_verification(&conditions),
             incomplete_volume_count: conditions
                 .count_volumes(|condition| condition.is_incomplete && condition.health.0 == Health::Healthy),
             converting_volume_count: (self.leader.servers.iter_observations().filter(|server| server.is_online()))
@@ -187,12 +189,23 @@ impl<'a> StatusReader<'a> {
             .filter(|view| view.find_awaited_voter().is_some_and(|voter| voter.server_id == server_id))
             .map(|view| view.config.name.to_string())
             .collect();
-        let lagging_volumes = (volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id])))
-            .filter(|view| !super::maintenance::has_caught_up(view, server_id))
-            .map(|view| view.config.name.to_string())
-            .collect();
-        let status = self.describe_server(server_id, record);
-        Ok(ServerDetails { status, stop_blocker, placement_error, volumes, waiting_volumes, lagging_volumes })
+        let list_volumes = |is_listed: &dyn Fn(&VolumeView) -> bool| {
+            let views = volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id]));
+            views.filter(|view| is_listed(view)).map(|view| view.config.name.to_string()).collect()
+        };
+        let verification = &self.leader.servers.get_observation(server_id).verification;
+        let is_unverified =
+            |voter: &ReplicaLocation, view: &VolumeView| voter.server_id == server_id && !view.is_verified(voter);
+        Ok(ServerDetails {
+            status: self.describe_server(server_id, record),
+            stop_blocker,
+            placement_error,
+            volumes,
+            waiting_volumes,
+            lagging_volumes: list_volumes(&|view| !super::maintenance::has_caught_up(view, server_id)),
+            unverified_volumes: list_volumes(&|view| view.iter_voters().any(|voter| is_unverified(voter, view))),
+            damaged_volumes: list_volumes(&|view| verification.damaged_volumes.contains(&view.config.volume_id)),
+        })
     }
 
     /// Returns the names of the attached volumes whose I/O stops if they lose the server.
@@ -323,16 +336,17 @@ impl<'a> StatusReader<'a> {
     pub(super) fn describe_volume(&self, record: &'a VolumeRecord) -> VolumeStatus {
         let config = &record.config;
         let view = self.build_view(record);
-        let describe_replica = |location: &ReplicaLocation, is_available: bool, state| ReplicaStatus {
+        let describe_replica = |location: &ReplicaLocation, state| ReplicaStatus {
             server: self.state.get_server_name(location.server_id).to_owned(),
-            state: if is_available { state } else { ReplicaState::Offline },
+            state,
             replica_id: location.replica_id,
             proof: record.replicas.get(&location.replica_id).and_then(|replica| replica.proof).map(Into::into),
         };
-        let members = (config.members.iter())
-            .map(|member| describe_replica(&member.location, view.is_in_sync(member), ReplicaState::InSync));
+        let members =
+            (config.members.iter()).map(|member| describe_replica(&member.location, view.get_member_state(member)));
         let learners = config.learners.iter().map(|Learner { location, .. }| {
-            describe_replica(location, view.get_server(location).is_online(), ReplicaState::Rebuilding)
+            let is_online = view.get_server(location).is_online();
+            describe_replica(location, if is_online { ReplicaState::Rebuilding } else { ReplicaState::Offline })
         });
         let tracker = self.leader.volumes.find_tracker(config.volume_id);
         VolumeStatus {

@@ -52,6 +52,7 @@ impl<'a> StatusReader<'a> {
             no_replica_volume_count: count_replicas(0),
             one_replica_volume_count: count_replicas(1),
             two_replica_volume_count: count_replicas(2),
+            replaying_volume_count: conditions.count_volumes(|condition| condition.has_replaying_member),
             shared_host_volume_count: conditions.count_volumes(|condition| condition.has_shared_host),
             divergent_volume_count: conditions.count_volumes(|condition| condition.has_held_regions),
             queued_volume_count: count_stage(RepairStage::Queued),
@@ -109,8 +110,9 @@ impl<'a> StatusReader<'a> {
     fn find_extended_delay(&self) -> Option<std::time::Duration> {
         let (servers, timeouts) = (&self.leader.servers, &self.leader.timeouts);
         let is_extended = self.state.get_servers().iter().any(|(server_id, record)| {
-            let is_awaited =
-                |(since, _)| record.mode == ServerMode::Maintenance || servers.mass_outage_at >= Some(since);
+            let is_awaited = |(since, _)| {
+                record.mode == ServerMode::Maintenance || servers.find_shared_outage_time(*server_id) >= Some(since)
+            };
             !record.load.volumes.is_empty() && servers.find_outage(*server_id).is_some_and(is_awaited)
         });
         Some(timeouts.extended_replacement_delay).filter(|delay| is_extended && *delay > timeouts.replacement_delay)

@@ -9,7 +9,7 @@ use tervol_protocol::{
 use super::servers::{ServerObservation, ServerTable};
 use crate::state::compute_seal_quorum;
 use crate::{ClusterState, Timeouts, VolumeRecord};
-use tervol_api::{Health, ServerMode};
+use tervol_api::{Health, ReplicaState, ServerMode};
 
 /// The committed state, joined with the leader's observations of the servers.
 #[derive(Clone, Copy)]
@@ -124,7 +124,43 @@ impl<'a> VolumeView<'a> {
         self.find_report().is_some_and(|report| report.unreachable_members.contains(&location.replica_id))
     }
 
+    /// Returns whether the primary keeps a backlog for the member, which may also be unreachable.
+    pub fn is_replaying(&self, location: &ReplicaLocation) -> bool {
+        self.find_report().is_some_and(|report| report.replaying_members.contains(&location.replica_id))
+    }
+
+    pub fn has_replaying_member(&self) -> bool {
+        self.config.members.iter().any(|member| self.get_member_state(member) == ReplicaState::Replaying)
+    }
+
+    pub fn is_verified(&self, location: &ReplicaLocation) -> bool {
+        !self.get_server(location).verification.unverified_volumes.contains(&self.config.volume_id)
+    }
+
+    /// Counts the members that are reported as `in_sync`.
+    pub fn count_verified(&self) -> usize {
+        self.config.members.iter().filter(|member| self.get_member_state(member) == ReplicaState::InSync).count()
+    }
+
+    pub fn has_unverified_member(&self) -> bool {
+        self.config.members.iter().any(|member| self.get_member_state(member) == ReplicaState::Verifying)
+    }
+
+    pub fn get_member_state(&self, member: &Member) -> ReplicaState {
+        match &member.location {
+            _ if !self.is_reachable_voter(member) => ReplicaState::Offline,
+            location if self.is_replaying(location) => ReplicaState::Replaying,
+            location if !self.is_verified(location) => ReplicaState::Verifying,
+            _ => ReplicaState::InSync,
+        }
+    }
+
+    /// Returns whether the member has the whole log and counts in commits. It may be unverified.
     pub fn is_in_sync(&self, member: &Member) -> bool {
+        self.is_reachable_voter(member) && !self.is_replaying(&member.location)
+    }
+
+    fn is_reachable_voter(&self, member: &Member) -> bool {
         member.has_vote
             && self.get_server(&member.location).is_online()
             && !self.is_reported_unreachable(&member.location)
@@ -229,6 +265,8 @@ impl<'a> VolumeView<'a> {
             || !self.config.held_regions.is_empty()
         {
             Health::Degraded
+        } else if self.has_unverified_member() {
+            Health::Verifying
         } else {
             Health::Healthy
         }

@@ -49,6 +49,7 @@ impl Page {
     pub(super) fn render_summary(&self) -> Markup {
         let status = &self.status;
         let healthy_count = status.volume_count
+            - status.verifying_volume_count
             - status.degraded_volume_count
             - status.unavailable_volume_count
             - status.incomplete_volume_count;
@@ -132,7 +133,7 @@ impl Page {
                 h2 { @if is_filtered_by_health { "Volumes that are degraded or rebuilding, worst first" } @else { "Volumes" } }
                 @if let Some(server) = server { p #server-details { (describe_server(server)) ". " a href=(self.link_top(None)) { "Its busiest volumes" } } }
                 p #health-filter {
-                    @for health in [Health::Healthy, Health::Degraded, Health::Unavailable] {
+                    @for health in [Health::Healthy, Health::Verifying, Health::Degraded, Health::Unavailable] {
                         @let query = PageQuery { health: Some(health), volume: None, after: None, ..self.query.clone() };
                         a href=(query.format_link()) { @if self.query.health == Some(health) { b { "only " (health) } } @else { "only " (health) } } " "
                     }

@@ -9,6 +9,7 @@ use tervol_protocol::*;
 
 pub const TIMEOUT: Duration = Duration::from_secs(1);
 pub const REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
+pub const EXTENDED_REPLACEMENT_DELAY: Duration = Duration::from_mins(30);
 pub const GATEWAY: NodeId = NodeId::Gateway(GatewayId(1));
 pub const VOLUME_BYTES: u64 = 1 << 30;
 const MAX_ROUND_COUNT: usize = 100;
@@ -19,6 +20,7 @@ pub struct Server {
     pub is_disk_full: bool,
     pub is_disk_stalled: bool,
     pub reports: Vec<VolumeReport>,
+    pub verification: Option<VerificationReport>,
 }
 
 pub struct Fixture {
@@ -81,6 +83,7 @@ impl Fixture {
                     is_disk_full: false,
                     is_disk_stalled: false,
                     reports: Vec::new(),
+                    verification: None,
                 },
             )
         };
@@ -263,7 +266,7 @@ impl Fixture {
     }
 
     pub fn build_heartbeat(&self, server_id: ServerId) -> Heartbeat {
-        let Server { registration, is_disk_stalled, reports, .. } = &self.servers[&server_id];
+        let Server { registration, is_disk_stalled, reports, verification, .. } = &self.servers[&server_id];
         let record = self.core.get_state().get_servers().get(&server_id);
         Heartbeat {
             boot_id: registration.boot_id,
@@ -275,7 +278,7 @@ impl Fixture {
             is_disk_stalled: *is_disk_stalled,
             volumes: reports.clone(),
             unconfirmed_volumes: Vec::new(),
-            verification: None,
+            verification: verification.clone().map(Box::new),
             telemetry: None,
         }
     }

@@ -30,4 +30,5 @@ mod shared_hosts;
 mod snapshot_groups;
 mod space;
 mod tokens;
+mod verification;
 mod witnesses;

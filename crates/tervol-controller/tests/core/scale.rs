@@ -22,6 +22,7 @@ fn lose_rack(server_count: usize, volume_count: usize) {
     let build_server =
         |index| build_registration(index, format!("host-{}", index / 4), format!("rack-{}", index / SERVERS_PER_RACK));
     let mut fixture = Fixture::with_servers((0..server_count).map(build_server));
+    fixture.commit(tervol_controller::Command::FinalizeUpgrade { version: ClusterVersion::V8 });
     measure_step("create all volumes", || {
         for index in 0..volume_count {
             fixture.create_volume(&format!("volume-{index}")).unwrap();
@@ -74,7 +75,8 @@ fn lose_rack(server_count: usize, volume_count: usize) {
             MembershipProposal { evictions: Vec::new(), volume_id, epoch, config_version, members, proof: None };
         fixture.send(config.find_primary_location().unwrap().server_id, ControlRequest::ProposeMembers(proposal));
     }
-    fixture.run_for(REPLACEMENT_DELAY - TIMEOUT / 2);
+    fixture.run_for(EXTENDED_REPLACEMENT_DELAY - TIMEOUT / 2);
+    assert_eq!(fixture.count_events(EventKind::LearnerPlaced), 0);
     measure_step("place and admit all replacements", || fixture.run_for(TIMEOUT / 2));
     let status = measure_step("get the status", || fixture.core.read_status(fixture.now).unwrap().get_cluster_status());
     println!("rebuild_count={}", status.rebuild_count);

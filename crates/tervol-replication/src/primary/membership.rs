@@ -2,8 +2,8 @@
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ConfigVersion, ControlRequest, Eviction, EvictionCause, Lsn, MembershipProposal, Proof, REPLICA_COUNT, ReplicaId,
-    Timestamp, VolumeConfig,
+    ClusterVersion, ConfigVersion, ControlRequest, Eviction, EvictionCause, Lsn, MembershipProposal, Proof,
+    REPLICA_COUNT, ReplicaId, Timestamp, VolumeConfig,
 };
 
 use super::Peer;
@@ -69,6 +69,16 @@ pub(super) fn has_backup_behind(peers: &[Peer], lsn: Lsn) -> bool {
     links
         .filter(|link| link.state != LinkState::Detached && !link.is_bypassed && !link.is_kept())
         .any(|link| link.acknowledged_lsn < lsn)
+}
+
+/// The controller deletes a retired member, whose copy may be the only intact one of a block that another member has not read.
+fn are_members_verified(local: &LocalState, server: &ServerState, peers: &[Peer], members: &[ReplicaId]) -> bool {
+    let is_verified = |id: &ReplicaId| {
+        get_vote(local, peers.iter(), *id, local.is_verified.into(), &|link| link.is_verified.into()) > 0
+    };
+    members.iter().all(is_verified)
+        || server.is_cluster_version_known && server.cluster_version < ClusterVersion::V8
+        || mutation::is_enabled(Mutation::RetireWithoutVerification)
 }
 
 fn list_evictions(server: &ServerState, peers: &[Peer]) -> Vec<Eviction> {
@@ -296,7 +306,8 @@ impl Membership {
             let retiring_id =
                 local.config.retiring_member.filter(|id| *id != local.replica_id && self.is_retirement_allowed)?;
             let members: Vec<_> = self.members.iter().copied().filter(|id| *id != retiring_id).collect();
-            return (members.len() >= REPLICA_COUNT).then_some((members, None));
+            return (members.len() >= REPLICA_COUNT && are_members_verified(local, server, peers, &members))
+                .then_some((members, None));
         }
         let mut members: Vec<_> =
             iter_backups().filter(|peer| !has_failed(peer)).map(|peer| peer.link.endpoint.replica_id).collect();

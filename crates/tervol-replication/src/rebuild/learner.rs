@@ -173,7 +173,7 @@ impl Learner {
                 local.log.release_through(local.log.get_applied_lsn());
                 match local.coverage.is_old_data_trusted {
                     true => context.io.request_scrub(),
-                    false => local.has_found_damage = false,
+                    false => (local.has_found_damage, local.is_verified) = (false, true),
                 }
                 local.coverage = Coverage { session: local.coverage.session, ..Coverage::new_complete() };
                 context.io.set_coverage(local.coverage.clone());

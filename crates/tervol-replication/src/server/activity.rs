@@ -17,6 +17,7 @@ pub(super) struct Activity {
     guest_traffic_time: Option<Timestamp>,
     chunk_time: Option<Timestamp>,
     urgent_chunk_time: Option<Timestamp>,
+    replay_receipt_time: Option<Timestamp>,
 }
 
 impl Activity {
@@ -35,7 +36,16 @@ impl Activity {
         self.urgent_chunk_time = Some(now);
     }
 
+    pub fn record_replay_receipt(&mut self, now: Timestamp) {
+        self.replay_receipt_time = Some(now);
+    }
+
+    pub fn is_receiving_replay(&self, now: Timestamp) -> bool {
+        self.replay_receipt_time.is_some_and(|time| now - time < ACTIVITY_TIMEOUT)
+    }
+
     pub fn add_activity(&mut self, other: Self) {
+        self.replay_receipt_time = self.replay_receipt_time.max(other.replay_receipt_time);
         self.guest_traffic_time = self.guest_traffic_time.max(other.guest_traffic_time);
         self.chunk_time = self.chunk_time.max(other.chunk_time);
         self.urgent_chunk_time = self.urgent_chunk_time.max(other.urgent_chunk_time);

@@ -64,6 +64,8 @@ pub struct ServerEnvironment {
     /// A lower bound, which only grows. It is [`ClusterVersion::FIRST`] until this process's first `HeartbeatReply`, so it decides
     /// what this server may send or store, and never what it accepts.
     pub cluster_version: ClusterVersion,
+    /// A `HeartbeatReply` has arrived.
+    pub is_cluster_version_known: bool,
     pub is_disk_full: bool,
     /// The rest of the WAL is needed for elections, attachments and deletions until the disk has free space.
     pub is_wal_exhausted: bool,

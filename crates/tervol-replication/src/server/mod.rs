@@ -76,6 +76,7 @@ impl ServerState {
             limits,
             settings: RebuildSettings::default(),
             cluster_version: ClusterVersion::FIRST,
+            is_cluster_version_known: false,
             is_disk_full: false,
             is_wal_exhausted: false,
             has_backlog_space: true,
@@ -117,6 +118,7 @@ impl ServerState {
         let implied_version = settings.is_version_7_enabled.then_some(ClusterVersion::CORRECTED_TRANSITIONS);
         let reported_version = cluster_version.or(implied_version).unwrap_or_default();
         self.environment.cluster_version = self.environment.cluster_version.max(reported_version);
+        self.environment.is_cluster_version_known = true;
         self.environment.settings = settings;
     }
 
@@ -211,7 +213,17 @@ impl ServerState {
         }
     }
 
-    pub(crate) fn record_urgent_rebuild(&mut self) {
+    /// Returns whether a member on any shard of this server receives the writes that it has missed.
+    pub fn is_receiving_replay(&self) -> bool {
+        self.activity.is_receiving_replay(self.now)
+    }
+
+    pub(crate) fn record_replay_receipt(&mut self) {
+        self.activity.record_replay_receipt(self.now);
+    }
+
+    /// Suspends the pacing of the disk for a moment.
+    pub fn record_urgent_rebuild(&mut self) {
         self.activity.record_urgent_rebuild(self.now);
     }
 

@@ -39,19 +39,22 @@ impl MetadataScrubber {
         Rc::new(Self { replicas, index_reader, groups, manifest, checkpointer })
     }
 
-    /// Covers the manifest, and the index files of `replica` and of its chain of sources.
-    pub async fn scrub_metadata(self: Rc<Self>, replica: Rc<DiskReplica>) {
+    /// Covers the manifest, and the index files of `replica` and of its chain of sources. Returns whether an index file was damaged.
+    pub async fn scrub_metadata(self: Rc<Self>, replica: Rc<DiskReplica>) -> bool {
         if !self.manifest.verify_copies().await {
             self.manifest.commit_manifest().await;
         }
+        let mut has_damage = false;
         let mut next_replica = Some(replica);
         while let Some(replica) = next_replica {
             if !self.verify_index(&replica).await {
+                has_damage = true;
                 self.checkpointer.request_index_rewrite(&replica).await;
             }
             replica.modify_state(|state| state.is_sweep_due |= std::mem::take(&mut state.is_unswept_since_start));
             next_replica = self.replicas.find_source(&replica).map(|(source, _)| source);
         }
+        has_damage
     }
 
     /// Returns whether the index file is intact. Restores the damaged frames of resident groups.

@@ -84,6 +84,38 @@ impl Store {
         }
     }
 
+    /// Reads the table pages and all live versions of `regions` from the disk, like a proof but without a digest. Skips the
+    /// versions of an image that this store has found intact for another replica.
+    pub fn verify_regions(
+        &self,
+        id: ReplicaId,
+        regions: Range<u64>,
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        let view = self.get_replica(id).and_then(|replica| {
+            // Session 0 begins with the store.
+            replica.modify_state(|state| state.session_number = state.session_number.or(Some(0)));
+            self.capture_view(id, get_region_blocks(regions), false)
+        });
+        async move {
+            let mut view = view?;
+            let result = view.compute_content_digest(Lsn(u64::MAX), ReadBack::ALL_VERSIONS).await;
+            view.check_deletion(result).map(drop)
+        }
+    }
+
+    /// Returns the end of the prefix of `regions` that has at most `max_count` allocated regions, and their number.
+    pub fn find_allocated_prefix(&self, id: ReplicaId, regions: Range<u64>, max_count: u64) -> (u64, u64) {
+        let Some(replica) = self.find_replica(id) else { return (regions.end, 0) };
+        replica.read_state(|state| {
+            let allocated = state.map.get_allocated_regions().range(regions.start as Region..regions.end as Region);
+            let prefix: Vec<_> = allocated.take(max_count as usize + 1).collect();
+            match prefix.get(max_count as usize) {
+                Some(end_region) => (u64::from(*end_region), max_count),
+                None => (regions.end, prefix.len() as u64),
+            }
+        })
+    }
+
     /// Answers [`DigestScope::Blocks`] for the replica as it is at the call.
     pub fn compute_block_digests(
         &self,

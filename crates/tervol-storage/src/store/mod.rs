@@ -301,10 +301,11 @@ impl Store {
         OptionFuture::from(checkpoints).map(drop)
     }
 
-    /// Reads the metadata of the replica that otherwise only a start reads, and rewrites what is damaged.
-    pub fn scrub_metadata(&self, id: ReplicaId) -> impl Future<Output = ()> + use<> {
+    /// Reads the metadata of the replica that otherwise only a start reads, and rewrites what is damaged. Returns whether
+    /// an index file was.
+    pub fn scrub_metadata(&self, id: ReplicaId) -> impl Future<Output = bool> + use<> {
         let scrub = self.find_replica(id).map(|replica| self.engine.scrubber.clone().scrub_metadata(replica));
-        OptionFuture::from(scrub).map(drop)
+        OptionFuture::from(scrub).map(Option::unwrap_or_default)
     }
 
     /// Replaces the stored position. It is durable no later than the effect of any later call, and allocates no space.

@@ -1,5 +1,7 @@
 //! `tervol server restart`
 
+mod verification;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -8,18 +10,36 @@ use anyhow::{Context, Result, ensure};
 use tervol_api::client::ClientError;
 use tervol_api::{ApiError, EventKind, EventQuery, Health, ServerDetails, ServerMode, ServerStatus};
 
+use self::verification::VerificationMonitor;
 use super::Client;
 use super::server_selection::ServerSelection;
 use crate::output::{create_spinner, print_line, print_note};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The racks whose verification the command awaits. The servers of a `--server` or `--host` count as one rack.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum VerificationWait {
+    FirstRack,
+    EveryRack,
+    None,
+}
+
 #[derive(clap::Args)]
-#[command(mut_arg("server", |argument| argument.long("server")))]
+#[command(mut_arg("server", |argument| argument.long("server")), mut_group("ServerSelection", |group| group.arg("all")))]
 pub struct RestartCommand {
     #[command(flatten)]
     selection: ServerSelection,
-    /// For each wait: until the servers are safe to stop, until they are back, and until their replicas are in sync
+    /// All racks, one after the other in the order of their names
+    #[arg(long)]
+    all: bool,
+    /// With --all, skips the racks whose names precede this one
+    #[arg(long, conflicts_with_all = ["server", "host", "rack"])]
+    from_rack: Option<String>,
+    /// The racks whose servers must read all their blocks before the command continues. That can take hours
+    #[arg(long, value_enum, default_value = "first-rack")]
+    verify: VerificationWait,
+    /// For each wait: until the servers are safe to stop, until they are back, and until their replicas have the missed writes
     #[arg(long, default_value = "20m", value_parser = humantime::parse_duration)]
     step_timeout: Duration,
     /// The program that restarts them, with its arguments. TERVOL_SERVERS and TERVOL_HOSTS list them, separated by spaces
@@ -29,25 +49,60 @@ pub struct RestartCommand {
 
 impl RestartCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
-        let servers = self.select_servers(client).await?;
+        let mut monitor = VerificationMonitor::start(client, self.step_timeout).await?;
+        if !self.all {
+            let servers = select_servers(self.selection.list_servers(client).await?);
+            return self.restart_rack(client, &mut monitor, &servers, self.verify != VerificationWait::None).await;
+        }
+        let mut racks = BTreeSet::from_iter(client.api.list_servers().await?.into_iter().map(|server| server.rack));
+        if let Some(first_rack) = &self.from_rack {
+            ensure!(racks.contains(first_rack), "no server has from_rack={first_rack:?}: see `tervol server list`");
+            racks = racks.split_off(first_rack);
+        }
+        let mut awaits_verification = self.verify != VerificationWait::None;
+        for rack in racks {
+            let mut servers = client.api.list_servers().await?;
+            servers.retain(|server| server.rack == rack);
+            let servers = select_servers(servers);
+            (self.restart_rack(client, &mut monitor, &servers, awaits_verification).await)
+                .with_context(|| format!("stopped at rack {rack:?}, from which `--from-rack` continues"))?;
+            // A rack without replicas has verified nothing.
+            awaits_verification &=
+                self.verify == VerificationWait::EveryRack || servers.iter().all(|server| server.replica_count == 0);
+        }
+        Ok(())
+    }
+
+    async fn restart_rack(
+        &self,
+        client: &Client,
+        monitor: &mut VerificationMonitor,
+        servers: &[ServerStatus],
+        awaits_verification: bool,
+    ) -> Result<()> {
         if servers.is_empty() {
             return Ok(());
         }
         // A rebuild may take hours, and a full disk or a held region may prevent a catch-up.
         let mut previous_details = BTreeMap::new();
-        for ServerStatus { name, .. } in &servers {
+        for ServerStatus { name, .. } in servers {
             previous_details.insert(name, client.api.get_server(name).await?);
         }
-        if let Err(error) = self.enter_maintenance(client, &servers).await {
-            restore_modes(client, &servers).await?;
+        let preparation = async {
+            self.enter_maintenance(client, servers).await?;
+            monitor.check_damage(client).await.map(drop)
+        };
+        if let Err(error) = preparation.await {
+            restore_modes(client, servers).await?;
             return Err(error.context("no server was restarted"));
         }
-        self.restart_servers(client, &servers).await.with_context(|| {
+        self.restart_servers(client, servers).await.with_context(|| {
             let modes = Vec::from_iter(servers.iter().map(|server| format!("{} was {}", server.name, server.mode)));
             format!("the servers stay in maintenance until you restore their modes ({})", modes.join(", "))
         })?;
-        restore_modes(client, &servers).await?;
-        self.wait_for_servers(&servers, async |server| {
+        monitor.record_restarts(servers);
+        restore_modes(client, servers).await?;
+        self.wait_for_servers(servers, async |server| {
             find_lagging_replica(client, &previous_details[&server.name]).await
         })
         .await?;
@@ -57,16 +112,9 @@ impl RestartCommand {
                 server.name
             ))?;
         }
-        print_line(format_args!("Restarted server_count={}, and their replicas are in sync", servers.len()))
-    }
-
-    /// Skips offline servers, because a large fleet always has some.
-    async fn select_servers(&self, client: &Client) -> Result<Vec<ServerStatus>> {
-        let mut servers = self.selection.list_servers(client).await?;
-        for server in servers.extract_if(.., |server| !server.is_online || !server.mode.allows_replicas()) {
-            print_note(format_args!("Skipping {}, which is offline, draining or removed", server.name));
-        }
-        Ok(servers)
+        let is_verified = monitor.check_servers(client, servers, awaits_verification).await?;
+        let state = if is_verified { "are in sync" } else { "have all writes and are being verified" };
+        print_line(format_args!("Restarted server_count={}, and their replicas {state}", servers.len()))
     }
 
     async fn enter_maintenance(&self, client: &Client, servers: &[ServerStatus]) -> Result<()> {
@@ -133,6 +181,14 @@ impl RestartCommand {
     }
 }
 
+/// Skips offline servers, because a large fleet always has some.
+fn select_servers(mut servers: Vec<ServerStatus>) -> Vec<ServerStatus> {
+    for server in servers.extract_if(.., |server| !server.is_online || !server.mode.allows_replicas()) {
+        print_note(format_args!("Skipping {}, which is offline, draining or removed", server.name));
+    }
+    servers
+}
+
 /// Considers each replica that was in sync in `previous`, or is new. One that the server has lost needs a replacement.
 async fn find_lagging_replica(client: &Client, previous: &ServerDetails) -> Result<Option<String>> {
     let current = client.api.get_server(&previous.status.name).await?;
@@ -142,7 +198,7 @@ async fn find_lagging_replica(client: &Client, previous: &ServerDetails) -> Resu
     }
     for name in iter_departed_volumes(&previous.volumes, &current.volumes).filter(is_expected) {
         match client.api.get_volume(name).await {
-            Ok(volume) if volume.health != Health::Healthy => {
+            Ok(volume) if volume.health > Health::Verifying => {
                 return Ok(Some(format!("it no longer has its replica of volume {name:?}, which is not healthy")));
             }
             Ok(_) | Err(ClientError::Api(ApiError::UnknownVolume { .. })) => {}

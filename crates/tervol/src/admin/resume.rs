@@ -141,7 +141,7 @@ fn ensure_no_failure(failure_count: usize) -> Result<()> {
 /// A volume with one in-sync replica is in no plan, although an interrupted command may have forced its recovery. It is
 /// added to `names`, because it stays unavailable for a moment after its second replica has joined.
 fn track_volume(names: &mut BTreeSet<String>, name: &str, states: &[ReplicaState]) -> bool {
-    if states.iter().filter(|state| **state == ReplicaState::InSync).count() < 2 {
+    if states.iter().filter(|state| state.is_current()).count() < 2 {
         names.insert(name.into());
     }
     names.contains(name)
@@ -207,8 +207,7 @@ async fn resume_waiting_volumes(client: &Client, absent_servers: &[String]) -> R
 async fn recover_volume(client: &Client, name: &str) -> Result<String> {
     let (status, plan) = wait_for_plan(client, name, None, |_| {}).await?;
     let replicas = client.api.get_volume(name).await?.replicas;
-    let is_member =
-        replicas.iter().any(|replica| replica.server == plan.server && replica.state == ReplicaState::InSync);
+    let is_member = replicas.iter().any(|replica| replica.server == plan.server && replica.state.is_current());
     ensure!(is_member && plan.write_loss != WriteLoss::Arbitrary, "its replica on {} was not in sync", plan.server);
     let lost_snapshots = [plan.damaged_snapshots, plan.uncertain_snapshots.unwrap_or_default()].concat();
     ensure!(

@@ -34,6 +34,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
         )
     }));
     lines.push(format_space(&status.space));
+    lines.extend(status.describe_verification().map(|description| format!("Verification:\t{description}")));
     if status.converting_volume_count > 0 {
         lines.push(format!("Checksums:\tconverting volume_count={}", status.converting_volume_count));
     }
@@ -108,9 +109,11 @@ fn format_repair_row(volume: &VolumeStatus) -> String {
             (Some(rebuild), ..) => format_rebuild(rebuild),
             (_, Some(error), _) => format!("blocked: {error}"),
             (.., Some(target)) => format!("queued on {}", target.server),
-            _ => find_replicas(ReplicaState::Offline)
-                .next()
-                .map_or("-".into(), |replica| format!("waits for {}", replica.server)),
+            _ if let Some(replica) = find_replicas(ReplicaState::Offline).next() => {
+                format!("waits for {}", replica.server)
+            }
+            _ => (find_replicas(ReplicaState::Replaying).chain(find_replicas(ReplicaState::Verifying)).next())
+                .map_or("-".into(), |replica| format!("{} on {}", replica.state, replica.server)),
         };
     format!("{}\t{}\t{}\t{repair}", volume.name, format_health(volume), find_replicas(ReplicaState::InSync).count())
 }

@@ -76,6 +76,68 @@ fn damage_blocks(scenario: &Scenario, server: &str) -> Result<Vec<StoredBlock>> 
     Ok(blocks)
 }
 
+/// Waits until the restarted process of `server` is reported as in sync.
+fn wait_until_verified(scenario: &Scenario, server: &str) -> Result<()> {
+    wait_for_condition("the server has verified its replica", || {
+        let details: serde_json::Value =
+            serde_json::from_str(&scenario.run_tervol(&["server", "show", server, "--json"])?)?;
+        Ok(details["boot_generation"] == 2 && scenario.get_status()?.is_verified_on(server))
+    })
+}
+
+#[test]
+fn repair_blocks_before_in_sync_after_restart_of_all_servers() -> Result<()> {
+    let mut scenario = start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    let (servers, backup) = (scenario.list_node_names("server")?, &scenario.backups[0]);
+    let expected = damage_blocks(&scenario, backup)?;
+    servers.iter().try_for_each(|server| scenario.kill_node(server))?;
+    servers.iter().try_for_each(|server| scenario.start_node(server))?;
+    wait_until_verified(&scenario, backup)?;
+    assert!(are_blocks_intact(&expected)?, "a damaged replica is reported as in sync");
+    scenario.start_load()?;
+    scenario.finish()
+}
+
+#[test]
+fn stop_rolling_restart_at_damage_and_continue_from_next_rack() -> Result<()> {
+    let scenario = start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    let servers = scenario.list_node_names("server")?;
+    let marker_directory = scenario.get_scratch_directory();
+    let script = format!("touch {}/$TERVOL_SERVERS", marker_directory.display());
+    let run_restart = |options: &[&str], restarted_servers: &[String]| {
+        let mut command = scenario.create_tervol_command();
+        command.args(["server", "restart", "--all"]).args(options).args(["--", "sh", "-c", &script]);
+        let restart = command.stderr(std::process::Stdio::piped()).spawn()?;
+        for server in restarted_servers {
+            wait_for_condition("the program has run", || Ok(marker_directory.join(server).exists()))?;
+            scenario.kill_node(server)?;
+            scenario.start_node(server)?;
+        }
+        anyhow::Ok(restart.wait_with_output()?)
+    };
+    // The restart postpones the scrub, which would repair the blocks first.
+    scenario.run_tervol(&["server", "maintenance", &servers[0]])?;
+    scenario.kill_node(&servers[0])?;
+    scenario.start_node(&servers[0])?;
+    wait_until_verified(&scenario, &servers[0])?;
+    let expected = damage_blocks(&scenario, &servers[0])?;
+    let output = run_restart(&[], &servers[..1])?;
+    let message = String::from_utf8(output.stderr)?;
+    assert!(!output.status.success() && message.contains("has found damage"), "message={message}");
+    assert!(!marker_directory.join(&servers[1]).exists());
+    wait_for_condition("the blocks are repaired", || are_blocks_intact(&expected))?;
+    scenario.run_tervol(&["server", "activate", &servers[0]])?;
+
+    let details: serde_json::Value =
+        serde_json::from_str(&scenario.run_tervol(&["server", "show", &servers[1], "--json"])?)?;
+    let rack = details["rack"].as_str().expect("a server has a rack");
+    let output = run_restart(&["--from-rack", rack, "--verify", "every-rack"], &servers[1..])?;
+    assert!(output.status.success(), "output={output:?}");
+    assert_eq!(scenario.get_status()?.health, tervol_api::Health::Healthy);
+    scenario.finish()
+}
+
 #[test]
 fn repair_on_read_and_on_partial_write() -> Result<()> {
     let scenario = start_scenario(FaultOptions::default())?;
@@ -116,8 +178,9 @@ fn repair_backup_by_paced_scrub() -> Result<()> {
     // No guest reads a backup. Its first pass starts ten seconds after its server does.
     let backup = &scenario.backups[0];
     scenario.kill_node(backup)?;
-    let expected = damage_blocks(&scenario, backup)?;
     scenario.start_node(backup)?;
+    wait_until_verified(&scenario, backup)?;
+    let expected = damage_blocks(&scenario, backup)?;
     let mut pass_start = None;
     wait_until(TIMEOUT, || {
         let (poll_time, region_count) = (Instant::now(), scenario.get_counter(backup, "scrubbed_regions")?);

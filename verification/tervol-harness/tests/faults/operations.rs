@@ -304,6 +304,7 @@ fn restart_each_host_under_load_and_stop_at_a_failure() -> Result<()> {
         scenario.start_node(&server)?;
         assert!(restart.wait()?.success());
         assert_eq!(scenario.get_status()?.list_in_sync_servers().len(), 3);
+        assert!(scenario.get_status()?.is_verified_on(&server));
     }
     scenario.check_refusal(&["server", "restart", "--server", "server-1", "--", "false"], "stay in maintenance")?;
     let arguments = ["server", "restart", "--server", "server-2", "--step-timeout", "1s", "--", "true"];

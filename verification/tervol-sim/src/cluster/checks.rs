@@ -29,6 +29,7 @@ pub(super) struct Checker {
     proven_lsns: BTreeMap<ReplicaId, Lsn>,
     /// The last config version at which a primary proposed to be the only member.
     pub sole_member_proposals: BTreeMap<VolumeId, ConfigVersion>,
+    pub verification: super::verification::VerificationChecker,
     pub is_no_space_allowed: bool,
     pub requires_full_proofs: bool,
     pub snapshots: super::snapshots::SnapshotChecker,

@@ -26,6 +26,7 @@ mod servers;
 mod slowdowns;
 mod snapshot_reads;
 mod snapshots;
+mod verification;
 mod workload;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -236,6 +237,7 @@ impl Simulation {
             };
             self.now = time;
             self.handle_event(event);
+            self.check_in_sync_reports();
         }
     }
 

@@ -65,5 +65,6 @@ mod snapshots;
 mod stale_sessions;
 mod support;
 mod unreadable_files;
+mod verification;
 mod writers;
 mod writes;

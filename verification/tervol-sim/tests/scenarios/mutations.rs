@@ -8,8 +8,8 @@ use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
     catch_ups, checksums, conversion, damaged_survivors, elections, fencing, kept_members, old_disks, proof,
-    read_positions, read_probes, repairs, restored_controllers, second_faults, snapshots, stale_sessions, writers,
-    writes,
+    read_positions, read_probes, repairs, restored_controllers, second_faults, snapshots, stale_sessions, verification,
+    writers, writes,
 };
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
@@ -267,6 +267,23 @@ define_mutation_tests! {
     }
     remove_comparison_before_retirement: RetireWithoutComparison {
         (kept_copies::retire_no_member_with_undetected_divergence, Timeout { .. });
+    }
+    remove_verification_read: SkipVerificationRead {
+        (verification::repair_block_after_short_restart, ReplicaDiffers { occasion: "while it is reported as in sync", .. });
+        (verification::repair_blocks_after_restart_of_all_servers, ReplicaDiffers { occasion: "while it is reported as in sync", .. });
+    }
+    remove_stop_rule_of_pins: StopServerDuringPin {
+        (verification::stop_no_server_during_pin, Timeout { .. });
+    }
+    remove_wait_for_repair: VerifyDuringRepair {
+        (verification::stay_verifying_until_the_repair, ReplicaDiffers { occasion: "while it is reported as in sync", .. });
+    }
+    remove_verification_of_clones: TrustCloneOfUnverifiedReplica {
+        (verification::verify_clone_of_unverified_replica, ReplicaDiffers { occasion: "while it is reported as in sync", .. });
+    }
+    remove_verification_before_retirement: RetireWithoutVerification {
+        (verification::retire_no_member_beside_unverified_one, Timeout { .. });
+        (verification::keep_former_member_beside_unverified_one, Timeout { .. });
     }
     remove_digest_comparison: SkipDigestComparison {
         besides SkipLearnerRepair:

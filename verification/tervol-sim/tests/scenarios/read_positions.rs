@@ -95,6 +95,10 @@ fn repair_damage_behind_the_read_ahead_after_promotion(seed: u64) -> Outcome {
     assert!(simulation.corrupt_block(learner, 0, FIRST_READ_BLOCK));
     simulation.tolerate_corruption(learner);
     finish_session(&mut simulation, seed, servers)?;
+    // On this slow disk, the repair's read would wait behind those of the verification.
+    simulation.wait_until(TIMEOUT, "the restarted member is verified", |simulation| {
+        simulation.inspect_replica(servers[0], 0).is_some_and(|replica| replica.is_verified)
+    })?;
     simulation.move_primary(learner)?;
     simulation.read_block(client, FIRST_READ_BLOCK)?;
     simulation.run_for(SETTLE_DURATION)?;

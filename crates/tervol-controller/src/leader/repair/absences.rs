@@ -15,8 +15,11 @@ const FLAPPING_OUTAGE_COUNT: u32 = 3;
 struct Absence {
     /// The server's `ended_outages` when the replica fell out of sync.
     initial_outages: OutageTotal,
+    /// A replay counts as one.
     has_had_session: bool,
     in_sync_since: Option<Timestamp>,
+    /// Since when the primary has kept the member without reaching it, although its server is online.
+    partitioned_since: Option<Timestamp>,
 }
 
 /// Has each replica of one volume that is out of sync, or was until recently.
@@ -29,6 +32,7 @@ impl Absences {
         self.0.retain(|&replica_id, absence| {
             // A catch-up that the next outage undoes at once has not restored the redundancy.
             let min_duration = if absence.has_had_session { view.timeouts.stable_membership } else { Duration::ZERO };
+            absence.partitioned_since.take_if(|_| is_in_sync(replica_id));
             absence.in_sync_since = is_in_sync(replica_id).then(|| absence.in_sync_since.unwrap_or(view.now));
             view.record.find_server(replica_id).is_some()
                 && absence.in_sync_since.is_none_or(|since| !view.has_passed(since + min_duration))
@@ -36,9 +40,19 @@ impl Absences {
         for location in view.config.iter_locations().filter(|location| !is_in_sync(location.replica_id)) {
             let initial_outages = view.get_server(location).ended_outages;
             let absence = self.0.entry(location.replica_id);
-            let absence = absence.or_insert(Absence { initial_outages, has_had_session: false, in_sync_since: None });
+            let absence = absence.or_insert(Absence {
+                initial_outages,
+                has_had_session: false,
+                in_sync_since: None,
+                partitioned_since: None,
+            });
             absence.has_had_session |=
-                view.config.find_learner(location.replica_id).is_some_and(|learner| learner.session_id.is_some());
+                view.config.find_learner(location.replica_id).is_some_and(|learner| learner.session_id.is_some())
+                    || view.is_replaying(location);
+            let is_partitioned = view.is_replaying(location)
+                && view.is_reported_unreachable(location)
+                && view.get_server(location).is_online();
+            absence.partitioned_since = is_partitioned.then(|| absence.partitioned_since.unwrap_or(view.now));
         }
     }
 
@@ -54,6 +68,12 @@ impl Absences {
         outages.count >= FLAPPING_OUTAGE_COUNT && outages.duration >= view.timeouts.replacement_delay
     }
 
+    /// Returns whether the primary has not reached the kept member for the replacement delay, although the controllers have.
+    pub fn is_partition_expired(&self, view: &VolumeView, location: &ReplicaLocation) -> bool {
+        let since = self.0.get(&location.replica_id).and_then(|absence| absence.partitioned_since);
+        since.is_some_and(|since| view.has_passed(since + view.timeouts.replacement_delay))
+    }
+
     /// Returns whether the server is offline, and its outages have lasted for `delay`.
     pub fn is_outage_expired(&self, view: &VolumeView, location: &ReplicaLocation, delay: Duration) -> bool {
         let Some((lost_since, inherited_outage)) = view.servers.find_outage(location.server_id) else { return false };
@@ -63,7 +83,12 @@ impl Absences {
         }
         let compute_deadline = |delay: Duration| lost_since + delay.saturating_sub(inherited_outage);
         let extended_deadline = compute_deadline(delay.max(view.timeouts.extended_replacement_delay));
-        let deadline = match (view.get_mode(location), view.servers.mass_outage_at) {
+        // A volume with one replica left does not wait for a rack.
+        let shared_outage_time = match delay.is_zero() {
+            true => view.servers.mass_outage_at,
+            false => view.servers.find_shared_outage_time(location.server_id),
+        };
+        let deadline = match (view.get_mode(location), shared_outage_time) {
             (ServerMode::Removed, _) => lost_since,
             (ServerMode::Maintenance, _) if !delay.is_zero() => extended_deadline,
             // The servers are likely to return sooner than their data could be copied. Stragglers get a full delay.

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     Learner, REPLICA_COUNT, ReplicaId, ReplicaLocation, ServerId, Session, SessionEndReason, VolumeConfig,
 };
 
 use super::{
     MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, build_session_end,
-    is_kept_for_operator, is_learner_usable,
+    is_kept_for_operator, is_learner_usable, was_member,
 };
 use crate::leader::handover::find_required_target;
 use crate::leader::hosts::is_same_host;
@@ -83,8 +84,13 @@ impl Repair {
             candidates.max_by_key(|learner| learner.session_id)
         });
         let is_surplus = |learner: &&Learner| Some(*learner) != target && !is_kept_for_operator(view, learner);
-        if let Some(learner) = config.learners.iter().filter(is_surplus).max_by_key(|learner| learner.session_id) {
+        let surplus_learners = || config.learners.iter().filter(is_surplus);
+        let discardable_learners = surplus_learners().filter(|learner| !may_have_only_intact_copy(view, learner));
+        if let Some(learner) = discardable_learners.max_by_key(|learner| learner.session_id) {
             return Some(build_removal(view, learner));
+        }
+        if let Some(learner) = surplus_learners().find(|learner| learner.session_id.is_some()) {
+            return build_session_end(view, learner, SessionEndReason::Interrupted);
         }
         let (member, cause) = next_move.filter(|_| config.learners.len() == 1 && !is_move_postponed(view))?;
         Some(RepairStep::Propose(build_move(view, member, target?.location.server_id, cause), Vec::new()))
@@ -220,6 +226,14 @@ impl Repair {
         self.placement_error = None;
         server_id.filter(|server_id| !view.servers.performance.is_slow(*server_id))
     }
+}
+
+/// A former member can repair the damage that a member's verification has yet to find.
+fn may_have_only_intact_copy(view: &VolumeView, learner: &Learner) -> bool {
+    was_member(view, learner)
+        && view.has_unverified_member()
+        && view.get_mode(&learner.location) != ServerMode::Removed
+        && !mutation::is_enabled(Mutation::RetireWithoutVerification)
 }
 
 fn is_flagged(view: &VolumeView, location: &ReplicaLocation) -> bool {

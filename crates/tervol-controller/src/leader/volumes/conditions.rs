@@ -36,7 +36,11 @@ impl VolumeReconciler {
         let is_being_created = view.config.is_new
             && in_sync_count == REPLICA_COUNT
             && self.find_tracker(volume_id).is_none_or(|tracker| !tracker.is_first_election_overdue(view));
-        let health = if is_being_created { Health::Healthy } else { view.compute_health() };
+        let health = match is_being_created {
+            true if view.has_unverified_member() => Health::Verifying,
+            true => Health::Healthy,
+            false => view.compute_health(),
+        };
         let is_incomplete = view.record.import_token.is_some();
         let stage = if view.config.learners.iter().any(|learner| learner.session_id.is_some()) {
             RepairStage::Rebuilding
@@ -46,7 +50,7 @@ impl VolumeReconciler {
             RepairStage::Queued
         } else if self.trackers.get(&volume_id).is_some_and(|tracker| tracker.repair.placement_error.is_some()) {
             RepairStage::Blocked
-        } else if in_sync_count < REPLICA_COUNT {
+        } else if in_sync_count + usize::from(view.has_replaying_member()) < REPLICA_COUNT {
             RepairStage::Waiting
         } else {
             RepairStage::Complete
@@ -59,6 +63,8 @@ impl VolumeReconciler {
             is_incomplete,
             has_shared_host: view.has_shared_host(),
             has_held_regions: !view.config.held_regions.is_empty(),
+            has_replaying_member: view.has_replaying_member(),
+            has_unverified_member: view.has_unverified_member(),
         })
     }
 }
