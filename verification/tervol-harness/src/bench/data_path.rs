@@ -1,6 +1,7 @@
 //! The latency, throughput and CPU cost of the data path, for any builds in turn. Every read is checked.
 
 mod closed_loop;
+mod testbed;
 mod tls_relay;
 mod volume_condition;
 mod workload;
@@ -16,12 +17,13 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
+use self::testbed::{DiskLayout, Testbed};
 use self::volume_condition::VolumeCondition;
-use self::workload::{Layout, Workload};
+use self::workload::Workload;
 use crate::compare::report::{compute_median, format_runs};
 use crate::figures::Figures;
 use crate::process::{locate_binary, map_in_parallel};
-use crate::{CheckedVolume, ClusterOptions, LocalCluster};
+use crate::CheckedVolume;
 
 #[derive(clap::Args)]
 pub struct DataPathArguments {
@@ -38,8 +40,11 @@ pub struct DataPathArguments {
     #[arg(long, default_value = "6s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// Total size of each cluster's volumes, which are prefilled. Each volume has at least 16 MiB
-    #[arg(long, default_value = "1GiB")]
+    #[arg(long, default_value = "2GiB")]
     size: ByteSize,
+    /// Where the servers store their data. On one disk, the write workloads mostly measure that disk
+    #[arg(long, default_value = "separate")]
+    disks: DiskLayout,
     /// The state of the volumes before the workloads [default: cached, and written sequentially]
     #[arg(long, value_delimiter = ',')]
     conditions: Vec<VolumeCondition>,
@@ -95,20 +100,18 @@ fn measure_cluster(
     workloads: &[Workload],
     seed: u64,
 ) -> Result<Vec<Figures>> {
-    let Layout { volume_count, shard_count } = workloads[0].get_layout();
-    let extra_arguments = Vec::from_iter(shard_count.map(|count| format!("--server-shards={count}")));
-    let options = ClusterOptions { server_count: 3, extra_arguments, ..ClusterOptions::default() };
-    let cluster = LocalCluster::start_binary(binary, options)?;
-    apply_settings(&cluster, arguments)?;
+    let layout = workloads[0].get_layout();
+    let testbed = Testbed::start(arguments, binary, &layout)?;
+    let (cluster, volume_count) = (&testbed.cluster, layout.volume_count);
     let size_bytes = (arguments.size.0 / volume_count).max(1).next_multiple_of(16 << 20);
     let create_volume = |index| cluster.create_volume(&format!("volume-{index}"), size_bytes);
     let mut volumes: Vec<_> = (0..volume_count).map(create_volume).collect::<Result<_>>()?;
     if arguments.tls {
-        tls_relay::start_relay(&cluster, &mut volumes)?;
+        tls_relay::start_relay(cluster, &mut volumes)?;
     }
     map_in_parallel(&volumes, CheckedVolume::fill)?;
     for condition in &arguments.conditions {
-        volumes.iter().try_for_each(|volume| condition.prepare_volume(&cluster, volume))?;
+        volumes.iter().try_for_each(|volume| condition.prepare_volume(cluster, volume))?;
     }
     // Placement cannot know which volumes will be busy.
     volumes.shuffle(&mut SmallRng::seed_from_u64(seed));
@@ -124,25 +127,8 @@ fn measure_cluster(
         all_figures.push(figures);
     }
     map_in_parallel(&volumes, CheckedVolume::read_back)?;
-    cluster.close();
+    testbed.close();
     Ok(all_figures)
-}
-
-fn apply_settings(cluster: &LocalCluster, arguments: &DataPathArguments) -> Result<()> {
-    let server_settings: toml::Table =
-        arguments.conditions.iter().flat_map(|condition| condition.build_server_settings(arguments.size.0)).collect();
-    if arguments.setting.is_empty() && arguments.gateway_setting.is_empty() && server_settings.is_empty() {
-        return Ok(());
-    }
-    cluster.stop_all_nodes()?;
-    for node in cluster.list_nodes()?.iter().filter(|node| node.role != "controller") {
-        let role_settings =
-            if node.role == "gateway" { &arguments.gateway_setting } else { std::slice::from_ref(&server_settings) };
-        for (key, value) in arguments.setting.iter().chain(role_settings).flatten() {
-            cluster.set_config_value(&node.name, key, value.clone())?;
-        }
-    }
-    cluster.start_all_nodes()
 }
 
 /// Lists the runs of each binary. Those after the first also get the ratio of the medians.

@@ -25,7 +25,8 @@ pub(super) enum AccessPattern {
 #[derive(Clone, Copy)]
 pub(super) struct Client<'a> {
     pub volume: &'a CheckedVolume,
-    pub operation: Operation,
+    /// The other requests are writes.
+    pub read_fraction: f64,
     pub length: u32,
     pub pattern: AccessPattern,
     pub depth: usize,
@@ -34,7 +35,7 @@ pub(super) struct Client<'a> {
 impl Client<'_> {
     /// Runs until the end of `interval`, and returns the latencies of the requests that complete in it.
     pub fn run_requests(&self, interval: &Range<Instant>) -> Result<Vec<Duration>> {
-        let Self { volume, operation, length, pattern, depth } = *self;
+        let Self { volume, read_fraction, length, pattern, depth } = *self;
         let offset_count = volume.size_bytes / u64::from(length);
         let ranks = match pattern {
             AccessPattern::Random { exponent } => Some(Zipf::new(offset_count as f64, exponent)?),
@@ -50,6 +51,7 @@ impl Client<'_> {
             while in_flight.len() < depth && Instant::now() < interval.end {
                 let draw_index = |ranks| permute_rank(random.sample::<f64, _>(ranks) as u64, offset_count);
                 let offset = ranks.map_or(cookie % offset_count, draw_index) * u64::from(length);
+                let operation = if random.random_bool(read_fraction) { Operation::Read } else { Operation::Write };
                 let request = Request { operation, offset, length };
                 in_flight.insert(cookie, (volume.begin_request(request, &mut payload), Instant::now()));
                 sender.send_request(cookie, request.to_command(&payload))?;

@@ -6,7 +6,6 @@ use anyhow::Result;
 use clap::ValueEnum;
 
 use super::closed_loop::{AccessPattern, Client};
-use crate::volume::Operation;
 use crate::{CheckedVolume, LocalCluster};
 
 const BLOCK_BYTES: u32 = 4096;
@@ -39,7 +38,7 @@ impl VolumeCondition {
         }
         cluster.run_tervol(&["snapshot", "create", &format!("{}@aged", volume.name)])?;
         let pattern = AccessPattern::Random { exponent: 0.0 };
-        let client = Client { volume, operation: Operation::Write, length: BLOCK_BYTES, pattern, depth: 64 };
+        let client = Client { volume, read_fraction: 0.0, length: BLOCK_BYTES, pattern, depth: 64 };
         let mut write_count = 0;
         while write_count < volume.size_bytes / u64::from(BLOCK_BYTES) / 2 {
             let start_time = Instant::now();

@@ -10,12 +10,14 @@ use super::closed_loop::{AccessPattern, Client};
 use crate::compare::usage::read_cpu_time;
 use crate::figures::Figures;
 use crate::process::map_in_parallel;
-use crate::report::Latencies;
+use crate::report::{Latencies, Outcome};
 use crate::volume::Operation;
 use crate::{CheckedVolume, Load, LoadOptions};
 
 /// The requests in flight over all volumes of a skewed workload.
 const SKEWED_DEPTH: f64 = 1024.0;
+/// The page size of a database.
+const DATABASE_REQUEST_BYTES: u32 = 8 << 10;
 
 /// In execution order. Reads come first, so that they find no recent write in memory. Writes without a fixed rate come last,
 /// because a faster build writes more, and leaves more deferred work to the next workload.
@@ -33,6 +35,12 @@ pub(super) enum Workload {
     SteadyWrite,
     /// 5,000 skewed requests per second of 4 to 64 KiB, of which 30% are reads
     SteadyMixed,
+    /// 50,000 random 8 KiB requests per second, of which half are reads
+    SteadyDatabase,
+    /// 80,000 random 8 KiB requests per second, of which 50,000 are writes
+    BurstDatabase,
+    /// Random 8 KiB requests at depth 128, of which half are reads
+    DeepDatabase,
     /// 4 KiB random writes at depth 1
     WriteLatency,
     /// 1 MiB sequential writes at depth 8
@@ -47,6 +55,8 @@ pub(super) enum Workload {
     OneShardRead,
     /// `skewed-write` on one shard
     OneShardWrite,
+    /// 60,000 replica writes and 40,000 reads of 4 KiB per second and server, on 12 volumes. Each server has four cores
+    SmallServer,
 }
 
 #[derive(PartialEq, Eq)]
@@ -54,6 +64,13 @@ pub(super) struct Layout {
     pub volume_count: u64,
     /// Of each server. `None` is the default.
     pub shard_count: Option<usize>,
+    /// Each server has this many cores to itself. With `None`, all processes share all cores.
+    pub server_core_count: Option<usize>,
+}
+
+struct LoadResult {
+    latencies: Latencies,
+    completed_count: usize,
 }
 
 impl Workload {
@@ -62,11 +79,13 @@ impl Workload {
     }
 
     pub fn get_layout(self) -> Layout {
-        match self {
-            Self::SkewedRead | Self::SkewedWrite => Layout { volume_count: 16, shard_count: Some(4) },
-            Self::OneShardRead | Self::OneShardWrite => Layout { volume_count: 16, shard_count: Some(1) },
-            _ => Layout { volume_count: 1, shard_count: None },
-        }
+        let (volume_count, shard_count, server_core_count) = match self {
+            Self::SkewedRead | Self::SkewedWrite => (16, Some(4), None),
+            Self::OneShardRead | Self::OneShardWrite => (16, Some(1), None),
+            Self::SmallServer => (12, None, Some(4)),
+            _ => (1, None, None),
+        };
+        Layout { volume_count, shard_count, server_core_count }
     }
 
     /// `pids` are those of all nodes.
@@ -80,12 +99,12 @@ impl Workload {
     ) -> Result<Figures> {
         let start_time = Instant::now() + duration / 2;
         let interval = start_time..start_time + duration;
-        let (latencies, cpu_times) = std::thread::scope(|scope| {
+        let (result, cpu_times) = std::thread::scope(|scope| {
             let sampler = scope.spawn(|| measure_cpu_times(pids, &interval));
             (self.run_load(volumes, &interval, seed, has_tls), sampler.join().expect("the CPU sampler panicked"))
         });
-        let (latencies, cpu_times) = (latencies?, cpu_times?);
-        let request_count = latencies.get_count() as f64;
+        let (LoadResult { latencies, completed_count }, cpu_times) = (result?, cpu_times?);
+        let request_count = completed_count as f64;
         let mut figures = Figures::default();
         match self {
             Self::Idle => {
@@ -97,27 +116,32 @@ impl Workload {
                 figures.add_figure("p50_us", latencies.get_quantile_ms(0.5) * 1e3);
                 figures.add_figure("p99_us", latencies.get_quantile_ms(0.99) * 1e3);
             }
+            Self::SteadyDatabase | Self::BurstDatabase | Self::SmallServer => {
+                figures.add_figure("iops", request_count / duration.as_secs_f64());
+                figures.add_figure("write_p50_us", latencies.get_quantile_ms(0.5) * 1e3);
+                figures.add_figure("write_p99_us", latencies.get_quantile_ms(0.99) * 1e3);
+            }
             _ => figures.add_figure("iops", request_count / duration.as_secs_f64()),
         }
         figures.add_figure("cpu_us", cpu_times.iter().sum::<Duration>().as_secs_f64() * 1e6 / request_count);
         Ok(figures)
     }
 
-    /// Runs until the end of `interval`, and returns the latencies within it.
+    /// Runs until the end of `interval`, and returns what happened within it.
     fn run_load(
         self,
         volumes: &[CheckedVolume],
         interval: &Range<Instant>,
         seed: u64,
         has_tls: bool,
-    ) -> Result<Latencies> {
+    ) -> Result<LoadResult> {
         let is_reading = matches!(
             self,
             Self::ReadLatency | Self::RandomRead | Self::LargeRead | Self::SkewedRead | Self::OneShardRead
         );
-        let operation = if is_reading { Operation::Read } else { Operation::Write };
+        let read_fraction = if is_reading { 1.0 } else { 0.0 };
         let pattern = AccessPattern::Random { exponent: 0.0 };
-        let client = Client { volume: &volumes[0], operation, length: 4096, pattern, depth: 1 };
+        let client = Client { volume: &volumes[0], read_fraction, length: 4096, pattern, depth: 1 };
         let options = LoadOptions {
             requests_per_second: Some(5000.0),
             read_fraction: 0.0,
@@ -134,10 +158,25 @@ impl Workload {
                 sleep_until(interval.end);
                 Vec::new()
             }
-            Self::SteadyWrite => return run_open_loop(volumes, options, interval),
+            Self::SteadyWrite => return run_open_loop(volumes, options, interval, None),
             Self::SteadyMixed => {
                 let request_sizes = vec![(4 << 10, 90.0), (16 << 10, 8.0), (64 << 10, 2.0)];
-                return run_open_loop(volumes, LoadOptions { read_fraction: 0.3, request_sizes, ..options }, interval);
+                return run_open_loop(volumes, LoadOptions { read_fraction: 0.3, request_sizes, ..options }, interval, None);
+            }
+            Self::SteadyDatabase | Self::BurstDatabase => {
+                let (rate, read_rate) = if self == Self::SteadyDatabase { (50e3, 25e3) } else { (80e3, 30e3) };
+                let options = build_uniform_load(rate, read_rate, DATABASE_REQUEST_BYTES, seed);
+                // One thread cannot generate the data on time.
+                let connections = vec![volumes[0].clone(); large_client_count];
+                return run_open_loop(&connections, options, interval, Some(Operation::Write));
+            }
+            Self::SmallServer => {
+                let options = build_uniform_load(180e3, 120e3, 4096, seed);
+                return run_open_loop(volumes, options, interval, Some(Operation::Write));
+            }
+            Self::DeepDatabase => {
+                let depth = 128 / small_client_count;
+                vec![Client { read_fraction: 0.5, length: DATABASE_REQUEST_BYTES, depth, ..client }; small_client_count]
             }
             Self::ReadLatency | Self::WriteLatency => vec![client],
             Self::RandomRead | Self::RandomWrite => {
@@ -157,18 +196,43 @@ impl Workload {
                 volumes.iter().zip(depths).map(|(volume, depth)| Client { volume, pattern, depth, ..client }).collect()
             }
         };
-        Ok(map_in_parallel(&clients, |client| client.run_requests(interval))?.into_iter().flatten().collect())
+        let latencies: Latencies = map_in_parallel(&clients, |client| client.run_requests(interval))?.into_iter().flatten().collect();
+        Ok(LoadResult { completed_count: latencies.get_count(), latencies })
     }
 }
 
-fn run_open_loop(volumes: &[CheckedVolume], options: LoadOptions, interval: &Range<Instant>) -> Result<Latencies> {
+fn build_uniform_load(requests_per_second: f64, reads_per_second: f64, length: u32, seed: u64) -> LoadOptions {
+    LoadOptions {
+        requests_per_second: Some(requests_per_second),
+        read_fraction: reads_per_second / requests_per_second,
+        request_sizes: vec![(length, 1.0)],
+        alignment: length.into(),
+        seed,
+        ..LoadOptions::default()
+    }
+}
+
+/// The latencies are those of the requests that are due in `interval`, and are a `timed_operation` unless that is `None`.
+fn run_open_loop(
+    volumes: &[CheckedVolume],
+    options: LoadOptions,
+    interval: &Range<Instant>,
+    timed_operation: Option<Operation>,
+) -> Result<LoadResult> {
     let load = Load::start(volumes, options)?;
     let origin = load.get_start_time();
     sleep_until(interval.end);
     let report = load.stop();
     report.check_no_errors()?;
-    let samples = report.iter_samples().filter(|sample| interval.contains(&(origin + sample.intended_time)));
-    Ok(samples.map(|sample| sample.get_latency()).collect())
+    let timed_samples = report.iter_samples().filter(|sample| {
+        interval.contains(&(origin + sample.intended_time))
+            && timed_operation.is_none_or(|operation| operation == sample.request.operation)
+    });
+    let completed_samples = report
+        .iter_samples()
+        .filter(|sample| sample.outcome == Outcome::Succeeded && interval.contains(&(origin + sample.completion_time)));
+    let latencies = timed_samples.map(|sample| sample.get_latency()).collect();
+    Ok(LoadResult { latencies, completed_count: completed_samples.count() })
 }
 
 /// Returns the CPU time that each of `pids` uses in `interval`.
