@@ -21,3 +21,5 @@ pub use pki::{
 };
 pub use resolver::{is_address_valid, resolve_address};
 pub use rustls;
+#[cfg(fuzzing)]
+pub use tls::fuzz_target;

@@ -17,7 +17,9 @@ use super::trust::Trust;
 use super::{CertificateInfo, Role};
 
 pub(crate) fn build_server_config(trust: &Arc<Trust>) -> ServerConfig {
-    build_config_with_provider(trust, PROVIDER.clone(), &[&TLS13])
+    let mut config = build_config_with_provider(trust, PROVIDER.clone(), &[&TLS13]);
+    config.enable_secret_extraction = true;
+    config
 }
 
 /// With AES-GCM, rustls requests a key update after 2^24 records. GnuTLS, which QEMU and libnbd use, then sends a
@@ -60,6 +62,7 @@ pub(crate) fn build_client_config(trust: &Arc<Trust>, peer_role: Role) -> Client
         .with_custom_certificate_verifier(Arc::new(verifier))
         .with_client_cert_resolver(trust.clone());
     config.resumption = Resumption::disabled();
+    config.enable_secret_extraction = true;
     config
 }
 

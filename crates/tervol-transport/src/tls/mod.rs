@@ -1,5 +1,8 @@
 //! One TLS 1.3 connection between nodes.
 
+#[cfg(any(test, fuzzing))]
+pub mod fuzz_target;
+mod keys;
 mod record;
 mod stream;
 

@@ -1,23 +1,21 @@
-//! TLS records after the handshake, through the unbuffered interface of rustls.
+//! TLS 1.3 records after the handshake (RFC 8446, section 5). No byte of a record is delivered before its tag is verified.
 //!
-//! Its streams read the socket in steps of 4 KiB, while this takes one system call per batch. A connection ends with a
-//! reset instead of an alert, and its receiver treats every end as an error.
+//! Even the unbuffered interface of rustls copies each byte three times, so this module seals and opens the records itself.
+//! See `journal/data-path-threads.md`. A connection ends with a reset instead of an alert, and its receiver treats every end
+//! as an error.
 
 use std::io;
 use std::ops::Range;
 
-use rustls::Error;
-use rustls::client::UnbufferedClientConnection;
-use rustls::server::UnbufferedServerConnection;
-use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
+use rustls::{AlertDescription, ContentType, Error, InvalidMessage, PeerMisbehaved};
 
-pub(crate) const HEADER_BYTES: usize = 5;
-const MAX_CONTENT_BYTES: usize = 1 << 14;
+use super::keys::{HEADER_BYTES, SessionKeys, TRAILER_BYTES, convert_tls_error};
+
+pub(super) const MAX_CONTENT_BYTES: usize = 1 << 14;
 const MAX_CIPHERTEXT_BYTES: usize = MAX_CONTENT_BYTES + 256;
-
-pub(crate) fn convert_tls_error(error: impl Into<Error>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, error.into())
-}
+/// A `KeyUpdate` message, without and with `update_requested`. No node sends another handshake message after the handshake.
+pub(super) const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
+pub(super) const REQUESTING_KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 1];
 
 /// Returns the size of the record that starts `input`, or of a header while that is incomplete.
 pub(crate) fn get_record_bytes(input: &[u8]) -> io::Result<usize> {
@@ -31,7 +29,7 @@ pub(crate) fn get_record_bytes(input: &[u8]) -> io::Result<usize> {
     Ok(HEADER_BYTES + ciphertext_bytes)
 }
 
-/// The records that the socket has yet to take. The buffer keeps its length, because rustls needs initialized memory.
+/// The records that the socket has yet to take. The buffer keeps its length, because the cipher needs initialized memory.
 #[derive(Default)]
 pub(crate) struct SealedRecords {
     buffer: Vec<u8>,
@@ -50,77 +48,22 @@ impl SealedRecords {
         }
     }
 
-    fn get_free_space(&mut self) -> &mut [u8] {
-        &mut self.buffer[self.unsent_range.end..]
-    }
-
-    fn grow_free_space(&mut self, byte_count: usize) {
-        self.buffer.resize(self.unsent_range.end + byte_count, 0);
-    }
-}
-
-pub(crate) enum Session {
-    Client(UnbufferedClientConnection),
-    Server(UnbufferedServerConnection),
-}
-
-impl Session {
-    /// Passes the data of the whole records in `input` to `consume`, and then appends `content` to `output`.
-    fn exchange_records(
-        &mut self,
-        mut input: &mut [u8],
-        consume: &mut impl FnMut(&[u8]) -> io::Result<()>,
-        content: &[u8],
-        output: &mut SealedRecords,
-    ) -> io::Result<()> {
-        loop {
-            let consumed_bytes = match self {
-                Self::Client(tls) => handle_status(tls.process_tls_records(input), consume, content, output)?,
-                Self::Server(tls) => handle_status(tls.process_tls_records(input), consume, content, output)?,
-            };
-            let Some(consumed_bytes) = consumed_bytes else { return Ok(()) };
-            input = &mut input[consumed_bytes..];
+    /// The caller must overwrite the result.
+    fn append_space(&mut self, byte_count: usize) -> &mut [u8] {
+        let start = self.unsent_range.end;
+        self.unsent_range.end += byte_count;
+        if self.buffer.len() < self.unsent_range.end {
+            self.buffer.resize(self.unsent_range.end, 0);
         }
+        &mut self.buffer[start..self.unsent_range.end]
     }
-}
-
-/// Returns the count of consumed input bytes, or `None` once `content` is sealed.
-fn handle_status<Data>(
-    status: UnbufferedStatus<Data>,
-    consume: &mut impl FnMut(&[u8]) -> io::Result<()>,
-    content: &[u8],
-    output: &mut SealedRecords,
-) -> io::Result<Option<usize>> {
-    match status.state.map_err(convert_tls_error)? {
-        ConnectionState::ReadTraffic(mut traffic) => {
-            while let Some(record) = traffic.next_record() {
-                consume(record.map_err(convert_tls_error)?.payload)?;
-            }
-        }
-        ConnectionState::EncodeTlsData(mut data) => loop {
-            match data.encode(output.get_free_space()) {
-                Err(EncodeError::InsufficientSize(size)) => output.grow_free_space(size.required_size),
-                result => break output.unsent_range.end += result.map_err(io::Error::other)?,
-            }
-        },
-        ConnectionState::TransmitTlsData(data) => data.done(),
-        ConnectionState::WriteTraffic(mut traffic) => loop {
-            match traffic.encrypt(content, output.get_free_space()) {
-                Err(EncryptError::InsufficientSize(size)) => output.grow_free_space(size.required_size),
-                result => {
-                    output.unsent_range.end += result.map_err(io::Error::other)?;
-                    return Ok(None);
-                }
-            }
-        },
-        _ => return Err(io::ErrorKind::UnexpectedEof.into()),
-    }
-    Ok(Some(status.discard))
 }
 
 /// Written bytes become records at the latest in [`Self::seal_staged_bytes`]. Must be dropped after an error.
 pub(crate) struct RecordLayer {
-    session: Session,
+    pub(super) keys: SessionKeys,
+    /// The peer has requested a key update, which must precede the next data.
+    is_update_requested: bool,
     incomplete_record: Vec<u8>,
     /// Plaintext for the next record, so that small messages share one.
     staged_bytes: Vec<u8>,
@@ -128,8 +71,14 @@ pub(crate) struct RecordLayer {
 }
 
 impl RecordLayer {
-    pub fn new(session: Session) -> Self {
-        Self { session, incomplete_record: Vec::new(), staged_bytes: Vec::new(), output: SealedRecords::default() }
+    pub(super) fn new(keys: SessionKeys) -> Self {
+        Self {
+            keys,
+            is_update_requested: false,
+            incomplete_record: Vec::new(),
+            staged_bytes: Vec::new(),
+            output: SealedRecords::default(),
+        }
     }
 
     #[inline]
@@ -163,8 +112,39 @@ impl RecordLayer {
     }
 
     fn seal_data(&mut self, content: &[u8]) {
-        let result = self.session.exchange_records(&mut [], &mut |_| Ok(()), content, &mut self.output);
-        result.expect("the connection has had no error");
+        if std::mem::take(&mut self.is_update_requested) || self.keys.is_sealing_key_exhausted() {
+            self.seal_record(ContentType::Handshake, KEY_UPDATE);
+            self.keys.update_sealing_key();
+        }
+        self.seal_record(ContentType::ApplicationData, content);
+    }
+
+    pub(super) fn seal_record(&mut self, content_type: ContentType, content: &[u8]) {
+        let record = self.output.append_space(HEADER_BYTES + content.len() + TRAILER_BYTES);
+        self.keys.seal_record(content_type, content, record);
+    }
+
+    fn open_record(&mut self, record: &mut [u8], consume: &mut impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        let plaintext = self.keys.open_record(record)?;
+        if plaintext.len() > MAX_CONTENT_BYTES + 1 {
+            return Err(convert_tls_error(Error::PeerSentOversizedRecord));
+        }
+        // Zeros may follow the content type as padding.
+        let type_index = plaintext.iter().rposition(|byte| *byte != 0);
+        let type_index = type_index.ok_or_else(|| convert_tls_error(PeerMisbehaved::IllegalTlsInnerPlaintext))?;
+        match (ContentType::from(plaintext[type_index]), &plaintext[..type_index]) {
+            (ContentType::ApplicationData, content) => consume(content),
+            (ContentType::Handshake, message @ (KEY_UPDATE | REQUESTING_KEY_UPDATE)) => {
+                self.is_update_requested |= message == REQUESTING_KEY_UPDATE;
+                self.keys.update_opening_key();
+                Ok(())
+            }
+            (ContentType::Alert, &[_, description]) => Err(match AlertDescription::from(description) {
+                AlertDescription::CloseNotify => io::ErrorKind::UnexpectedEof.into(),
+                description => convert_tls_error(Error::AlertReceived(description)),
+            }),
+            _ => Err(convert_tls_error(InvalidMessage::UnexpectedMessage("a record other than data, KeyUpdate or an alert"))),
+        }
     }
 
     /// Decrypts the records that `input` completes and passes their data to `consume`.
@@ -177,7 +157,7 @@ impl RecordLayer {
             if self.incomplete_record.is_empty() && get_record_bytes(input)? <= input.len() {
                 let record;
                 (record, input) = input.split_at_mut(get_record_bytes(input)?);
-                self.session.exchange_records(record, &mut consume, &[], &mut self.output)?;
+                self.open_record(record, &mut consume)?;
                 continue;
             }
             let missing_bytes = get_record_bytes(&self.incomplete_record)? - self.incomplete_record.len();
@@ -186,7 +166,7 @@ impl RecordLayer {
             self.incomplete_record.extend_from_slice(part);
             if self.incomplete_record.len() == get_record_bytes(&self.incomplete_record)? {
                 let mut record = std::mem::take(&mut self.incomplete_record);
-                self.session.exchange_records(&mut record, &mut consume, &[], &mut self.output)?;
+                self.open_record(&mut record, &mut consume)?;
                 record.clear();
                 self.incomplete_record = record;
             }

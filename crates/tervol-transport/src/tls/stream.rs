@@ -11,7 +11,8 @@ use rustls::{ClientConfig, CommonState, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::record::{HEADER_BYTES, RecordLayer, Session, convert_tls_error, get_record_bytes};
+use super::keys::{HEADER_BYTES, SessionKeys, convert_tls_error};
+use super::record::{RecordLayer, get_record_bytes};
 
 type ProcessRecords<Data> =
     for<'c, 'i> fn(&'c mut UnbufferedConnectionCommon<Data>, &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Data>;
@@ -34,7 +35,7 @@ impl TlsStream {
         let mut tls = UnbufferedClientConnection::new(config, name).map_err(convert_tls_error)?;
         run_handshake(&mut socket, &mut tls, |tls, input| tls.process_tls_records(input)).await?;
         let output = inspect(&tls);
-        let records = RecordLayer::new(Session::Client(tls));
+        let records = RecordLayer::new(SessionKeys::from_connection(tls.dangerous_into_kernel_connection())?);
         Ok((Self { socket, records, plaintext: Vec::new() }, output))
     }
 
@@ -46,7 +47,7 @@ impl TlsStream {
         let mut tls = UnbufferedServerConnection::new(config).map_err(convert_tls_error)?;
         run_handshake(&mut socket, &mut tls, |tls, input| tls.process_tls_records(input)).await?;
         let output = inspect(&tls);
-        let records = RecordLayer::new(Session::Server(tls));
+        let records = RecordLayer::new(SessionKeys::from_connection(tls.dangerous_into_kernel_connection())?);
         Ok((Self { socket, records, plaintext: Vec::new() }, output))
     }
 
@@ -177,8 +178,9 @@ pub(crate) mod tests {
         (stream, peer)
     }
 
-    /// The peer often updates its keys, and requests an update in return.
+    /// Both ends often update their keys. The peer also requests an update in return.
     async fn echo_through_rustls(mut stream: TlsStream, mut peer: tokio_rustls::TlsStream<TcpStream>) {
+        stream.records.keys.max_record_count = 4;
         let random = &mut StdRng::seed_from_u64(1);
         for length in [1, 16_383, 16_384, 16_385, 32_768, 100_000].into_iter().chain(2..40) {
             let mut expected = vec![0; length];
@@ -231,8 +233,7 @@ pub(crate) mod tests {
     #[tokio::test]
     async fn deliver_nothing_from_a_changed_record() {
         // The content, its type and the tag have 21 bytes.
-        // rustls authenticates constants instead of the three legacy bytes that start the header.
-        for index in 3..HEADER_BYTES + 21 {
+        for index in 0..HEADER_BYTES + 21 {
             let (mut sender, mut receiver) = connect_layers().await;
             let mut input = seal_record(&mut sender, b"data");
             input[index] ^= 1;
