@@ -50,7 +50,9 @@ impl SmallDisk {
     pub fn mount_all(cluster: &LocalCluster, size_bytes: u64, image_directory: &Path) -> Result<Vec<Self>> {
         cluster.stop_all_nodes()?;
         let servers = cluster.list_nodes()?.into_iter().filter(|node| node.role == "server");
-        let disks = servers.map(|node| Self::mount(node.data_directory, size_bytes, image_directory, false)).collect::<Result<_>>()?;
+        let disks = servers
+            .map(|node| Self::mount(node.data_directory, size_bytes, image_directory, false))
+            .collect::<Result<_>>()?;
         cluster.start_all_nodes()?;
         Ok(disks)
     }

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tervol_protocol::{ClusterVersion, Lane, Message, NodeId, ShardKey, VolumeId};
 use tokio::task::JoinHandle;
@@ -102,6 +102,9 @@ impl PeerLink {
     /// Returns the length of the frame. Drops a message that the connection's version lacks.
     pub fn enqueue_message(&mut self, message: Message) -> usize {
         let flow_id = FlowId::from_message(&message);
+        if let Some(connection) = self.connections.first_mut() {
+            connection.transfer.record_queued_message(&message);
+        }
         let Some(frame) = Frame::new(message, self.version) else {
             tracing::debug!(peer = self.peer_name, version = %self.version, "dropped a message of a later version");
             return 0;
@@ -112,9 +115,6 @@ impl PeerLink {
             return 0;
         }
         let flow_bytes = self.queue.lock_queue().push_frame(flow_id, frame);
-        if let Some(connection) = self.connections.first_mut() {
-            connection.transfer.record_queued_message();
-        }
         match flow_id {
             _ if flow_bytes <= MAX_FLOW_BYTES => {}
             // A controller assumes that an unbroken connection has lost nothing.
@@ -251,6 +251,11 @@ impl PeerLink {
 
     pub fn record_serial_message(&mut self) {
         self.connections.iter_mut().for_each(|connection| connection.transfer.record_serial_message());
+    }
+
+    /// `poll_duration` is `None` unless the shard is saturated.
+    pub fn set_transfer_poll_duration(&mut self, poll_duration: Option<Duration>) {
+        self.connections.iter_mut().for_each(|connection| connection.transfer.poll_duration = poll_duration);
     }
 
     pub fn has_unsent_frames(&self) -> bool {

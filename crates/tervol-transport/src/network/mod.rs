@@ -218,7 +218,7 @@ impl Network {
     }
 
     /// Prepares the calling thread for guest requests. It caches freed memory, and stays awake for `poll_duration` after each
-    /// message while requests are frequent, or a guest waits for every reply.
+    /// message while it is saturated, or a guest waits for every reply.
     pub fn configure_shard_thread(&mut self, poll_duration: Duration) {
         self.poller = Poller::start(poll_duration);
         tervol_allocator::enable_thread_cache();
@@ -312,7 +312,7 @@ impl Network {
             }
         }
         if let Some(poller) = self.poller.as_mut().filter(|_| lane == Lane::Foreground)
-            && poller.record_message(&message)
+            && poller.record_message(&message, false)
         {
             self.links[index].record_serial_message();
             if let Some(hint) = poller.take_hint(&message, destination) {
@@ -444,6 +444,8 @@ impl Network {
     }
 
     fn write_link(&mut self, index: usize, limit_bytes: usize) -> usize {
+        self.links[index]
+            .set_transfer_poll_duration(self.poller.as_ref().and_then(Poller::find_transfer_poll_duration));
         let Some(written_bytes) = self.links[index].write_frames(limit_bytes) else { return 0 };
         self.links.schedule_write(index);
         written_bytes
@@ -451,6 +453,7 @@ impl Network {
 
     fn read_link(&mut self, index: usize, limit_bytes: usize, events: &mut Vec<NetworkEvent>) -> usize {
         let link = &mut self.links[index];
+        link.set_transfer_poll_duration(self.poller.as_ref().and_then(Poller::find_transfer_poll_duration));
         let read_bytes = link.read_frames(&mut self.read_buffer[..limit_bytes], &mut self.received_messages);
         let source = link.peer;
         if read_bytes > 0 && self.received_messages.is_empty() {
@@ -466,7 +469,7 @@ impl Network {
                 break;
             }
             if link.lane == Lane::Foreground
-                && self.poller.as_mut().is_some_and(|poller| poller.record_message(&message))
+                && self.poller.as_mut().is_some_and(|poller| poller.record_message(&message, true))
             {
                 link.record_serial_message();
             }

@@ -1,63 +1,64 @@
-//! Keeps a node's thread awake between the messages of a guest that waits for each reply, and while requests are frequent.
+//! Lets a shard use spare cores only while its thread limits a guest: one that waits for each reply, or one that saturates it.
 //!
-//! A write wakes four threads in sequence, and waking an idle CPU takes longer than the work that follows. Polling costs a
-//! core per node, so it is limited to the traffic whose throughput it raises. See `journal/polling.md`.
+//! Such a shard polls instead of sleeping, because waking an idle CPU takes longer than the work that follows. A saturated one also
+//! moves its connections to transfer threads, which poll too. See `journal/polling.md` and `journal/data-path-threads.md`.
 
-mod request_rate;
+mod reactor;
+mod saturation;
 mod serial_volumes;
+mod spare_cores;
 
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use tervol_protocol::{Message, NodeId};
-use tokio::sync::{Semaphore, watch};
 
-use self::request_rate::{RequestRate, count_requests};
+pub(super) use self::reactor::ReactorPoller;
+pub(super) use self::saturation::{EXIT_FRACTION, EXIT_SAMPLE_DURATION};
+use self::saturation::{SaturationMonitor, weigh_requests};
 use self::serial_volumes::SerialVolumes;
-
-/// A longer yield shows that another thread needs the core. The kernel's I/O workers take tens of microseconds.
-const MAX_YIELD_DURATION: Duration = Duration::from_micros(500);
-/// After such a yield, polling pauses for this many times its duration.
-const PAUSE_FACTOR: u32 = 20;
-const MAX_PAUSE: Duration = Duration::from_secs(1);
-
-/// At most half of the process's cores poll at a time.
-static POLLING_PERMITS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from) / 2));
+pub(super) use self::spare_cores::{CORE_COUNT, CoreClaim, SPARE_CORES, SpareCores};
 
 pub(crate) struct Poller {
     volumes: SerialVolumes,
-    request_rate: RequestRate,
+    saturation: SaturationMonitor,
+    /// Exists while the shard is saturated.
+    core_claim: Option<CoreClaim<'static>>,
     /// The time of the current batch's first message, so that the clock is read once per batch.
     batch_time: Option<Instant>,
+    batch_request_count: usize,
     has_serial_message: bool,
     poll_duration: Duration,
-    /// Until when to poll. Dropping it ends the polling task.
-    deadline: watch::Sender<Instant>,
+    reactor: ReactorPoller,
 }
 
 impl Poller {
     /// Returns `None` if `poll_duration` is zero.
     pub fn start(poll_duration: Duration) -> Option<Self> {
-        if poll_duration.is_zero() {
-            return None;
-        }
-        let (deadline, receiver) = watch::channel(Instant::now());
-        tokio::spawn(poll_reactor(receiver));
-        Some(Self {
+        (!poll_duration.is_zero()).then(|| Self {
             volumes: SerialVolumes::new(poll_duration, Instant::now()),
-            request_rate: RequestRate::new(Instant::now()),
+            saturation: SaturationMonitor::new(Instant::now()),
+            core_claim: None,
             batch_time: None,
+            batch_request_count: 0,
             has_serial_message: false,
             poll_duration,
-            deadline,
+            reactor: ReactorPoller::start(),
         })
     }
 
+    /// While the shard is saturated, returns how long its transfer threads poll.
+    pub fn find_transfer_poll_duration(&self) -> Option<Duration> {
+        self.core_claim.as_ref().map(|_| self.poll_duration)
+    }
+
     /// Takes a sent or received `message` of the foreground lane. Returns whether its volume is serial.
-    pub fn record_message(&mut self, message: &Message) -> bool {
+    pub fn record_message(&mut self, message: &Message, is_received: bool) -> bool {
         let now = *self.batch_time.get_or_insert_with(Instant::now);
-        self.request_rate.add_requests(count_requests(message));
+        // A primary has counted the records that it sends when it received their requests.
+        if is_received || matches!(message, Message::GuestRequest(_)) {
+            self.batch_request_count += weigh_requests(message);
+        }
         let volume_id = self.volumes.find_relevant_volume(message);
         let is_serial = volume_id.is_some_and(|volume_id| self.volumes.record_message(now, volume_id, message));
         self.has_serial_message |= is_serial;
@@ -66,9 +67,16 @@ impl Poller {
 
     /// Starts or extends the polling if the messages since the last call need it.
     pub fn finish_batch(&mut self) {
-        let Some(now) = self.batch_time.take() else { return };
-        if self.request_rate.is_high(now) | std::mem::take(&mut self.has_serial_message) {
-            self.deadline.send_replace(now + self.poll_duration);
+        let batch_time = self.batch_time.take();
+        // Saturation must also end without a message.
+        let Some(now) = batch_time.or_else(|| self.core_claim.is_some().then(Instant::now)) else { return };
+        self.saturation.record_batch(now, std::mem::take(&mut self.batch_request_count), read_thread_cpu_time);
+        let is_saturated = self.saturation.is_saturated();
+        if is_saturated != self.core_claim.is_some() {
+            self.core_claim = is_saturated.then(|| SPARE_CORES.claim_core());
+        }
+        if std::mem::take(&mut self.has_serial_message) || is_saturated && batch_time.is_some() {
+            self.reactor.poll_until(now + self.poll_duration, is_saturated);
         }
     }
 
@@ -80,20 +88,6 @@ impl Poller {
     }
 }
 
-/// While a task has yielded, tokio checks its sockets and the disk's ring without blocking.
-async fn poll_reactor(mut deadline: watch::Receiver<Instant>) {
-    while deadline.changed().await.is_ok() {
-        let Ok(permit) = POLLING_PERMITS.try_acquire() else { continue };
-        while Instant::now() < *deadline.borrow_and_update() {
-            tokio::task::yield_now().await;
-            let yield_time = Instant::now();
-            // The kernel completes a durable write in a worker that is bound to a core.
-            std::thread::yield_now();
-            if yield_time.elapsed() > MAX_YIELD_DURATION {
-                drop(permit);
-                tokio::time::sleep(MAX_PAUSE.min(yield_time.elapsed() * PAUSE_FACTOR)).await;
-                break;
-            }
-        }
-    }
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }

@@ -143,7 +143,9 @@ impl RecordLayer {
                 AlertDescription::CloseNotify => io::ErrorKind::UnexpectedEof.into(),
                 description => convert_tls_error(Error::AlertReceived(description)),
             }),
-            _ => Err(convert_tls_error(InvalidMessage::UnexpectedMessage("a record other than data, KeyUpdate or an alert"))),
+            _ => Err(convert_tls_error(InvalidMessage::UnexpectedMessage(
+                "a record other than data, KeyUpdate or an alert",
+            ))),
         }
     }
 

@@ -126,7 +126,10 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 disk_bandwidth: None,
                 disk_iops: None,
                 shard_count: state.settings.server_shard_count.or_else(|| {
-                    crate::node::limit_local_shard_count(state.iter_nodes(Role::Server).count(), state.settings.memory_bytes)
+                    crate::node::limit_local_shard_count(
+                        state.iter_nodes(Role::Server).count(),
+                        state.settings.memory_bytes,
+                    )
                 }),
                 min_shard_replicas: state.settings.min_shard_replica_count,
             };

@@ -20,10 +20,10 @@ use rand::seq::SliceRandom;
 use self::testbed::{DiskLayout, Testbed};
 use self::volume_condition::VolumeCondition;
 use self::workload::Workload;
+use crate::CheckedVolume;
 use crate::compare::report::{compute_median, format_runs};
 use crate::figures::Figures;
 use crate::process::{locate_binary, map_in_parallel};
-use crate::CheckedVolume;
 
 #[derive(clap::Args)]
 pub struct DataPathArguments {

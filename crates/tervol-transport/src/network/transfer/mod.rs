@@ -8,15 +8,15 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tervol_protocol::{ClusterVersion, Lane, Message};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 
 use self::offload::OffloadedStream;
-use self::policy::OffloadPolicy;
-use self::threads::select_thread;
+use self::policy::{Move, OffloadPolicy};
+use self::threads::lease_thread;
 use super::frame::FrameDecoder;
 use super::send::{Sender, SharedQueue};
 use crate::tls::TlsStream;
@@ -79,8 +79,9 @@ enum Location {
 /// Must be dropped after an error. Dropping it resets the connection.
 pub(crate) struct Transfer {
     location: Location,
-    lane: Lane,
     policy: OffloadPolicy,
+    /// While the shard is saturated: how long a transfer thread polls.
+    pub poll_duration: Option<Duration>,
 }
 
 impl Transfer {
@@ -88,7 +89,11 @@ impl Transfer {
         // The kernel then discards unsent data instead of delivering it after a partition.
         let _ = socket2::SockRef::from(&tls.socket).set_linger(Some(std::time::Duration::ZERO));
         let stream = FrameStream { sender: Sender::new(&tls.socket), decoder: FrameDecoder::new(version), tls };
-        Self { location: Location::Local(Box::new(stream)), lane, policy: OffloadPolicy::new(lane, Instant::now()) }
+        Self {
+            location: Location::Local(Box::new(stream)),
+            policy: OffloadPolicy::new(lane, Instant::now()),
+            poll_duration: None,
+        }
     }
 
     pub fn get_socket(&self) -> BorrowedFd<'_> {
@@ -103,8 +108,10 @@ impl Transfer {
         matches!(&self.location, Location::Local(stream) if !stream.tls.records.output.get_bytes().is_empty())
     }
 
-    pub fn record_queued_message(&mut self) {
-        self.policy.message_count += 1;
+    pub fn record_queued_message(&mut self, message: &Message) {
+        if matches!(self.location, Location::Local(_)) {
+            self.policy.record_message(message);
+        }
     }
 
     /// A transfer thread would add two wake-ups to each request of a guest that waits for every reply.
@@ -131,7 +138,7 @@ impl Transfer {
         let start_time = Instant::now();
         let initial_frame_count = frames.len();
         let read_bytes = stream.read_frames(context, buffer, frames)?;
-        self.policy.message_count += frames.len() - initial_frame_count;
+        frames[initial_frame_count..].iter().for_each(|message| self.policy.record_message(message));
         self.offload_if_busy(context, start_time, read_bytes);
         Ok(read_bytes)
     }
@@ -156,12 +163,16 @@ impl Transfer {
 
     /// The local stream has transferred `byte_count` bytes since `start_time`.
     fn offload_if_busy(&mut self, context: &mut Context, start_time: Instant, byte_count: usize) {
-        if let Some(min_bytes_per_second) = self.policy.record_transfer(start_time..Instant::now(), byte_count)
-            && let Some(thread) = select_thread(self.lane)
+        let is_saturated = self.poll_duration.is_some();
+        if let Some(Move { reason, min_bytes_per_second }) =
+            self.policy.record_transfer(start_time..Instant::now(), byte_count, is_saturated)
+            && let Some(lease) = lease_thread(reason)
             && let Ok(socket) = self.get_socket().try_clone_to_owned()
             && let Location::Local(stream) = std::mem::replace(&mut self.location, Location::Moving)
         {
-            self.location = Location::Offloaded(OffloadedStream::start(&thread, stream, socket, min_bytes_per_second));
+            let poll_duration = self.poll_duration.filter(|_| lease.has_core());
+            self.location =
+                Location::Offloaded(OffloadedStream::start(lease, stream, socket, min_bytes_per_second, poll_duration));
             context.waker().wake_by_ref();
         }
     }

@@ -14,10 +14,11 @@ use futures::channel::mpsc;
 use futures::task::AtomicWaker;
 use futures::{FutureExt, StreamExt};
 use tervol_protocol::Message;
-use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use super::FrameStream;
+use super::threads::ThreadLease;
+use crate::network::polling::{EXIT_SAMPLE_DURATION, ReactorPoller, SPARE_CORES};
 use crate::network::send::SharedQueue;
 use crate::network::wakeups::yield_to_reactor;
 
@@ -27,10 +28,11 @@ const BATCH_BYTES: usize = 256 << 10;
 const MAX_RECEIVED_BATCH_COUNT: usize = 8;
 /// Bytes that complete no message show only that the peer is alive, so they wake the node's thread at most this often.
 const PARTIAL_REPORT_INTERVAL: Duration = Duration::from_millis(5);
-const RATE_INTERVAL: Duration = Duration::from_millis(250);
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; BATCH_BYTES]);
+    /// For all connections of a transfer thread.
+    static POLLER: ReactorPoller = ReactorPoller::start();
 }
 
 #[derive(Default)]
@@ -56,10 +58,20 @@ pub(super) struct OffloadedStream {
 }
 
 impl OffloadedStream {
-    pub fn start(thread: &Handle, stream: Box<FrameStream>, socket: OwnedFd, min_bytes_per_second: f64) -> Self {
+    /// The thread polls for `poll_duration` after each transfer, which needs a `lease` with a core.
+    pub fn start(
+        lease: Arc<ThreadLease>,
+        stream: Box<FrameStream>,
+        socket: OwnedFd,
+        min_bytes_per_second: f64,
+        poll_duration: Option<Duration>,
+    ) -> Self {
+        let runtime = lease.runtime.clone();
         let signal = Arc::<SendSignal>::default();
         let (batch_sender, batches) = mpsc::channel(MAX_RECEIVED_BATCH_COUNT);
         let worker = Worker {
+            _lease: lease,
+            poll_duration,
             signal: signal.clone(),
             empty_queue: SharedQueue::default(),
             batch_sender,
@@ -67,7 +79,7 @@ impl OffloadedStream {
             report_time: Instant::now(),
             transferred_bytes: 0,
         };
-        Self { socket, signal, batches, task: thread.spawn(worker.run_stream(stream, min_bytes_per_second)) }
+        Self { socket, signal, batches, task: runtime.spawn(worker.run_stream(stream, min_bytes_per_second)) }
     }
 
     pub fn get_socket(&self) -> BorrowedFd<'_> {
@@ -110,6 +122,8 @@ impl Drop for OffloadedStream {
 }
 
 struct Worker {
+    _lease: Arc<ThreadLease>,
+    poll_duration: Option<Duration>,
     signal: Arc<SendSignal>,
     /// The stream may arrive with unsent records, before any `request_send`.
     empty_queue: SharedQueue,
@@ -117,7 +131,7 @@ struct Worker {
     batch: ReceivedBatch,
     /// When the last batch was passed on.
     report_time: Instant,
-    /// In the current `RATE_INTERVAL`.
+    /// In the current `EXIT_SAMPLE_DURATION`.
     transferred_bytes: usize,
 }
 
@@ -126,15 +140,21 @@ impl Worker {
         let mut stream = stream.bind_to_current_runtime()?;
         loop {
             let transfer = poll_fn(|context| {
+                let previous_bytes = self.transferred_bytes;
                 if self.receive_batch(context, &mut stream)? | self.send_batch(context, &mut stream)? {
                     yield_to_reactor(context);
                 }
+                if let Some(poll_duration) = self.poll_duration.filter(|_| self.transferred_bytes > previous_bytes) {
+                    POLLER.with(|poller| poller.poll_until(Instant::now() + poll_duration, true));
+                }
                 Poll::Pending
             });
-            if let Ok(result) = tokio::time::timeout(RATE_INTERVAL, transfer).await {
+            if let Ok(result) = tokio::time::timeout(EXIT_SAMPLE_DURATION, transfer).await {
                 return result;
             }
-            if (take(&mut self.transferred_bytes) as f64) < min_bytes_per_second * RATE_INTERVAL.as_secs_f64() {
+            let bytes_per_second = take(&mut self.transferred_bytes) as f64 / EXIT_SAMPLE_DURATION.as_secs_f64();
+            if bytes_per_second < min_bytes_per_second || self.poll_duration.is_some() && SPARE_CORES.is_overcommitted()
+            {
                 return Ok(stream);
             }
         }
@@ -176,14 +196,18 @@ mod tests {
     use crate::network::frame::tests::{build_frame, generate_write};
     use crate::network::send::FlowId;
 
-    /// Returns whether `transfer` was local. It returns after each `RATE_INTERVAL`.
+    /// Returns whether `transfer` was local. It returns after each `EXIT_SAMPLE_DURATION`.
     fn force_offload(transfer: &mut Transfer) -> bool {
         let socket = transfer.get_socket().try_clone_to_owned().unwrap();
         let was_local = matches!(transfer.location, Location::Local(_));
         transfer.location = match std::mem::replace(&mut transfer.location, Location::Moving) {
-            Location::Local(stream) => {
-                Location::Offloaded(OffloadedStream::start(&Handle::current(), stream, socket, f64::INFINITY))
-            }
+            Location::Local(stream) => Location::Offloaded(OffloadedStream::start(
+                ThreadLease::from_current_runtime(),
+                stream,
+                socket,
+                f64::INFINITY,
+                None,
+            )),
             location => location,
         };
         was_local

@@ -3,28 +3,46 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tervol_protocol::Lane;
+use tervol_protocol::{Fenced, Lane, Message, PrimaryMessage};
+
+use crate::network::polling::EXIT_FRACTION;
 
 const SAMPLE_DURATION: Duration = Duration::from_millis(50);
-/// Below either, the two wake-ups of a hand-off cost more than the foreground connection's own work.
+/// Requests queue up while a saturated shard waits for the sample.
+const SATURATED_SAMPLE_DURATION: Duration = Duration::from_millis(10);
+/// Below this, the hand-offs cost more than the foreground connection's own work.
 const MIN_FOREGROUND_BYTES_PER_SECOND: f64 = 64e6;
-const MIN_FOREGROUND_BUSY_FRACTION: f64 = 0.15;
-/// Smaller messages cost as many cache misses on their way to another core as their encryption takes.
-const MIN_MEAN_MESSAGE_BYTES: usize = 16 << 10;
+/// Without polling, each hand-off also takes two wake-ups, so the connection must be this busy with requests of this size.
+const MIN_BUSY_FRACTION: f64 = 0.15;
+const MIN_MEAN_REQUEST_BYTES: usize = 16 << 10;
 /// Nobody waits for one chunk of the base lane, but guests wait while the node's thread encrypts it.
 const MIN_BASE_BYTES_PER_SECOND: f64 = 1e6;
-/// A foreground connection returns below this fraction of the rate that the node's thread has carried by itself.
-const RETURN_FRACTION: f64 = 0.75;
 /// Limits the time that a connection loses to moves that do not help it.
 const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum MoveReason {
+    BaseLane,
+    LargeRequests,
+    /// The shard is saturated, and the connection took `busy_fraction` of its time.
+    Saturation {
+        busy_fraction: f64,
+    },
+}
+
+pub(super) struct Move {
+    pub reason: MoveReason,
+    /// The connection returns below this rate.
+    pub min_bytes_per_second: f64,
+}
 
 pub(super) struct OffloadPolicy {
     lane: Lane,
     sample_start: Instant,
     sample_bytes: usize,
     busy_duration: Duration,
-    /// In both directions.
-    pub message_count: usize,
+    /// The messages in both directions, where each record of an append counts as one.
+    request_count: usize,
     pub has_serial_message: bool,
     next_move_time: Instant,
 }
@@ -36,35 +54,55 @@ impl OffloadPolicy {
             sample_start: now,
             sample_bytes: 0,
             busy_duration: Duration::ZERO,
-            message_count: 0,
+            request_count: 0,
             has_serial_message: false,
             next_move_time: now,
         }
     }
 
-    /// If the connection should move, returns the bytes per second below which it should return.
-    pub fn record_transfer(&mut self, interval: Range<Instant>, byte_count: usize) -> Option<f64> {
+    pub fn record_message(&mut self, message: &Message) {
+        self.request_count += match message {
+            Message::Primary(Fenced { body: PrimaryMessage::Append(append), .. }) => append.records.len().max(1),
+            _ => 1,
+        };
+    }
+
+    /// Returns `None` if the connection should stay on its shard.
+    pub fn record_transfer(
+        &mut self,
+        interval: Range<Instant>,
+        byte_count: usize,
+        is_shard_saturated: bool,
+    ) -> Option<Move> {
         let now = interval.end;
         self.sample_bytes += byte_count;
         self.busy_duration += now - interval.start;
         let duration = now - self.sample_start;
-        if duration < SAMPLE_DURATION {
+        let is_shard_saturated = is_shard_saturated && self.lane == Lane::Foreground;
+        if duration < if is_shard_saturated { SATURATED_SAMPLE_DURATION } else { SAMPLE_DURATION } {
             return None;
         }
         let sample = std::mem::replace(self, Self { next_move_time: self.next_move_time, ..Self::new(self.lane, now) });
         let bytes_per_second = sample.sample_bytes as f64 / duration.as_secs_f64();
         if self.lane == Lane::Base {
-            return (bytes_per_second >= MIN_BASE_BYTES_PER_SECOND).then_some(MIN_BASE_BYTES_PER_SECOND / 8.0);
+            let base_move =
+                Move { reason: MoveReason::BaseLane, min_bytes_per_second: MIN_BASE_BYTES_PER_SECOND / 8.0 };
+            return (bytes_per_second >= MIN_BASE_BYTES_PER_SECOND).then_some(base_move);
         }
-        let should_move = bytes_per_second >= MIN_FOREGROUND_BYTES_PER_SECOND
-            && sample.busy_duration.div_duration_f64(duration) >= MIN_FOREGROUND_BUSY_FRACTION
-            && sample.sample_bytes >= sample.message_count * MIN_MEAN_MESSAGE_BYTES
-            && !sample.has_serial_message
-            && now >= self.next_move_time;
-        should_move.then(|| {
-            self.next_move_time = now + MIN_MOVE_INTERVAL;
-            bytes_per_second * RETURN_FRACTION
-        })
+        if bytes_per_second < MIN_FOREGROUND_BYTES_PER_SECOND || now < self.next_move_time {
+            return None;
+        }
+        let busy_fraction = sample.busy_duration.div_duration_f64(duration);
+        let has_large_requests = sample.sample_bytes >= sample.request_count * MIN_MEAN_REQUEST_BYTES;
+        let reason = if has_large_requests && busy_fraction >= MIN_BUSY_FRACTION && !sample.has_serial_message {
+            MoveReason::LargeRequests
+        } else if is_shard_saturated && !has_large_requests {
+            MoveReason::Saturation { busy_fraction }
+        } else {
+            return None;
+        };
+        self.next_move_time = now + MIN_MOVE_INTERVAL;
+        Some(Move { reason, min_bytes_per_second: bytes_per_second * EXIT_FRACTION })
     }
 }
 
@@ -73,29 +111,36 @@ mod tests {
     use super::*;
 
     /// Replays one transfer of ten messages per millisecond for 1.5 s, and returns the milliseconds of the moves.
-    fn list_moves(lane: Lane, byte_count: usize, busy_us: u64, is_serial: bool) -> Vec<u64> {
+    fn list_moves(lane: Lane, byte_count: usize, busy_us: u64, is_serial: bool, is_saturated: bool) -> Vec<u64> {
         let start = Instant::now();
         let mut policy = OffloadPolicy::new(lane, start);
         let is_moved = |milliseconds: &u64| {
             let now = start + Duration::from_millis(*milliseconds);
-            policy.message_count += 10;
+            policy.request_count += 10;
             policy.has_serial_message = is_serial;
-            policy.record_transfer(now - Duration::from_micros(busy_us)..now, byte_count).is_some()
+            policy.record_transfer(now - Duration::from_micros(busy_us)..now, byte_count, is_saturated).is_some()
         };
         (1..1500).filter(is_moved).collect()
     }
 
     #[test]
-    fn move_a_foreground_connection_only_if_it_is_busy_with_large_concurrent_requests() {
-        assert_eq!(list_moves(Lane::Foreground, 1 << 20, 400, false), [50, 1050]);
+    fn move_a_connection_of_an_unsaturated_shard_only_if_it_is_busy_with_large_concurrent_requests() {
+        assert_eq!(list_moves(Lane::Foreground, 1 << 20, 400, false, false), [50, 1050]);
         for (byte_count, busy_us, is_serial) in [(1 << 20, 400, true), (1 << 20, 100, false), (100_000, 400, false)] {
-            assert!(list_moves(Lane::Foreground, byte_count, busy_us, is_serial).is_empty());
+            assert!(list_moves(Lane::Foreground, byte_count, busy_us, is_serial, false).is_empty());
         }
     }
 
     #[test]
+    fn move_the_fast_connections_of_a_saturated_shard() {
+        assert_eq!(list_moves(Lane::Foreground, 100_000, 100, false, true), [10, 1010]);
+        assert!(list_moves(Lane::Foreground, 50_000, 100, false, true).is_empty());
+        assert!(list_moves(Lane::Log, 100_000, 100, false, true).is_empty());
+    }
+
+    #[test]
     fn move_a_base_lane_at_a_low_rate() {
-        assert_eq!(list_moves(Lane::Base, 2000, 1, false).first(), Some(&50));
-        assert!(list_moves(Lane::Base, 100, 1, false).is_empty());
+        assert_eq!(list_moves(Lane::Base, 2000, 1, false, false).first(), Some(&50));
+        assert!(list_moves(Lane::Base, 100, 1, false, true).is_empty());
     }
 }

@@ -161,7 +161,12 @@ impl Workload {
             Self::SteadyWrite => return run_open_loop(volumes, options, interval, None),
             Self::SteadyMixed => {
                 let request_sizes = vec![(4 << 10, 90.0), (16 << 10, 8.0), (64 << 10, 2.0)];
-                return run_open_loop(volumes, LoadOptions { read_fraction: 0.3, request_sizes, ..options }, interval, None);
+                return run_open_loop(
+                    volumes,
+                    LoadOptions { read_fraction: 0.3, request_sizes, ..options },
+                    interval,
+                    None,
+                );
             }
             Self::SteadyDatabase | Self::BurstDatabase => {
                 let (rate, read_rate) = if self == Self::SteadyDatabase { (50e3, 25e3) } else { (80e3, 30e3) };
@@ -196,7 +201,8 @@ impl Workload {
                 volumes.iter().zip(depths).map(|(volume, depth)| Client { volume, pattern, depth, ..client }).collect()
             }
         };
-        let latencies: Latencies = map_in_parallel(&clients, |client| client.run_requests(interval))?.into_iter().flatten().collect();
+        let latencies: Latencies =
+            map_in_parallel(&clients, |client| client.run_requests(interval))?.into_iter().flatten().collect();
         Ok(LoadResult { completed_count: latencies.get_count(), latencies })
     }
 }
