@@ -135,30 +135,48 @@ fn list_payloads(message: &Message) -> Vec<&Payload> {
 
 fn encode_segments(frame: &Frame) -> Vec<Bytes> {
     let payloads = list_payloads(&frame.message);
-    let writer = SegmentWriter { payloads: &payloads, segments: Vec::new(), copied_bytes: Vec::new() };
-    let SegmentWriter { mut segments, copied_bytes, .. } = frame.write_message(writer);
-    segments.push(copied_bytes.into());
+    let payload_bytes: usize = payloads.iter().map(|payload| payload.data.len()).sum();
+    let writer = SegmentWriter {
+        payloads: &payloads,
+        payload_offsets: Vec::with_capacity(payloads.len()),
+        copied_bytes: Vec::with_capacity(frame.frame_bytes.saturating_sub(payload_bytes)),
+    };
+    let SegmentWriter { payload_offsets, copied_bytes, .. } = frame.write_message(writer);
+    let copied_bytes = Bytes::from(copied_bytes);
+    let mut segments = Vec::with_capacity(2 * payloads.len() + 1);
+    let mut start = 0;
+    for (payload, offset) in payloads.iter().zip(payload_offsets) {
+        segments.extend([copied_bytes.slice(start..offset), payload.data.clone()]);
+        start = offset;
+    }
+    segments.push(copied_bytes.slice(start..));
     segments
 }
 
-/// Recognizes the next of `payloads` by its address and shares it. Copies all other output of the serializer.
+/// Recognizes the next of `payloads` by its address and omits it. Copies all other output of the serializer.
 struct SegmentWriter<'a> {
     payloads: &'a [&'a Payload],
-    segments: Vec<Bytes>,
-    /// The output since the last payload.
+    /// Where in `copied_bytes` each omitted payload belongs.
+    payload_offsets: Vec<usize>,
     copied_bytes: Vec<u8>,
 }
 
 impl Write for SegmentWriter<'_> {
+    #[inline]
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.write_all(data).map(|()| data.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, data: &[u8]) -> io::Result<()> {
         match self.payloads {
             [payload, remainder @ ..] if std::ptr::eq(&payload.data[..], data) => {
-                self.segments.extend([std::mem::take(&mut self.copied_bytes).into(), payload.data.clone()]);
+                self.payload_offsets.push(self.copied_bytes.len());
                 self.payloads = remainder;
             }
             _ => self.copied_bytes.extend_from_slice(data),
         }
-        Ok(data.len())
+        Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {
