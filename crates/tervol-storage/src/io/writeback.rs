@@ -8,13 +8,15 @@ use tervol_protocol::BLOCK_SIZE;
 
 use super::Io;
 use super::scheduler::IoClass;
-use crate::disk::{Direction, PooledBuffer};
+use crate::disk::{Direction, PAGE_SIZE, PooledBuffer};
 use crate::file_name::FileName;
 use crate::geometry::{Address, locate_address};
 use crate::replica::DiskReplica;
 
 /// Enough to fill the deepest writeback queue.
 const CONCURRENT_BATCH_COUNT: usize = 8;
+/// A longer run from the heap is copied, because each of its pages takes a descriptor of the device.
+const MAX_UNCOPIED_RUN_BYTES: usize = 32 << 10;
 
 impl Io {
     /// Writes the dirty blocks at `addresses` without a flush, and waits for earlier writes to them.
@@ -83,25 +85,30 @@ impl Io {
     ) {
         let length = batch.len() * BLOCK_SIZE;
         let runs = batch.chunk_by(|(left, _), (right, _)| left + 1 == *right);
-        let build_writes = || {
-            let mut data = gather_batch(batch, buffer);
-            runs.clone().map(move |run| (locate_address(run[0].0).1, data.split_to(run.len() * BLOCK_SIZE)))
-        };
+        let build_writes = || runs.clone().map(|run| (locate_address(run[0].0).1, gather_run(run, buffer)));
         let file = FileName::Data { replica_id: replica.id, segment };
         self.write_replica_extents(replica, class, (file, length, runs.clone().count()), build_writes).await;
     }
 }
 
-/// Returns a slice of `source` if that holds the data of `batch` in order, and otherwise a copy.
-fn gather_batch(batch: &[(Address, Bytes)], source: &Bytes) -> Bytes {
-    let length = batch.len() * BLOCK_SIZE;
-    let start = batch[0].1.as_ptr().addr().wrapping_sub(source.as_ptr().addr());
-    let source_blocks = source.get(start..).unwrap_or_default().chunks(BLOCK_SIZE).take(batch.len());
-    if source_blocks.map(<[u8]>::as_ptr).eq(batch.iter().map(|(_, data)| data.as_ptr())) {
-        return source.slice(start..start + length);
+/// Returns the blocks of `run` in an aligned buffer. That is no copy if they are consecutive in `source` or in one short write.
+fn gather_run(run: &[(Address, Bytes)], source: &Bytes) -> Bytes {
+    let length = run.len() * BLOCK_SIZE;
+    let first_data = &run[0].1;
+    let start = first_data.as_ptr().addr();
+    let is_consecutive =
+        run.iter().zip((start..).step_by(BLOCK_SIZE)).all(|((_, data), expected)| data.as_ptr().addr() == expected);
+    if is_consecutive && start.is_multiple_of(PAGE_SIZE) {
+        let source_offset = start.wrapping_sub(source.as_ptr().addr());
+        if source.get(source_offset..).is_some_and(|data| data.len() >= length) {
+            return source.slice(source_offset..source_offset + length);
+        }
+        if length <= first_data.len().min(MAX_UNCOPIED_RUN_BYTES) {
+            return first_data.slice(..length);
+        }
     }
     let mut buffer = PooledBuffer::allocate(length);
-    buffer.chunks_mut(BLOCK_SIZE).zip(batch).for_each(|(target, (_, data))| target.copy_from_slice(data));
+    buffer.chunks_mut(BLOCK_SIZE).zip(run).for_each(|(target, (_, data))| target.copy_from_slice(&data[..BLOCK_SIZE]));
     buffer.freeze()
 }
 
@@ -109,15 +116,46 @@ fn gather_batch(batch: &[(Address, Bytes)], source: &Bytes) -> Bytes {
 mod tests {
     use super::*;
 
+    /// Returns an aligned buffer whose blocks are filled with their indexes, after `padding_bytes`.
+    fn build_blocks(block_count: usize, padding_bytes: usize) -> Bytes {
+        let mut buffer = crate::disk::allocate_zeroed_buffer(padding_bytes + block_count * BLOCK_SIZE);
+        buffer[padding_bytes..].chunks_mut(BLOCK_SIZE).zip(0..).for_each(|(block, index)| block.fill(index));
+        buffer.freeze().slice(padding_bytes..)
+    }
+
+    /// Returns whether `gather_run` copies `blocks`, after checking its result.
+    fn is_run_copied(blocks: impl IntoIterator<Item = Bytes>, source: &Bytes) -> bool {
+        let run = Vec::from_iter(blocks.into_iter().map(|data| (0, data)));
+        let data = gather_run(&run, source);
+        assert!(data.chunks(BLOCK_SIZE).eq(run.iter().map(|(_, data)| &data[..BLOCK_SIZE])));
+        assert!(data.as_ptr().addr().is_multiple_of(PAGE_SIZE));
+        data.as_ptr() != run[0].1.as_ptr()
+    }
+
     #[test]
-    fn copy_a_batch_unless_it_is_consecutive_in_its_source() {
-        let source = Bytes::from_iter((0..4).flat_map(|index| [index; BLOCK_SIZE]));
+    fn copy_a_run_unless_it_is_consecutive_in_its_source() {
+        let source = build_blocks(4, 0);
         let mut blocks: Vec<_> = source.chunks(BLOCK_SIZE).map(|block| source.slice_ref(block)).collect();
         blocks.push(Bytes::from(vec![4; BLOCK_SIZE]));
-        for (indexes, is_copied) in [([1, 2], false), ([0, 2], true), ([2, 1], true), ([3, 4], true), ([4, 0], true)] {
-            let data = gather_batch(&indexes.map(|index| (0, blocks[index].clone())), &source);
-            assert_eq!(data, indexes.map(|index| [index as u8; BLOCK_SIZE]).concat());
-            assert_eq!(!source.as_ptr_range().contains(&data.as_ptr()), is_copied, "indexes={indexes:?}");
+        for (indexes, expected) in [([1, 2], false), ([0, 2], true), ([2, 1], true), ([3, 4], true), ([4, 0], true)] {
+            assert_eq!(
+                is_run_copied(indexes.map(|index| blocks[index].clone()), &source),
+                expected,
+                "indexes={indexes:?}"
+            );
         }
+    }
+
+    #[test]
+    fn copy_a_run_unless_it_is_a_short_aligned_part_of_one_write() {
+        for (padding_bytes, indexes, expected) in
+            [(0, 0..1, false), (0, 1..9, false), (0, 0..9, true), (512, 0..2, true)]
+        {
+            let write = build_blocks(10, padding_bytes);
+            let blocks = indexes.clone().map(|index| write.slice(index * BLOCK_SIZE..));
+            assert_eq!(is_run_copied(blocks, &Bytes::new()), expected, "indexes={indexes:?}");
+        }
+        // A later write has replaced the second block.
+        assert!(is_run_copied([build_blocks(2, 0), build_blocks(1, 0)], &Bytes::new()));
     }
 }

@@ -26,6 +26,8 @@ use crate::table::{BlockEntry, ClonedSnapshot, RegionContent};
 
 /// Reading this many unneeded pages is cheaper than another request.
 const MAX_READ_GAP: u64 = 8;
+/// For a longer read, the allocations of the general path cost little beside its data.
+const MAX_SHORT_RUN_BLOCK_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CachePolicy {
@@ -253,7 +255,7 @@ impl View {
 
     pub fn find_dirty_data(&self, entry: &BlockEntry) -> Option<Bytes> {
         let replica = self.get_files(entry.depth).get_replica();
-        replica.read_state(|state| state.dirty_blocks.find_data(entry.address).cloned())
+        replica.read_state(|state| state.dirty_blocks.find_data(entry.address))
     }
 
     pub fn locate_data(&self, depth: u32, address: Address) -> (FileName, u64) {
@@ -264,18 +266,41 @@ impl View {
     pub async fn load_blocks(&self, entries: &[BlockEntry], class: IoClass) -> LoadedBlocks {
         if let [entry] = entries
             && entry.has_data()
+            && let Some(data) = self.find_dirty_data(entry)
         {
-            let (file, offset) = self.locate_data(entry.depth, entry.address);
-            let data = match self.find_dirty_data(entry) {
-                None => self.reader.io.read_file(class, file, offset, BLOCK_SIZE).await,
-                // A slice would keep the whole payload of its write in memory.
-                Some(data) => Some(Bytes::copy_from_slice(&data)),
-            };
-            let unreadable_positions = Vec::from_iter(data.is_none().then_some(0));
-            return LoadedBlocks { data: data.unwrap_or(Bytes::from_static(&[0; BLOCK_SIZE])), unreadable_positions };
+            // A slice would keep the whole payload of its write in memory.
+            return LoadedBlocks { data: Bytes::copy_from_slice(&data), unreadable_positions: Vec::new() };
         }
-        // Boxed, so that the future of a read of one block stays small.
+        if self.is_short_stored_run(entries, class) {
+            let (file, offset) = self.locate_data(entries[0].depth, entries[0].address);
+            return match self.reader.io.read_file(class, file, offset, entries.len() * BLOCK_SIZE).await {
+                Some(data) => LoadedBlocks { data, unreadable_positions: Vec::new() },
+                None => Box::pin(self.load_unreadable_run(entries, class)).await,
+            };
+        }
+        // Boxed, so that the future of a short read stays small.
         Box::pin(self.load_scattered_blocks(entries, class)).await.gather_blocks(entries)
+    }
+
+    /// Returns whether one request reads all `entries`. Only a guest's has more than one block.
+    fn is_short_stored_run(&self, entries: &[BlockEntry], class: IoClass) -> bool {
+        let max_block_count = if class == IoClass::Guest { MAX_SHORT_RUN_BLOCK_COUNT } else { 1 };
+        let locate_file = |entry: &BlockEntry| self.locate_data(entry.depth, entry.address).0;
+        (1..=max_block_count).contains(&entries.len())
+            && entries.is_sorted_by(|left, right| get_page_key(left) + 1 == get_page_key(right))
+            && entries.iter().all(|entry| entry.has_data() && self.find_dirty_data(entry).is_none())
+            && locate_file(&entries[0]) == locate_file(&entries[entries.len() - 1])
+    }
+
+    /// Finds the readable blocks of a stored run whose read has failed.
+    async fn load_unreadable_run(&self, entries: &[BlockEntry], class: IoClass) -> LoadedBlocks {
+        let keys = entries.iter().map(get_page_key).filter(|_| entries.len() > 1);
+        let buffers = PageBuffers::read_separately(&self.reader, keys, class, |key| self.locate_page_key(key)).await;
+        ScatteredBlocks { buffers, dirty_blocks: vec![None; entries.len()], is_in_order: false }.gather_blocks(entries)
+    }
+
+    fn locate_page_key(&self, key: u64) -> (FileName, u64) {
+        self.locate_data((key >> 40) as u32, key % (1 << 40))
     }
 
     /// Leaves the copying to the caller, so that bulk work can do it outside the event loop.
@@ -287,8 +312,7 @@ impl View {
         let mut keys: Vec<_> = stored_entries.map(|(entry, _)| get_page_key(entry)).collect();
         let is_in_order = keys.len() == entries.len() && keys.is_sorted_by(|left, right| left + 1 == *right);
         keys.sort_unstable();
-        let locate_key = |key: u64| self.locate_data((key >> 40) as u32, key % (1 << 40));
-        let buffers = PageBuffers::read(&self.reader, keys, class, locate_key).await;
+        let buffers = PageBuffers::read(&self.reader, keys, class, |key| self.locate_page_key(key)).await;
         ScatteredBlocks { buffers, dirty_blocks, is_in_order }
     }
 }

@@ -158,10 +158,10 @@ impl ReplicaState {
         if can_overwrite && (indexes.len() >= MIN_HOME_BLOCK_COUNT || is_sequential && indexes.start == 0) {
             self.create_home(region, stamp, indexes.len());
         }
-        for ((index, checksum), block) in indexes.zip(checksums).zip(data.chunks(BLOCK_SIZE)) {
+        for ((index, checksum), offset) in indexes.zip(checksums).zip((0..data.len()).step_by(BLOCK_SIZE)) {
             let version = NewVersion { index, stamp, checksum, is_logged: true };
             let address = self.choose_address(region, &version, can_overwrite);
-            self.insert_data(region, version, address, Some(data.slice_ref(block)));
+            self.insert_data(region, version, address, Some(data.slice(offset..)));
         }
     }
 
@@ -280,7 +280,7 @@ impl ReplicaState {
         Extent::Chunk(chunk).get_address(index)
     }
 
-    /// `data` is `None` if it is already on disk.
+    /// `data` starts with the block, and is `None` if that is already on disk.
     pub fn insert_data(&mut self, region: Region, version: NewVersion, address: Address, data: Option<Bytes>) {
         let NewVersion { index, stamp, checksum, is_logged } = version;
         if self.map.is_block_empty(region, index) {

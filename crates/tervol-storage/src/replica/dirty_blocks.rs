@@ -1,9 +1,11 @@
 //! The write-back cache of a replica.
 
+use std::collections::hash_map::Entry;
 use std::mem::take;
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tervol_protocol::BLOCK_SIZE;
 
 use crate::geometry::{Address, BLOCKS_PER_SEGMENT};
 
@@ -11,6 +13,7 @@ use crate::geometry::{Address, BLOCKS_PER_SEGMENT};
 const MAX_BATCH_REQUEST_COUNT: usize = 4;
 
 struct DirtyBlock {
+    /// Starts with the block. It may continue with the next blocks of its write, which writeback then need not join by a copy.
     data: Bytes,
     /// Written by a record after this many captures. `None` if it came from a peer.
     capture_count: Option<u64>,
@@ -29,11 +32,11 @@ pub(crate) struct DirtyBlocks {
 }
 
 impl DirtyBlocks {
-    pub fn find_data(&self, address: Address) -> Option<&Bytes> {
-        self.blocks.get(&address).map(|block| &block.data)
+    pub fn find_data(&self, address: Address) -> Option<Bytes> {
+        self.blocks.get(&address).map(|block| block.data.slice(..BLOCK_SIZE))
     }
 
-    /// With `is_logged`, a recovery from the last captured checkpoint would insert the block again.
+    /// `data` starts with the block. With `is_logged`, a recovery from the last captured checkpoint would insert the block again.
     pub fn insert_block(&mut self, address: Address, data: Bytes, is_logged: bool) {
         let block = DirtyBlock { data, capture_count: is_logged.then_some(self.capture_count) };
         let old_block = self.blocks.insert(address, block);
@@ -58,7 +61,7 @@ impl DirtyBlocks {
     }
 
     /// Locks and returns the due blocks of a prefix of the ascending `addresses`, and advances `addresses` past it. Stops before an
-    /// address that is locked already.
+    /// address that is locked already. Each result has the `data` of [`Self::insert_block`].
     ///
     /// Skips the blocks that a record has written since the last capture, even if that leaves the captured version
     /// unwritten: a recovery from that checkpoint applies the record again. A hot block is thus never written back.
@@ -90,8 +93,10 @@ impl DirtyBlocks {
     pub fn finish_batch(&mut self, batch: &[(Address, Bytes)]) {
         for (address, written_data) in batch {
             self.locked_addresses.remove(address);
-            if self.find_data(*address).is_some_and(|data| data.as_ptr() == written_data.as_ptr()) {
-                self.remove_block(*address);
+            if let Entry::Occupied(entry) = self.blocks.entry(*address)
+                && entry.get().data.as_ptr() == written_data.as_ptr()
+            {
+                entry.remove();
             }
         }
     }
