@@ -1,6 +1,7 @@
 //! The latency, throughput and CPU cost of the data path, for any builds in turn. Every read is checked.
 
 mod closed_loop;
+mod rebuild;
 mod testbed;
 mod tls_relay;
 mod volume_condition;
@@ -115,14 +116,13 @@ fn measure_cluster(
     }
     // Placement cannot know which volumes will be busy.
     volumes.shuffle(&mut SmallRng::seed_from_u64(seed));
-    let pids: Vec<_> = cluster.list_nodes()?.iter().filter_map(|node| node.pid).collect();
     let mut all_figures = Vec::new();
     for workload in workloads {
         let name = workload.get_name();
         for volume in volumes.iter().filter(|_| arguments.snapshots) {
             cluster.run_tervol(&["snapshot", "create", &format!("{}@{name}", volume.name)])?;
         }
-        let figures = workload.measure_figures(&volumes, &pids, arguments.duration, seed, arguments.tls)?;
+        let figures = workload.measure_figures(cluster, &volumes, arguments.duration, seed, arguments.tls)?;
         eprintln!("{} {name}: {}", binary.display(), figures.to_string().replace('\n', " "));
         all_figures.push(figures);
     }

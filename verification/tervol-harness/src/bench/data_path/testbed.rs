@@ -1,4 +1,4 @@
-//! A cluster of three servers whose disks, cores and settings are those that a benchmark asks for.
+//! A cluster whose disks, cores and settings are those that a benchmark asks for.
 
 use std::path::Path;
 
@@ -12,7 +12,6 @@ use crate::process::map_in_parallel;
 use crate::small_disk::SmallDisk;
 use crate::{ClusterOptions, LocalCluster};
 
-const SERVER_COUNT: usize = 3;
 /// For the WALs and the reserve. A disk also has half the volumes' size for their dead versions.
 const SPARE_DISK_BYTES: u64 = 2 << 30;
 
@@ -35,7 +34,8 @@ impl Testbed {
         // A core limit leaves the shard count to the server, which must find none of the first start's shards.
         let shard_count = layout.shard_count.or(layout.server_core_count.map(|_| 1));
         let extra_arguments = Vec::from_iter(shard_count.map(|count| format!("--server-shards={count}")));
-        let options = ClusterOptions { server_count: SERVER_COUNT, extra_arguments, ..ClusterOptions::default() };
+        let options =
+            ClusterOptions { server_count: layout.server_count, extra_arguments, ..ClusterOptions::default() };
         let cluster = LocalCluster::start_binary(binary, options)?;
         cluster.stop_all_nodes()?;
         apply_settings(&cluster, arguments)?;
@@ -50,7 +50,7 @@ impl Testbed {
         let testbed = Self { disks, cluster };
         if let Some(core_count) = layout.server_core_count {
             let mut cores = list_cores()?;
-            ensure!(cores.len() > SERVER_COUNT * core_count, "core_count={} is too low", cores.len());
+            ensure!(cores.len() > servers.len() * core_count, "core_count={} is too low", cores.len());
             for node in &servers {
                 testbed.cluster.remove_config_value(&node.name, "shard_count")?;
                 run_on_cores(&cores.split_off(cores.len() - core_count), || testbed.cluster.start_node(&node.name))?;

@@ -7,12 +7,13 @@ use anyhow::Result;
 use clap::ValueEnum;
 
 use super::closed_loop::{AccessPattern, Client};
+use super::rebuild::measure_rebuild;
 use crate::compare::usage::read_cpu_time;
 use crate::figures::Figures;
 use crate::process::map_in_parallel;
 use crate::report::{Latencies, Outcome};
 use crate::volume::Operation;
-use crate::{CheckedVolume, Load, LoadOptions};
+use crate::{CheckedVolume, Load, LoadOptions, LocalCluster};
 
 /// The requests in flight over all volumes of a skewed workload.
 const SKEWED_DEPTH: f64 = 1024.0;
@@ -57,10 +58,13 @@ pub(super) enum Workload {
     OneShardWrite,
     /// 60,000 replica writes and 40,000 reads of 4 KiB per second and server, on 12 volumes. Each server has four cores
     SmallServer,
+    /// `steady-database`, while the server of a backup dies and its replica is rebuilt on a fourth one
+    RebuildDatabase,
 }
 
 #[derive(PartialEq, Eq)]
 pub(super) struct Layout {
+    pub server_count: usize,
     pub volume_count: u64,
     /// Of each server. `None` is the default.
     pub shard_count: Option<usize>,
@@ -85,22 +89,27 @@ impl Workload {
             Self::SmallServer => (12, None, Some(4)),
             _ => (1, None, None),
         };
-        Layout { volume_count, shard_count, server_core_count }
+        let server_count = if self == Self::RebuildDatabase { 4 } else { 3 };
+        Layout { server_count, volume_count, shard_count, server_core_count }
     }
 
-    /// `pids` are those of all nodes.
     pub fn measure_figures(
         self,
+        cluster: &LocalCluster,
         volumes: &[CheckedVolume],
-        pids: &[i32],
         duration: Duration,
         seed: u64,
         has_tls: bool,
     ) -> Result<Figures> {
+        if self == Self::RebuildDatabase {
+            let (connections, options) = self.build_database_load(&volumes[0], seed, has_tls);
+            return measure_rebuild(cluster, &connections, options, duration);
+        }
+        let pids: Vec<_> = cluster.list_nodes()?.iter().filter_map(|node| node.pid).collect();
         let start_time = Instant::now() + duration / 2;
         let interval = start_time..start_time + duration;
         let (result, cpu_times) = std::thread::scope(|scope| {
-            let sampler = scope.spawn(|| measure_cpu_times(pids, &interval));
+            let sampler = scope.spawn(|| measure_cpu_times(&pids, &interval));
             (self.run_load(volumes, &interval, seed, has_tls), sampler.join().expect("the CPU sampler panicked"))
         });
         let (LoadResult { latencies, completed_count }, cpu_times) = (result?, cpu_times?);
@@ -125,6 +134,18 @@ impl Workload {
         }
         figures.add_figure("cpu_us", cpu_times.iter().sum::<Duration>().as_secs_f64() * 1e6 / request_count);
         Ok(figures)
+    }
+
+    /// Returns a clone of `volume` for each connection. One thread cannot generate the data on time.
+    fn build_database_load(
+        self,
+        volume: &CheckedVolume,
+        seed: u64,
+        has_tls: bool,
+    ) -> (Vec<CheckedVolume>, LoadOptions) {
+        let (rate, read_rate) = if self == Self::BurstDatabase { (80e3, 30e3) } else { (50e3, 25e3) };
+        let connections = vec![volume.clone(); if has_tls { 1 } else { 2 }];
+        (connections, build_uniform_load(rate, read_rate, DATABASE_REQUEST_BYTES, seed))
     }
 
     /// Runs until the end of `interval`, and returns what happened within it.
@@ -168,11 +189,8 @@ impl Workload {
                     None,
                 );
             }
-            Self::SteadyDatabase | Self::BurstDatabase => {
-                let (rate, read_rate) = if self == Self::SteadyDatabase { (50e3, 25e3) } else { (80e3, 30e3) };
-                let options = build_uniform_load(rate, read_rate, DATABASE_REQUEST_BYTES, seed);
-                // One thread cannot generate the data on time.
-                let connections = vec![volumes[0].clone(); large_client_count];
+            Self::SteadyDatabase | Self::BurstDatabase | Self::RebuildDatabase => {
+                let (connections, options) = self.build_database_load(&volumes[0], seed, has_tls);
                 return run_open_loop(&connections, options, interval, Some(Operation::Write));
             }
             Self::SmallServer => {
