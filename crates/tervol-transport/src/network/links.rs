@@ -107,7 +107,8 @@ impl LinkTable {
     }
 
     pub fn schedule_write(&mut self, index: usize) {
-        if self.links[index].has_unsent_frames() {
+        // `has_unsent_frames` takes a lock that a transfer thread uses too.
+        if !self.writers.is_queued[index] && self.links[index].has_unsent_frames() {
             self.writers.push_link(index, self.links[index].lane);
         }
     }

@@ -28,7 +28,8 @@ impl SpareCores {
     }
 
     pub fn claim_spare_core(&self) -> Option<CoreClaim<'_>> {
-        Some(self.claim_core()).filter(|_| !self.is_overcommitted())
+        let add_claim = |claim_count| (claim_count < self.core_count).then_some(claim_count + 1);
+        self.claim_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_claim).ok().map(|_| CoreClaim(self))
     }
 
     /// While this holds, no thread polls, and the connections of saturated shards return to them.
