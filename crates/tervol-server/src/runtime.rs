@@ -131,6 +131,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
             _ = sender.send(());
             return std::future::pending().await;
         }
+        disk.set_saturation(network.is_saturated());
         // What has the longer path starts first: a backup's copy before the local WAL write, a read before its probe.
         if !queue.has_queued_durable_write() {
             disk.submit_requests(&queue);

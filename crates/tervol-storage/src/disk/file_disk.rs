@@ -32,9 +32,10 @@ const MAX_READ_COMPLETION_BYTES: usize = 256 << 10;
 pub struct FileDisk {
     /// The rings precede `directory`, because its lock must outlive the writes in flight.
     ring: Option<Ring>,
-    read_ring: Option<Ring>,
+    polled_ring: Option<Ring>,
     directory: Arc<Directory>,
     read_window: ReadWindow,
+    is_event_loop_saturated: bool,
     compute_pool: ComputePool,
     /// Holds at most one completion per request in flight.
     pool_sender: mpsc::UnboundedSender<DiskCompletion>,
@@ -76,7 +77,7 @@ impl FileDisk {
             .inspect_err(|error| tracing::warn!(%error, "io_uring is unavailable; disk I/O uses a thread pool"))
             .ok();
         if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() >= MIN_OFFLOAD_CORE_COUNT) {
-            disk.read_ring = Ring::open_with_kernel_thread().ok();
+            disk.polled_ring = Ring::open_with_kernel_thread().ok();
         }
         disk
     }
@@ -91,33 +92,45 @@ impl FileDisk {
             directory: Arc::new(directory),
             read_window: ReadWindow::default(),
             compute_pool: ComputePool::new(),
+            is_event_loop_saturated: false,
             ring: None,
-            read_ring: None,
+            polled_ring: None,
             pool_sender,
             pool_receiver,
         }
     }
 
+    /// While `is_saturated`, the kernel thread also takes writeback, and with it the wake-ups of the kernel's workers.
+    pub fn set_saturation(&mut self, is_saturated: bool) {
+        self.is_event_loop_saturated = is_saturated;
+    }
+
     /// Starts all requests of `queue`.
     pub fn submit_requests(&mut self, queue: &DiskQueue) {
         // Without `RWF_NOWAIT`, the kernel thread would only pass each read to a worker.
-        let offloads_reads = self.read_ring.as_ref().filter(|_| self.directory.supports_nowait()).is_some_and(|ring| {
-            ring.count_reads() + self.ring.as_ref().map_or(0, Ring::count_reads) >= MIN_DEEP_READ_COUNT
-                || queue.count_queued_reads() >= MIN_OFFLOADED_READ_COUNT
-        });
+        let offloads_reads =
+            self.polled_ring.as_ref().filter(|_| self.directory.supports_nowait()).is_some_and(|ring| {
+                ring.count_reads() + self.ring.as_ref().map_or(0, Ring::count_reads) >= MIN_DEEP_READ_COUNT
+                    || queue.count_queued_reads() >= MIN_OFFLOADED_READ_COUNT
+            });
+        let offloads_writeback = self.is_event_loop_saturated && self.polled_ring.is_some();
         while let Some(request) = queue.poll_request() {
             let Some(request) = self.read_window.intercept_request(request) else { continue };
-            let is_offloaded = offloads_reads && matches!(request.operation, DiskOperation::Read { .. });
+            let is_offloaded = match request.operation {
+                DiskOperation::Read { .. } => offloads_reads,
+                DiskOperation::Write { is_durable: false, .. } => offloads_writeback,
+                _ => false,
+            };
             self.push_request(queue, request, is_offloaded);
         }
         self.push_large_reads(queue);
-        self.ring.iter_mut().chain(&mut self.read_ring).for_each(Ring::submit_requests);
+        self.ring.iter_mut().chain(&mut self.polled_ring).for_each(Ring::submit_requests);
     }
 
     fn push_request(&mut self, queue: &DiskQueue, request: DiskRequest, is_offloaded: bool) {
         // The file system takes tens of microseconds per request, and may wait for its journal.
         let uses_worker = queue.is_background_request(request.id);
-        let refused = match if is_offloaded { &mut self.read_ring } else { &mut self.ring } {
+        let refused = match if is_offloaded { &mut self.polled_ring } else { &mut self.ring } {
             Some(ring) => ring.push_request(&self.directory, request, uses_worker),
             None => Some(request),
         };
@@ -161,7 +174,7 @@ impl FileDisk {
         let mut read_bytes = 0;
         while read_count < MAX_READ_COMPLETION_COUNT
             && read_bytes < MAX_READ_COMPLETION_BYTES
-            && let Some(result) = self.ring.iter_mut().chain(&mut self.read_ring).find_map(Ring::take_completion)
+            && let Some(result) = self.ring.iter_mut().chain(&mut self.polled_ring).find_map(Ring::take_completion)
         {
             match result {
                 Ok(completion) => {
@@ -184,7 +197,7 @@ impl FileDisk {
 
     /// Is ready after delivering at least one completion to `queue`.
     pub fn poll_completions(&mut self, context: &mut Context<'_>, queue: &DiskQueue) -> Poll<()> {
-        self.ring.iter().chain(&self.read_ring).for_each(|ring| ring.register_waker(context));
+        self.ring.iter().chain(&self.polled_ring).for_each(|ring| ring.register_waker(context));
         if self.deliver_completions(queue) > 0 {
             return Poll::Ready(());
         }

@@ -1,11 +1,13 @@
 //! One established TLS connection.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::sync::oneshot;
 
 use super::connect::{Established, Hello};
+use super::polling::PollingState;
 use super::tcp_state::get_tcp_info;
 use super::transfer::Transfer;
 
@@ -28,9 +30,12 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(Established { stream, certificate, hello, version, is_dialed, close_guard, .. }: Established) -> Self {
+    pub fn new(
+        Established { stream, certificate, hello, version, is_dialed, close_guard, .. }: Established,
+        polling: Option<Arc<PollingState>>,
+    ) -> Self {
         Self {
-            transfer: Transfer::new(stream, hello.lane, version),
+            transfer: Transfer::new(stream, hello.lane, version, polling),
             reported_segments: SegmentCounts::default(),
             peer_hello: hello,
             version,

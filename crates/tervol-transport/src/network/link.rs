@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tervol_protocol::{ClusterVersion, Lane, Message, NodeId, ShardKey, VolumeId};
 use tokio::task::JoinHandle;
@@ -12,6 +12,7 @@ use tokio::task::JoinHandle;
 use super::connect::{Connector, Established, HandshakeError};
 use super::connection::Connection;
 use super::frame::{Frame, MAX_FRAME_BYTES};
+use super::polling::PollingState;
 use super::send::{FlowId, MAX_FLOW_BYTES, SharedQueue};
 use super::shard::Endpoint;
 use super::tcp_state::get_tcp_info;
@@ -197,11 +198,16 @@ impl PeerLink {
         None
     }
 
-    pub fn add_connection(&mut self, established: Established, connector: &Connector) {
+    pub fn add_connection(
+        &mut self,
+        established: Established,
+        connector: &Connector,
+        polling: Option<Arc<PollingState>>,
+    ) {
         self.peer_name.clone_from(&established.certificate.identity.name);
         tracing::debug!(peer = self.peer_name, lane = ?self.lane, "connected");
         let peer_role = established.certificate.identity.role;
-        let connection = Connection::new(established);
+        let connection = Connection::new(established, polling);
         // A node dials only while it has no connection. An existing one has therefore been abandoned, unless it
         // results from a simultaneous dial in the other direction.
         let first_time = self.get_connection().map(|first| first.established_at);
@@ -251,11 +257,6 @@ impl PeerLink {
 
     pub fn record_serial_message(&mut self) {
         self.connections.iter_mut().for_each(|connection| connection.transfer.record_serial_message());
-    }
-
-    /// `poll_duration` is `None` unless the shard is saturated.
-    pub fn set_transfer_poll_duration(&mut self, poll_duration: Option<Duration>) {
-        self.connections.iter_mut().for_each(|connection| connection.transfer.poll_duration = poll_duration);
     }
 
     pub fn has_unsent_frames(&self) -> bool {

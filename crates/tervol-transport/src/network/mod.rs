@@ -230,6 +230,11 @@ impl Network {
         });
     }
 
+    /// Returns whether the calling shard's thread limits its guests, so that other threads should take what work they can.
+    pub fn is_saturated(&self) -> bool {
+        self.poller.as_ref().is_some_and(|poller| poller.state.is_saturated())
+    }
+
     /// A leader passes a number that is greater than that of every earlier leader. `None` closes all connections.
     pub fn set_leader_term(&mut self, term: Option<u64>) {
         if *self.leader_term.borrow() == term {
@@ -315,7 +320,7 @@ impl Network {
             && poller.record_message(&message, false)
         {
             self.links[index].record_serial_message();
-            if let Some(hint) = poller.take_hint(&message, destination) {
+            if let Some(hint) = poller.take_hint(&message) {
                 self.links[index].enqueue_message(hint);
             }
         }
@@ -444,8 +449,6 @@ impl Network {
     }
 
     fn write_link(&mut self, index: usize, limit_bytes: usize) -> usize {
-        self.links[index]
-            .set_transfer_poll_duration(self.poller.as_ref().and_then(Poller::find_transfer_poll_duration));
         let Some(written_bytes) = self.links[index].write_frames(limit_bytes) else { return 0 };
         self.links.schedule_write(index);
         written_bytes
@@ -453,7 +456,6 @@ impl Network {
 
     fn read_link(&mut self, index: usize, limit_bytes: usize, events: &mut Vec<NetworkEvent>) -> usize {
         let link = &mut self.links[index];
-        link.set_transfer_poll_duration(self.poller.as_ref().and_then(Poller::find_transfer_poll_duration));
         let read_bytes = link.read_frames(&mut self.read_buffer[..limit_bytes], &mut self.received_messages);
         let source = link.peer;
         if read_bytes > 0 && self.received_messages.is_empty() {
@@ -533,7 +535,8 @@ impl Network {
         if peer == NodeId::Controller {
             self.expire_leader_queue(index);
         }
-        self.links[index].add_connection(established, &self.connector);
+        let polling = self.poller.as_ref().map(|poller| poller.state.clone());
+        self.links[index].add_connection(established, &self.connector, polling);
         events.extend(self.links[index].take_disconnect().then_some(NetworkEvent::Disconnect { peer }));
         self.access.send_all_revocations(&mut self.links[index]);
         self.send_initial_info(index);

@@ -8,16 +8,30 @@ mod saturation;
 mod serial_volumes;
 mod spare_cores;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use tervol_protocol::{Message, NodeId};
+use tervol_protocol::Message;
 
 pub(super) use self::reactor::ReactorPoller;
 pub(super) use self::saturation::{EXIT_FRACTION, EXIT_SAMPLE_DURATION};
 use self::saturation::{SaturationMonitor, weigh_requests};
 use self::serial_volumes::SerialVolumes;
 pub(super) use self::spare_cores::{CORE_COUNT, CoreClaim, SPARE_CORES, SpareCores};
+
+/// What the connections of a shard know of its [`Poller`], on any thread.
+pub(crate) struct PollingState {
+    pub poll_duration: Duration,
+    is_saturated: AtomicBool,
+}
+
+impl PollingState {
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated.load(Ordering::Relaxed)
+    }
+}
 
 pub(crate) struct Poller {
     volumes: SerialVolumes,
@@ -28,7 +42,7 @@ pub(crate) struct Poller {
     batch_time: Option<Instant>,
     batch_request_count: usize,
     has_serial_message: bool,
-    poll_duration: Duration,
+    pub state: Arc<PollingState>,
     reactor: ReactorPoller,
 }
 
@@ -42,14 +56,9 @@ impl Poller {
             batch_time: None,
             batch_request_count: 0,
             has_serial_message: false,
-            poll_duration,
+            state: Arc::new(PollingState { poll_duration, is_saturated: false.into() }),
             reactor: ReactorPoller::start(),
         })
-    }
-
-    /// While the shard is saturated, returns how long its transfer threads poll.
-    pub fn find_transfer_poll_duration(&self) -> Option<Duration> {
-        self.core_claim.as_ref().map(|_| self.poll_duration)
     }
 
     /// Takes a sent or received `message` of the foreground lane. Returns whether its volume is serial.
@@ -74,17 +83,18 @@ impl Poller {
         let is_saturated = self.saturation.is_saturated();
         if is_saturated != self.core_claim.is_some() {
             self.core_claim = is_saturated.then(|| SPARE_CORES.claim_core());
+            self.state.is_saturated.store(is_saturated, Ordering::Relaxed);
         }
         if std::mem::take(&mut self.has_serial_message) || is_saturated && batch_time.is_some() {
-            self.reactor.poll_until(now + self.poll_duration, is_saturated);
+            self.reactor.poll_until(now + self.state.poll_duration, is_saturated);
         }
     }
 
     /// Returns the hint that must precede `message`, whose volume is serial.
-    pub fn take_hint(&mut self, message: &Message, destination: NodeId) -> Option<Message> {
+    pub fn take_hint(&mut self, message: &Message) -> Option<Message> {
         let is_request = matches!(message, Message::GuestRequest(_) | Message::Primary(_));
         let volume_id = message.find_volume_id().filter(|_| is_request)?;
-        self.volumes.mark_hinted(volume_id, destination).then_some(Message::PollHint { volume_id })
+        self.volumes.take_due_hint(volume_id).then_some(Message::PollHint { volume_id })
     }
 }
 

@@ -1,11 +1,12 @@
 //! Finds the serial volumes: those whose guest sends each request just after it has all earlier replies.
 //!
-//! The gateway decides, and renews a lease at the primary with a `PollHint`, which the primary passes to its followers.
+//! The gateway decides, and renews a lease at the primary with a `PollHint`, which the primary passes to the first
+//! follower that it addresses. One follower suffices for a commit, so the others sleep as under any light load.
 
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use tervol_protocol::{GuestReply, GuestReplyBody, GuestRequest, GuestRequestBody, Message, NodeId, VolumeId};
+use tervol_protocol::{GuestReply, GuestReplyBody, GuestRequest, GuestRequestBody, Message, VolumeId};
 
 /// Each sample of this many requests can renew the lease.
 const SAMPLE_REQUEST_COUNT: u32 = 64;
@@ -23,8 +24,8 @@ struct VolumeTraffic {
     request_count: u32,
     serial_count: u32,
     lease_end: Option<Instant>,
-    /// The peers that know of the last renewal.
-    hinted_peers: Vec<NodeId>,
+    /// The last renewal is yet to be passed on.
+    is_hint_due: bool,
 }
 
 pub(super) struct SerialVolumes {
@@ -68,15 +69,14 @@ impl SerialVolumes {
         };
         if is_renewed {
             traffic.lease_end = Some(now + LEASE_DURATION);
-            traffic.hinted_peers.clear();
+            traffic.is_hint_due = true;
         }
         Some(now) < traffic.lease_end
     }
 
-    /// Returns whether `peer` has yet to learn of the volume's last renewal.
-    pub fn mark_hinted(&mut self, volume_id: VolumeId, peer: NodeId) -> bool {
-        let traffic = self.volumes.get_mut(&volume_id).filter(|traffic| !traffic.hinted_peers.contains(&peer));
-        traffic.map(|traffic| traffic.hinted_peers.push(peer)).is_some()
+    /// Returns true once after each renewal of the volume's lease.
+    pub fn take_due_hint(&mut self, volume_id: VolumeId) -> bool {
+        self.volumes.get_mut(&volume_id).is_some_and(|traffic| std::mem::take(&mut traffic.is_hint_due))
     }
 }
 
@@ -134,7 +134,7 @@ mod tests {
         let mut volumes = SerialVolumes::new(POLL_DURATION, start);
         for _ in 0..2 {
             volumes.record_message(start, VOLUME_ID, &Message::PollHint { volume_id: VOLUME_ID });
-            assert_eq!([(); 2].map(|()| volumes.mark_hinted(VOLUME_ID, NodeId::Controller)), [true, false]);
+            assert_eq!([(); 2].map(|()| volumes.take_due_hint(VOLUME_ID)), [true, false]);
         }
         assert!(volumes.record_message(start, VOLUME_ID, &Message::Ping));
         assert!(!volumes.record_message(start + LEASE_DURATION, VOLUME_ID, &Message::Ping));

@@ -7,8 +7,9 @@ mod threads;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tervol_protocol::{ClusterVersion, Lane, Message};
 use tokio::io::{AsyncRead, ReadBuf};
@@ -18,6 +19,7 @@ use self::offload::OffloadedStream;
 use self::policy::{Move, OffloadPolicy};
 use self::threads::lease_thread;
 use super::frame::FrameDecoder;
+use super::polling::PollingState;
 use super::send::{Sender, SharedQueue};
 use crate::tls::TlsStream;
 
@@ -80,19 +82,19 @@ enum Location {
 pub(crate) struct Transfer {
     location: Location,
     policy: OffloadPolicy,
-    /// While the shard is saturated: how long a transfer thread polls.
-    pub poll_duration: Option<Duration>,
+    /// `None` if the connection's threads never poll.
+    polling: Option<Arc<PollingState>>,
 }
 
 impl Transfer {
-    pub fn new(tls: TlsStream, lane: Lane, version: ClusterVersion) -> Self {
+    pub fn new(tls: TlsStream, lane: Lane, version: ClusterVersion, polling: Option<Arc<PollingState>>) -> Self {
         // The kernel then discards unsent data instead of delivering it after a partition.
         let _ = socket2::SockRef::from(&tls.socket).set_linger(Some(std::time::Duration::ZERO));
         let stream = FrameStream { sender: Sender::new(&tls.socket), decoder: FrameDecoder::new(version), tls };
         Self {
             location: Location::Local(Box::new(stream)),
             policy: OffloadPolicy::new(lane, Instant::now()),
-            poll_duration: None,
+            polling: polling.filter(|_| lane == Lane::Foreground),
         }
     }
 
@@ -163,16 +165,20 @@ impl Transfer {
 
     /// The local stream has transferred `byte_count` bytes since `start_time`.
     fn offload_if_busy(&mut self, context: &mut Context, start_time: Instant, byte_count: usize) {
-        let is_saturated = self.poll_duration.is_some();
+        let is_saturated = self.polling.as_ref().is_some_and(|polling| polling.is_saturated());
         if let Some(Move { reason, min_bytes_per_second }) =
             self.policy.record_transfer(start_time..Instant::now(), byte_count, is_saturated)
             && let Some(lease) = lease_thread(reason)
             && let Ok(socket) = self.get_socket().try_clone_to_owned()
             && let Location::Local(stream) = std::mem::replace(&mut self.location, Location::Moving)
         {
-            let poll_duration = self.poll_duration.filter(|_| lease.has_core());
-            self.location =
-                Location::Offloaded(OffloadedStream::start(lease, stream, socket, min_bytes_per_second, poll_duration));
+            self.location = Location::Offloaded(OffloadedStream::start(
+                lease,
+                stream,
+                socket,
+                min_bytes_per_second,
+                self.polling.clone(),
+            ));
             context.waker().wake_by_ref();
         }
     }

@@ -18,7 +18,7 @@ use tokio::task::JoinHandle;
 
 use super::FrameStream;
 use super::threads::ThreadLease;
-use crate::network::polling::{EXIT_SAMPLE_DURATION, ReactorPoller, SPARE_CORES};
+use crate::network::polling::{EXIT_SAMPLE_DURATION, PollingState, ReactorPoller, SPARE_CORES};
 use crate::network::send::SharedQueue;
 use crate::network::wakeups::yield_to_reactor;
 
@@ -28,6 +28,8 @@ const BATCH_BYTES: usize = 256 << 10;
 const MAX_RECEIVED_BATCH_COUNT: usize = 8;
 /// Bytes that complete no message show only that the peer is alive, so they wake the node's thread at most this often.
 const PARTIAL_REPORT_INTERVAL: Duration = Duration::from_millis(5);
+/// A thread that is this busy with large requests limits their guest, so it polls on a spare core too.
+const MIN_POLLING_BUSY_FRACTION: f64 = 0.7;
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; BATCH_BYTES]);
@@ -58,20 +60,20 @@ pub(super) struct OffloadedStream {
 }
 
 impl OffloadedStream {
-    /// The thread polls for `poll_duration` after each transfer, which needs a `lease` with a core.
     pub fn start(
         lease: Arc<ThreadLease>,
         stream: Box<FrameStream>,
         socket: OwnedFd,
         min_bytes_per_second: f64,
-        poll_duration: Option<Duration>,
+        polling: Option<Arc<PollingState>>,
     ) -> Self {
         let runtime = lease.runtime.clone();
         let signal = Arc::<SendSignal>::default();
         let (batch_sender, batches) = mpsc::channel(MAX_RECEIVED_BATCH_COUNT);
         let worker = Worker {
-            _lease: lease,
-            poll_duration,
+            lease,
+            polling,
+            busy_duration: Duration::ZERO,
             signal: signal.clone(),
             empty_queue: SharedQueue::default(),
             batch_sender,
@@ -122,8 +124,8 @@ impl Drop for OffloadedStream {
 }
 
 struct Worker {
-    _lease: Arc<ThreadLease>,
-    poll_duration: Option<Duration>,
+    lease: Arc<ThreadLease>,
+    polling: Option<Arc<PollingState>>,
     signal: Arc<SendSignal>,
     /// The stream may arrive with unsent records, before any `request_send`.
     empty_queue: SharedQueue,
@@ -133,31 +135,45 @@ struct Worker {
     report_time: Instant,
     /// In the current `EXIT_SAMPLE_DURATION`.
     transferred_bytes: usize,
+    busy_duration: Duration,
 }
 
 impl Worker {
     async fn run_stream(mut self, stream: Box<FrameStream>, min_bytes_per_second: f64) -> io::Result<Box<FrameStream>> {
         let mut stream = stream.bind_to_current_runtime()?;
+        let has_core = self.lease.has_core();
+        let mut should_poll = has_core;
         loop {
             let transfer = poll_fn(|context| {
-                let previous_bytes = self.transferred_bytes;
-                if self.receive_batch(context, &mut stream)? | self.send_batch(context, &mut stream)? {
-                    yield_to_reactor(context);
-                }
-                if let Some(poll_duration) = self.poll_duration.filter(|_| self.transferred_bytes > previous_bytes) {
-                    POLLER.with(|poller| poller.poll_until(Instant::now() + poll_duration, true));
-                }
+                self.run_turn(context, &mut stream, should_poll)?;
                 Poll::Pending
             });
             if let Ok(result) = tokio::time::timeout(EXIT_SAMPLE_DURATION, transfer).await {
                 return result;
             }
             let bytes_per_second = take(&mut self.transferred_bytes) as f64 / EXIT_SAMPLE_DURATION.as_secs_f64();
-            if bytes_per_second < min_bytes_per_second || self.poll_duration.is_some() && SPARE_CORES.is_overcommitted()
-            {
+            let is_shard_saturated = self.polling.as_ref().is_some_and(|polling| polling.is_saturated());
+            let must_release_core = has_core && (!is_shard_saturated || SPARE_CORES.is_overcommitted());
+            if bytes_per_second < min_bytes_per_second || must_release_core {
                 return Ok(stream);
             }
+            let busy_fraction = take(&mut self.busy_duration).div_duration_f64(EXIT_SAMPLE_DURATION);
+            should_poll = has_core || busy_fraction >= MIN_POLLING_BUSY_FRACTION;
         }
+    }
+
+    fn run_turn(&mut self, context: &mut Context, stream: &mut FrameStream, should_poll: bool) -> io::Result<()> {
+        let (start_time, previous_bytes) = (Instant::now(), self.transferred_bytes);
+        if self.receive_batch(context, stream)? | self.send_batch(context, stream)? {
+            yield_to_reactor(context);
+        }
+        let now = Instant::now();
+        self.busy_duration += now - start_time;
+        if let Some(polling) = self.polling.as_ref().filter(|_| should_poll && self.transferred_bytes > previous_bytes)
+        {
+            POLLER.with(|poller| poller.poll_until(now + polling.poll_duration, self.lease.has_core()));
+        }
+        Ok(())
     }
 
     /// Returns whether more input may be ready. Otherwise, further input or room for it wakes `context`.
@@ -217,8 +233,8 @@ mod tests {
     async fn keep_the_order_across_moves_and_report_the_reset() {
         let random = &mut StdRng::seed_from_u64(1);
         let streams = <[_; 2]>::from(crate::tls::connect_streams().await);
-        let [mut sender, mut receiver] =
-            streams.map(|stream| Transfer::new(stream, Lane::Foreground, tervol_protocol::ClusterVersion::LATEST));
+        let [mut sender, mut receiver] = streams
+            .map(|stream| Transfer::new(stream, Lane::Foreground, tervol_protocol::ClusterVersion::LATEST, None));
         let queue = SharedQueue::default();
         let mut buffer = vec![0; 50_000];
         let mut expected = std::collections::VecDeque::new();

@@ -78,7 +78,6 @@ impl OffloadPolicy {
         self.sample_bytes += byte_count;
         self.busy_duration += now - interval.start;
         let duration = now - self.sample_start;
-        let is_shard_saturated = is_shard_saturated && self.lane == Lane::Foreground;
         if duration < if is_shard_saturated { SATURATED_SAMPLE_DURATION } else { SAMPLE_DURATION } {
             return None;
         }
@@ -89,20 +88,24 @@ impl OffloadPolicy {
                 Move { reason: MoveReason::BaseLane, min_bytes_per_second: MIN_BASE_BYTES_PER_SECOND / 8.0 };
             return (bytes_per_second >= MIN_BASE_BYTES_PER_SECOND).then_some(base_move);
         }
-        if bytes_per_second < MIN_FOREGROUND_BYTES_PER_SECOND || now < self.next_move_time {
+        if bytes_per_second < MIN_FOREGROUND_BYTES_PER_SECOND {
             return None;
         }
         let busy_fraction = sample.busy_duration.div_duration_f64(duration);
         let has_large_requests = sample.sample_bytes >= sample.request_count * MIN_MEAN_REQUEST_BYTES;
-        let reason = if has_large_requests && busy_fraction >= MIN_BUSY_FRACTION && !sample.has_serial_message {
-            MoveReason::LargeRequests
-        } else if is_shard_saturated && !has_large_requests {
-            MoveReason::Saturation { busy_fraction }
-        } else {
-            return None;
-        };
-        self.next_move_time = now + MIN_MOVE_INTERVAL;
-        Some(Move { reason, min_bytes_per_second: bytes_per_second * EXIT_FRACTION })
+        if is_shard_saturated && !has_large_requests {
+            // It also returns when the saturation ends.
+            let min_bytes_per_second = MIN_FOREGROUND_BYTES_PER_SECOND / 2.0;
+            return Some(Move { reason: MoveReason::Saturation { busy_fraction }, min_bytes_per_second });
+        }
+        let should_move = has_large_requests
+            && busy_fraction >= MIN_BUSY_FRACTION
+            && !sample.has_serial_message
+            && now >= self.next_move_time;
+        should_move.then(|| {
+            self.next_move_time = now + MIN_MOVE_INTERVAL;
+            Move { reason: MoveReason::LargeRequests, min_bytes_per_second: bytes_per_second * EXIT_FRACTION }
+        })
     }
 }
 
@@ -133,14 +136,13 @@ mod tests {
 
     #[test]
     fn move_the_fast_connections_of_a_saturated_shard() {
-        assert_eq!(list_moves(Lane::Foreground, 100_000, 100, false, true), [10, 1010]);
+        assert_eq!(list_moves(Lane::Foreground, 100_000, 100, false, true)[..2], [10, 20]);
         assert!(list_moves(Lane::Foreground, 50_000, 100, false, true).is_empty());
-        assert!(list_moves(Lane::Log, 100_000, 100, false, true).is_empty());
     }
 
     #[test]
     fn move_a_base_lane_at_a_low_rate() {
         assert_eq!(list_moves(Lane::Base, 2000, 1, false, false).first(), Some(&50));
-        assert!(list_moves(Lane::Base, 100, 1, false, true).is_empty());
+        assert!(list_moves(Lane::Base, 100, 1, false, false).is_empty());
     }
 }

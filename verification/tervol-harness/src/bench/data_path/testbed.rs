@@ -31,11 +31,10 @@ pub(super) struct Testbed {
 
 impl Testbed {
     pub fn start(arguments: &DataPathArguments, binary: &Path, layout: &Layout) -> Result<Self> {
-        // A core limit leaves the shard count to the server, which must find none of the first start's shards.
-        let shard_count = layout.shard_count.or(layout.server_core_count.map(|_| 1));
-        let extra_arguments = Vec::from_iter(shard_count.map(|count| format!("--server-shards={count}")));
+        let extra_arguments = Vec::from_iter(layout.shard_count.map(|count| format!("--server-shards={count}")));
         let options =
             ClusterOptions { server_count: layout.server_count, extra_arguments, ..ClusterOptions::default() };
+        // This start creates the WALs of all shards, for which a server would find its disk in memory too small.
         let cluster = LocalCluster::start_binary(binary, options)?;
         cluster.stop_all_nodes()?;
         apply_settings(&cluster, arguments)?;
