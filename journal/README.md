@@ -32,6 +32,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Data path speed](data-path.md)
 - [Transfer threads](transfer-threads.md)
 - [When to poll](polling.md)
+- [Several threads for one volume](data-path-threads.md)
 - [The cost of a small request](small-requests.md)
 - [Erasing the WAL after a purge](wal-erasure.md)
 - [Which servers share a host](hosts.md)

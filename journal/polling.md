@@ -40,7 +40,7 @@ Polling on all threads had raised the rates at depth 128 by about a quarter, so 
 | Reads, 16 volumes | 315, 304, 246 | 337, 289, 308 | 73, 75, 84 | 73, 83, 80 |
 | Writes, 16 volumes | 223, 210, 160 | 222, 192, 180 | 105, 109, 117 | 106, 116, 114 |
 
-Shards later [poll at that rate again](small-requests.md), each by its own count of requests.
+Shards later [poll at that rate again](small-requests.md), each by its own count of requests. [Saturation](data-path-threads.md) has since replaced that rate.
 
 ## Idle nodes
 They never poll, but take 1.5 to 2% of a core, as before. An empty shard runs 42 times per second, and one with a newly filled replica 125 times.
