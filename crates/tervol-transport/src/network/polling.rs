@@ -28,6 +28,10 @@ pub(crate) struct PollingState {
 }
 
 impl PollingState {
+    pub fn new(poll_duration: Duration) -> Arc<Self> {
+        Arc::new(Self { poll_duration, is_saturated: false.into() })
+    }
+
     pub fn is_saturated(&self) -> bool {
         self.is_saturated.load(Ordering::Relaxed)
     }
@@ -56,7 +60,7 @@ impl Poller {
             batch_time: None,
             batch_request_count: 0,
             has_serial_message: false,
-            state: Arc::new(PollingState { poll_duration, is_saturated: false.into() }),
+            state: PollingState::new(poll_duration),
             reactor: ReactorPoller::start(),
         })
     }

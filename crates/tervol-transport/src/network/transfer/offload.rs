@@ -218,7 +218,7 @@ mod tests {
         let was_local = matches!(transfer.location, Location::Local(_));
         transfer.location = match std::mem::replace(&mut transfer.location, Location::Moving) {
             Location::Local(stream) => Location::Offloaded(OffloadedStream::start(
-                ThreadLease::from_current_runtime(),
+                ThreadLease::from_current_runtime(None),
                 stream,
                 socket,
                 f64::INFINITY,
@@ -227,6 +227,26 @@ mod tests {
             location => location,
         };
         was_local
+    }
+
+    #[tokio::test]
+    async fn return_the_stream_and_the_core_of_a_shard_that_is_not_saturated() {
+        static CORES: crate::network::polling::SpareCores = crate::network::polling::SpareCores::new(1);
+        let (stream, _peer) = crate::tls::connect_streams().await;
+        let mut transfer = Transfer::new(stream, Lane::Foreground, tervol_protocol::ClusterVersion::LATEST, None);
+        let socket = transfer.get_socket().try_clone_to_owned().unwrap();
+        let Location::Local(stream) = transfer.location else { unreachable!("a new transfer is local") };
+        let lease = ThreadLease::from_current_runtime(CORES.claim_spare_core());
+        let polling = Some(PollingState::new(Duration::from_micros(500)));
+        // No rate is below the minimum of zero.
+        transfer.location = Location::Offloaded(OffloadedStream::start(lease, stream, socket, 0.0, polling));
+        assert!(CORES.claim_spare_core().is_none());
+        let wait_for_return = poll_fn(|context| {
+            transfer.read_frames(context, &mut [0; 16], &mut Vec::new()).unwrap();
+            if matches!(transfer.location, Location::Local(_)) { Poll::Ready(()) } else { Poll::Pending }
+        });
+        tokio::time::timeout(Duration::from_secs(60), wait_for_return).await.unwrap();
+        assert!(CORES.claim_spare_core().is_some());
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -39,8 +39,8 @@ impl ThreadLease {
     }
 
     #[cfg(test)]
-    pub fn from_current_runtime() -> Arc<Self> {
-        Arc::new(Self { runtime: Handle::current(), core_claim: None, busy_fraction: 0.0 })
+    pub fn from_current_runtime(core_claim: Option<CoreClaim<'static>>) -> Arc<Self> {
+        Arc::new(Self { runtime: Handle::current(), core_claim: core_claim.map(Arc::new), busy_fraction: 0.0 })
     }
 }
 
