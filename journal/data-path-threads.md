@@ -75,8 +75,17 @@ Copies of a small write on the primary, counted in the code: one from the record
 Those are 4.5, where 10 were measured before.
 
 ## The default shard count
-A server with four cores had one shard. Servers do not know of each other, so a shard per core would give four servers on four cores 16 shards. The default now divides the cores by the count of disks that
-are at least half as large as the server's file system. Dividing by the share of all disks' bytes, as the memory limit does, would give one shard to any small data disk beside a large system disk.
-No data moves, because [each key stays in its shard](server-shards.md), and 0.3.1 opens all shards that it finds.
+A server with four cores has one shard, which carries 106,000 of the 180,000 requests/s of `small-server`. Two shards carried 174,000.
 
-A wrong guess: the first run of `small-server` showed two shards, not four. Further WALs may take only 2% of the free space, and the benchmark's disks are small.
+The commit "Default to a shard per core of a server's share of the machine" divides the cores by the count of disks that are at least half as large as the server's file system. One server on four cores then has
+four shards, and four servers have one each. **"Keep the default shard count" removes it again,** because it made `storm-fast` worse, whose servers have three cores:
+
+| | Write p99 without a fault, ms | During the rebuild, ms | Rebuild, MB/s |
+|---|---|---|---|
+| Before all changes of this page | 1.6 to 1.7 | 3.43, 3.21 | 1,377, 1,311 |
+| With all of them, and a shard per core | 1.3 to 1.5 | 5.04, 5.28 | 1,770, 1,639 |
+
+Each shard has its own limits on background work, so three of them presumably leave a guest's request no idle core. The default can rise once rebuilds yield by the guests' latency.
+Raising it only from four cores on would have passed the storms, but only because the rig has no such server.
+
+A wrong guess: the run with two shards was meant to have four. Further WALs may take only 2% of the free space, and the benchmark's disks are small.
