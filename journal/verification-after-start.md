@@ -31,7 +31,23 @@ A checkpoint follows, because a repair bypasses the WAL.
 
 A move that waits for a verification keeps four members, which blocks the next rack's maintenance. So balancing skips unverified volumes, and a volume with a move is read first.
 
+## Measurements
+
+One run each, with a dev build on 32 cores under a load of about 90. A control group limited the reads of one server, which verified 1.5 GiB on a loop device in memory.
+The guest's primary was on that server, with 300 reads and 300 writes of 4 KiB per second.
+
+| Read limit, MB/s | Rate without a guest | With the guest | Read; write p99 during it, ms | Afterwards |
+|---|---|---|---|---|
+| 100 | 100 | 89 | 6.1; 7.2 | 5.6; 5.3 |
+| 300 | 302 | 292 | 13.2; 11.1 | 6.3; 7.2 |
+
+The second row covers only 0.9 s and 280 requests of each kind, so it neither shows nor refutes the target of 1.5 times the p99. Without a limit, the read ended before the
+measurement began. No disk whose limit is unknown to the server was measured. With five clones, the simulator's server reads their image less than 1.5 times.
+
+At 1.2 GB/s, the first rack's verification of 10.6 TB per server takes 2.5 hours, and at 280 MB/s 10.5 hours (calculated). The fleet model has neither kept members nor the verification.
+
 ## Known limits
 
 - A repair's read on the peer queues behind that peer's own verification, by up to 16 MiB.
 - A retained former member is deleted at the next promotion to three voters, without regard to the other two. The promoted replica has just read all its blocks, unless it rejoined from the log.
+- Without a guest, a shard keeps 6 MiB of reads in flight. A simulated disk of 10 requests per second then counted as stalled, and its replicas were evicted.
