@@ -544,7 +544,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The simulator accepted several kinds of failure](bugs/simulator-excuses.md)
 - [Four false alarms of the simulator](bugs/simulator-false-alarms-of-faulty-disks.md)
 - [The simulator did not recognize a disk that had lost its ID](bugs/simulator-missed-a-lost-disk-id.md)
-- [One slow backup delays every read during a checksum conversion (open)](bugs/slow-backup-delays-unconverted-reads.md)
+- [One slow backup delays every read during a checksum conversion](bugs/slow-backup-delays-unconverted-reads.md)
 - [A slow backup without a spare server throttles its guest (open)](bugs/slow-backup-without-spare-throttles-guest.md)
 - [A disk stall at SIGTERM lost the stop record](bugs/slow-disk-lost-stop-record.md)
 - [Controllers with slow disks elected no leader](bugs/slow-disks-prevented-election.md)

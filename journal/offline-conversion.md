@@ -2,20 +2,12 @@
 
 ## Problem
 
-Running nodes contain the decoders of ca7fcc2 and 5c46859, a frozen state machine, and a checksum conversion that lasts two days per 10 TiB. During those days any old block may be stale
-although it passes its CRC32C, so reads, repairs, rebuilds and promotions each have a special case. Four fixes [did not close them all](bugs/stale-block-read-during-conversion.md).
+Running nodes contained the decoders of ca7fcc2 and 5c46859, a frozen state machine, and a checksum conversion that lasted two days per 10 TiB. During those days any old block could be stale
+although it passed its CRC32C, so reads, repairs, rebuilds and promotions each had a special case. Four fixes [did not close them all](bugs/stale-block-read-during-conversion.md).
 
-The goal is one rule: **a node opens only data that the previous release has finalized, and `tervol-migrate` converts everything else.**
+One rule replaces them: **a node opens only data that release 0.3.1 has finalized, and `tervol-migrate` converts everything else.**
 
-| Step | State |
-|---|---|
-| 1. The converter, for the directories of every release | Done. It is optional, and running nodes still open old data |
-| 2. A converted volume serves nothing until its members' tables match | Designed below. Until then, the existing cross-check confirms each read of an old block |
-| 3. The converter needs no running server to finish a region | Designed below |
-| 4. The converter replaces a controller's legacy log, and fences all former holders | Designed below. Until then, the first leader converts the state, and fences the holders without an identified writer |
-| 5. Nodes refuse old data and name the command, and the old code moves into the converter | Needs 2 to 4. Nothing has left the running nodes yet |
-
-## Step 1
+## Servers
 
 | Option for a server | Result |
 |---|---|
@@ -26,8 +18,7 @@ The goal is one rule: **a node opens only data that the previous release has fin
 It applies no record, because it cannot know which are committed, and leaves `ChecksumPhase` unchanged. So it never claims that a volume has been compared.
 
 - **A refusal must precede the first write of any shard.** So all shards are loaded, and the space is checked, before one boots.
-- **Damage in a WAL or an index is refused.** A boot would record a quarantine, although the cause may be a loose cable.
-- **redb writes to a file that it opens.** A controller's directory is therefore converted twice, first as a copy.
+- **Damage in a WAL or an index is refused** without `--record-damage`. A boot would record a quarantine, although the cause may be a loose cable.
 - **Root would create files that the server cannot open,** with mode 0600. The program restarts itself as the owner of the existing ones.
 - **The controllers recognize an old disk by its boot IDs and its WAL position.** The converter's boot looks like one that has crashed before its registration. A WAL batch would advance the position, so a test asserts that no fixture gets one.
   The retirement of a deleted source or a clone's commit marker could still cause one, as in any start.
@@ -48,50 +39,65 @@ A server of 5c46859 was killed under load with 1.1 GiB of data, a third of it fr
 A sequential read of that much would have taken 0.4 to 0.8 s. The first version was hardly faster than the 64 MiB/s of a running server, because each region waited for its reads, its hashes and its table page in turn.
 The rest has not been profiled. The table merges of a replica are still serial, and a batch waits for its slowest region. A cluster that started on the result of the first version, after four kills of one conversion, read both checked images back.
 
-## Step 2: no I/O before the comparison
+## No I/O before the comparison
 
-The converter stores a new phase `Uncompared` in each replica that had `Migrated`, `Converting` or `Comparing`. It is part of the digested state, so it must be the same at every LSN on all members:
-the converter also rewrites the unapplied `SetChecksumPhase` records that precede `Converted`. That is why all nodes stop together, and why a server of this release must refuse the other three phases at cluster version 8.
+| Option | Result |
+|---|---|
+| A new phase `Uncompared`, which the converter stores | Not built. The phase is digested, so the converter would have to rewrite unapplied records equally on all members |
+| Serve nothing in the three existing phases of a conversion | Chosen. The converter writes no record, and a member of 0.3.1 understands each phase |
 
-In that phase, a primary answers `Waiting` to every stream, and replicas refuse snapshot reads, repairs, clones and base lanes. After its members have applied the same log, the primary compares them with a `TableScan`.
-Differing regions are held as today, and `Converted` follows. With one member, only `volume recover` ends the phase. Nothing then copies or confirms an uncompared block, so `cross_checks.rs` and `unconfirmed_versions.rs` go.
+A primary logs `Comparing` at once, because a replica computes the checksums that it lacks. So no phase waits for a damaged region, and the converter need not mark blocks as lost, as was planned.
+The comparison ends with any outcome: it holds a region that differs, or that has a block which only one member can read. Repairs follow it. That closes the case in which a stale block repaired
+its only peer, and `volume resolve` is the command to accept such a block, which the earlier design had lacked.
 
-The cost is an outage for the scan, which reads 0.8% of the data: about 30 s for 10 TiB at 3 GB/s, by calculation. A former member that returns later may hold a stale block too. Its catch-up already reads and compares all old blocks, unless
-`catch_up_skips_old_blocks` is set, so it must ignore that setting for an `Uncompared` replica.
+Each clone of a converted volume restarts the conversion, and would now wait for a scan. A flag in the config would need cluster version 8. Instead, a server clones only a compared replica, and remembers that in memory.
+If that replica becomes the primary, it skips the comparison. After a restart in between, the clone is compared, which costs only time.
 
-`get_clone_phase` restarts the conversion for each clone of a converted volume, and a 0.3.1 peer does so during a rolling upgrade. So `primary/conversion.rs` stays for one release. At version 8, a clone of `Converted` stays `Converted`.
+Wrong guesses, which the scenarios showed:
 
-## Step 3: regions that need peers
+- Withholding data from all learners made the leader place four of them in turn beside a sole member, and left the data on one disk. Only a former member can confirm a block, so only its copy waits.
+- The damage that the comparison had found on a backup was never repaired, because no repair may start then. Those regions are now compared again afterwards.
 
-A block that fails its CRC32C cannot get a checksum, and today keeps its whole region unconverted. The same happens to a version whose address a checkpoint has already overwritten for a record that is not applied again yet.
-The converter must drop such a version and mark its block as lost, as the recovery of a lost table page does, so that a peer restores it after step 2. A made-up checksum was rejected: the comparison would take it for a divergence.
-Incomplete and quarantined replicas lose nothing by a full copy unless they hold the last copy, so they need the same treatment, and not a deletion. Damage in a WAL or an index must then be recorded instead of refused.
+A server refuses an unfinished conversion of 0.3.1, although it would be safe: the comparison would read all data during the outage, and a misdirected write could still hit a block with only a CRC32C.
+The manifest refuses unknown fields, so a file marks a directory whose remaining regions need peers.
 
-## Step 4: controllers
+## Controllers
 
 A stopped controller cannot tell which of its entries are committed, and its peers have other tails.
 
 | Option | Problem |
 |---|---|
 | A snapshot of the whole log | Raft cannot truncate a snapshot, and the tail may lose the election |
-| The converted state in every entry | 2,000 entries of up to 33 MB |
+| The converted state, or a binary difference, in every entry | 2,000 conversions of up to 33 MB. A fence would differ from what release 0.3.x has applied |
 | Blank entries, and the first leader proposes its own converted state | A follower that has received the blanks can win the next election with its older state |
 | A controller recovery from one directory | It restores no grant, and takes ten manual steps |
-| **One entry with the converted state, whose term encodes the last legacy log ID** | Chosen |
+| **One entry with the converted state, whose leader ID encodes the last old log ID** | Chosen |
 
-Equal log IDs mean equal legacy logs and so equal states, which keeps Raft's log matching. A later log ID wins the election, which keeps every committed entry. The vote's term is encoded likewise, above every entry's.
-All controllers must be converted, so the format version rises, and unconverted ones are refused. A directory in which 0.3.x has appended tagged entries to legacy ones is replayed to its end in the same way.
-This needs a model check before it is built.
+The term stays, and the index replaces the low 32 bits of the leader's node ID. A property test runs a model of Raft for up to 80 steps, 4,000 times. It checks that equal IDs mean equal logs, that the winner of
+each majority has all committed entries, and that its term follows every converted entry. A new group ID keeps old and new logs apart, so the format version need not rise, which would have ended the rolling upgrade.
+The converter starts a timeline before it finalizes version 7. Otherwise a restored controller could allocate a revision that a server knows with another content.
 
-That entry fences every attached gateway, and clients stop for the conversion. So no client of 0.1.0 remains, and `upgrade_file.rs`, `has_had_fence` and `is_replacement_since_migration` go.
+The first converter opened the real database, so a full disk changed it before the refusal. It now works on a copy, and commits with a rename.
+The transfer of a large first entry to a member with another log has not been measured.
 
-## Step 5: what moves
+## Earlier clients
 
-| Code | Lines | Needs |
+A fence on each former holder was planned. It closes neither known issue, because those clients read, or use a gateway that holds nothing. A rule on the start times of processes would be the gateway's upgrade file again.
+A controller recovery has the right mechanism already: it fences all gateways from a name and its later volumes until `recovery admit`. It depends on no listing, finalization or bounded history. Snapshot readers need no attachment,
+so the listing tells an unadmitted gateway to require IDs.
+
+The cost is that every client stops for a conversion. A rolling upgrade from a finalized 0.3.1 no longer restricts a client that precedes 0.3.1 and has never connected to it.
+
+## What has left the running nodes
+
+| Code | Lines | Now |
 |---|--:|---|
-| `legacy-state`, and the controller's `migration` modules | 8,000 | 4 |
-| The store's old decoders and checksum conversion, behind `BodyDecoder` | 1,200 | 2, 3 |
-| `cross_checks.rs`, `unconfirmed_versions.rs`, `server/conversion.rs` | 300 | 2 |
-| `gateway/runtime/upgrade_file.rs` | 330 | 4 |
+| `tervol-legacy-state` | 7,284 | In the converter |
+| The controller's `migration` modules | 788 | In the converter |
+| The store's old manifests and WAL batches | 451 | In the converter |
+| `cross_checks.rs`, `unconfirmed_versions.rs` and the gateway's `upgrade_file.rs` | 546 | Deleted |
 
-A finalized 0.3.1 can still have old table pages and groups without any CRC-only version, and the old index of a quarantined replica. Those decoders must stay until a running release has rewritten them.
+The feature `conversion` of two crates has the moved code, because it needs their private types. No call path leads to it from `tervol`.
+
+These stay for one more release: the decoders of index logs, groups and table pages, which a finalized 0.3.1 can still have; the conversion of single regions; `primary/conversion.rs` and the leader's handling of former members;
+and `has_had_fence`, which is part of the replayed state.

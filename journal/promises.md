@@ -297,14 +297,14 @@ All are new.
 
 | ID | Promise | Page |
 |---|---|---|
-| U1 | Data of both earlier releases opens, also if the node is killed during its conversion | upgrade |
+| U1 | Data of every earlier release opens. **Weaker:** all but a finalized 0.3.1 need `tervol-migrate` first, which a refusing node names | upgrade |
 | U2 | Differing protocol versions are refused and logged; a newer directory is left unchanged | operations |
 | U3 | The package starts no service, and only reloads a running gateway; the installation fails if that has not reloaded within 100 s | deployment, operations |
 | U4 | Its removal leaves data and credentials | operations |
-| U5 | *New.* All nodes restart together. Local guests of ca7fcc2 reconnect and stay their volumes' writers. **Weaker:** guests stayed connected; all others must now be stopped | upgrade |
+| U5 | For a conversion, all nodes and clients stop. Each gateway is then fenced from the existing names until it is admitted. **Weaker:** local guests of ca7fcc2 reconnected | upgrade |
 | U6 | *New.* Each role has its own user, and `systemctl start` returns when the node is ready | deployment |
-| U7 | *New.* Earlier checksums are converted online, and the final comparison holds a region that was already wrong on one member | guarantees, disk-format |
-| U8 | *New.* From 0.3.0 on, adjacent releases run together, and any node can go back until `upgrade finalize`, which needs all nodes online and upgraded, or `--ignore-offline` | upgrade |
+| U7 | *New.* Earlier checksums are converted offline, and a comparison before any I/O holds a region that was already wrong on one member | guarantees, disk-format |
+| U8 | *New.* From a finalized 0.3.1 on, adjacent releases run together, and any node can go back until `upgrade finalize`, which needs all nodes online and upgraded, or `--ignore-offline` | upgrade |
 | U9 | *New.* A node that does not support the cluster version exits before it writes. The exception is a controller that has missed the finalization and reaches no peer within 1 s | upgrade |
 
 ## API, command line and configuration
@@ -373,7 +373,7 @@ These replace the rows above where they differ.
 | Resumption (D34, X53) | `--confirm` executes only the plan whose ID it names, and succeeds once the listed volumes serve I/O | failures |
 | Witnesses (D16) | If fewer than three remain, none may be absent | controller-recovery |
 | Restart (O14) | `server restart` also waits for the replacement of lost replicas, and keeps an earlier maintenance | operations |
-| Conversion | An old block is served only if another member has the same data. **Weaker:** its snapshot reads then need a second member | snapshots |
+| Conversion | An old block is served only after two members have had the same data. **Weaker:** the volume waits for that comparison | snapshots |
 | Snapshot identity | A snapshot's content changes only by the end of a hold, and then gets a new `content_id` | snapshots |
 | Writers | A required token and a handoff's destination count as guests, connected or not. Lifting a fence readmits an old guest only if no writer or rollback has followed | guests |
 | Closed connections | An unanswered write takes effect before other connections' later requests, or never | guests |

@@ -62,16 +62,13 @@ In seeds 451, 632 and 1501, the only remaining former member lacked old blocks, 
 The cost is availability again. A sole member whose returning former member lacks one old block needs the other one, or the operator. Until then, the blocks that it has missed have a second copy only if a spare server exists.
 In the phase `Comparing`, a primary that has restarted takes all versions before its restart for old ones. A former member's catch-up in a conversion is sent by the primary alone.
 
-**Remains.** That bound in `Comparing` refuses a former member that lacks only new versions. The fixer had expected that to be rare, but the simulator's first excuse had hidden it in two of 100 migrated seeds.
-The exact LSN must be stored, which changes the replica's header or state, and was not built. Refusing nothing there would bring back the wrong read. `promote_former_member_after_restart_during_last_comparison` is the expected failure.
+**Remained after these fixes.** That bound in `Comparing` refuses a former member that lacks only new versions. The fixer had expected that to be rare, but the simulator's first excuse had hidden it in two of 100 migrated seeds.
+The exact LSN must be stored, which changes the replica's header or state, and was not built. Refusing nothing there would bring back the wrong read.
 
 A repair between two members also copies an unconfirmed version. The same fixer showed that in the simulator, with a block that is stale on one member and damaged on the other while the third is absent.
 No fix was built. The source cannot refuse, because a cross-check uses the same request. If the damaged member refused, one damaged old block beside an absent server would be unreadable until that server returns, with no command to accept it.
-A fix needs a stored mark on the repaired version. `refuse_stale_block_that_has_repaired_the_other_member` is the expected failure.
+A fix needs a stored mark on the repaired version.
 
-**Tests.** In the simulator, `refuse_stale_block_before_its_conversion`, `refuse_stale_block_that_only_the_primary_has_converted`, `refuse_stale_block_of_snapshot`, `refuse_snapshot_read_whose_region_becomes_held`,
-`refuse_stale_block_of_sole_member`, `restore_three_members_once_a_former_member_confirms_the_sole_member`, `accept_unconfirmed_sole_member_by_forced_recovery`, `promote_copy_of_sole_member_that_was_compared`,
-`refuse_stale_block_that_the_former_member_has_missed`, `refuse_stale_block_that_is_damaged_on_the_former_member`, `catch_up_former_member_once_two_members_are_compared`,
-`promote_former_member_whose_damage_another_one_has_restored`, `force_recovery_beside_former_member_that_has_missed_a_block`, `hold_stale_block_before_promoting_its_copy`, `keep_session_while_unconverted_members_are_compared` and
-`keep_drained_member_that_differs_before_its_conversion`. The migrated seeds inject misdirected writes before the conversion again.
-In the controller, `remove_no_former_member_of_unconfirmed_sole_member_for_another_learner`.
+**Final fix.** A converted volume [serves and repairs nothing](../offline-conversion.md) until its members are compared. That replaced the cross-checks and the bounds on stamps.
+
+**Tests.** The simulator's scenarios in `conversion.rs`, and its migrated seeds. In the controller, `remove_no_former_member_of_unconfirmed_sole_member_for_another_learner`.

@@ -1,7 +1,7 @@
 //! The connections that a client may be replacing. It resends their writes, whatever has happened to the volume since.
 
 use minicbor::{Decode, Encode};
-use tervol_protocol::{ExportIds, ExportMode, ExportName, LineageId, Revision, VolumeConfig, VolumeId, WriterRecord};
+use tervol_protocol::{ExportIds, ExportMode, ExportName, Revision, VolumeConfig, WriterRecord};
 
 /// The `first_revision` of the [`WriterRecord`] under which a connection could write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -21,10 +21,6 @@ pub struct LostConnection {
 pub struct ClientHistory {
     /// They include the writable ones of its parent, and of the other forked workers of that.
     pub lost_connections: Vec<LostConnection>,
-    /// Set if the process or its parent may have written through a release before 0.3.0: the volumes of which it has been the writer since.
-    pub written_volume_ids: Option<Vec<VolumeId>>,
-    /// The same for release 0.3.0, whose controllers have recorded each writer until its exit or a fence.
-    pub written_volume_ids_since_rolling_upgrade: Option<Vec<VolumeId>>,
     /// Whether another client has used the token before cluster version 8, when the controllers could not record that.
     pub has_other_token_client: bool,
 }
@@ -49,15 +45,6 @@ impl ClientHistory {
         let has_other_stamp = |lost: &LostConnection| {
             lost.ids.has_same_volume(config.into()) && lost.writer_stamp.is_some_and(|stamp| stamp != current_stamp)
         };
-        let may_have_unrecorded_writes = |volume_ids: &Option<Vec<VolumeId>>| {
-            volume_ids.as_ref().is_some_and(|ids| !ids.contains(&config.volume_id))
-        };
-        // The migration leaves both at their defaults.
-        let has_had_writer = config.writer.version > 0 || config.writer.first_revision.is_some();
         self.lost_connections.iter().any(has_other_stamp)
-            || config.lineage_id == LineageId::MIGRATED
-                && has_had_writer
-                && may_have_unrecorded_writes(&self.written_volume_ids)
-            || config.has_had_fence && may_have_unrecorded_writes(&self.written_volume_ids_since_rolling_upgrade)
     }
 }

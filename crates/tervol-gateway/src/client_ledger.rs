@@ -121,7 +121,7 @@ impl ClientEntry {
     }
 
     /// Returns no process unless the connection writes without a token.
-    pub fn iter_writing_processes(&self) -> impl Iterator<Item = ProcessId> {
+    fn iter_writing_processes(&self) -> impl Iterator<Item = ProcessId> {
         self.iter_processes().filter(|_| self.writer_stamp.is_some())
     }
 

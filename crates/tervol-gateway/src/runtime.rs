@@ -18,7 +18,6 @@ mod shards;
 mod state_file;
 mod tcp_liveness;
 mod tls_listener;
-mod upgrade_file;
 mod usage;
 
 use std::os::unix::fs::PermissionsExt;
@@ -41,7 +40,6 @@ use self::servers::Servers;
 pub use self::shards::Shards;
 pub use self::tls_listener::TlsConfig;
 use self::tls_listener::TlsListener;
-use self::upgrade_file::UpgradeFile;
 pub use self::usage::{RequestTotal, VolumeUsage};
 use crate::GatewayOptions;
 
@@ -96,20 +94,8 @@ pub async fn run(
         .map(|tls| EarlierTokens::load(tls.state_directory.join(format!("readers.{:016x}", gateway_id.0))));
     let inherited_entries = restarter.as_ref().map(Restarter::list_reader_entries).unwrap_or_default();
     let ledger_file = LedgerFile::load(&config.socket_path, inherited_entries);
-    let start_ticks = processes::find_own_start_ticks().filter(|_| !ledger_file.has_predecessor);
-    let is_upgrade = ledger_file.has_earlier_format;
-    let upgrade_file = UpgradeFile::load(&config.socket_path, start_ticks, is_upgrade, network.watch_cluster_info());
-    let present_ticks = processes::find_present_ticks().filter(|_| ledger_file.has_predecessor);
-    let rolling_upgrade_file =
-        UpgradeFile::load_rolling(&config.socket_path, present_ticks, network.watch_cluster_info());
-    let backend = Arc::new(VolumeBackend::new(
-        shards.clone(),
-        ledger_file.clone(),
-        upgrade_file.clone(),
-        rolling_upgrade_file,
-        earlier_tokens,
-        config.is_user_isolated,
-    ));
+    let backend =
+        Arc::new(VolumeBackend::new(shards.clone(), ledger_file.clone(), earlier_tokens, config.is_user_isolated));
     let is_successor = restarter.as_ref().is_some_and(Restarter::is_successor);
     let restored_servers =
         restarter.as_mut().map_or(Ok(None), |restarter| restarter.restore_servers(&config, &backend));
@@ -130,8 +116,6 @@ pub async fn run(
     let (list_sender, list_receiver) = mpsc::channel(1);
     controller_link.spawn(relay_messages(network, control_receiver, list_sender, shards.clone()));
     controller_link.spawn(ledger_file.synchronize_clients());
-    let listing_backend = backend.clone();
-    controller_link.spawn(async move { upgrade_file.synchronize_state(|| listing_backend.query_volumes(None)).await });
     let reporter = reporter::Reporter::new(config.options.clone(), control_sender, list_receiver);
     controller_link.spawn(reporter.send_reports(shards.clone()));
     let tls_connections = restarter.as_ref().map(|restarter| restarter.tls_connections.clone()).unwrap_or_default();

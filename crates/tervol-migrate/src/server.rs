@@ -10,7 +10,10 @@ use bytesize::ByteSize;
 use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use tervol_protocol::{BootId, Timestamp};
-use tervol_storage::{ConversionSummary, DataDirectory, DiskQueue, FileDisk, PendingConversion, Store, StoreOptions};
+use tervol_storage::{
+    CONVERSION_MARKER_FILE, ConversionSummary, DataDirectory, DiskQueue, FileDisk, PendingConversion, Store,
+    StoreOptions,
+};
 
 /// The default `memory_limit` of a server.
 const MEMORY_BYTES: u64 = 1 << 30;
@@ -26,14 +29,15 @@ struct Shard {
 }
 
 /// Returns the report, or `None` if the directory has no earlier format.
-pub async fn convert_server_directory(path: &Path) -> Result<Option<String>> {
+pub async fn convert_server_directory(path: &Path, records_damage: bool) -> Result<Option<String>> {
     let directory = DataDirectory::lock(path, true)?;
     let shard_count = directory.count_shards()?;
     let options = StoreOptions::with_memory_limit(MEMORY_BYTES / shard_count as u64);
     let mut shards = Vec::new();
     for index in 0..shard_count {
         let (mut disk, queue) = (FileDisk::open_shard(directory.clone(), index), DiskQueue::new());
-        let result = disk.run_until(&queue, PendingConversion::load(queue.clone(), options.clone())).await;
+        let result =
+            disk.run_until(&queue, PendingConversion::load(queue.clone(), options.clone(), records_damage)).await;
         let conversion = result.with_context(|| DataDirectory::describe_shard(index))?;
         shards.extend(conversion.map(|conversion| Shard { index, disk, queue, conversion }));
     }
@@ -47,8 +51,7 @@ pub async fn convert_server_directory(path: &Path) -> Result<Option<String>> {
     let free_bytes = directory.get_free_bytes()?;
     ensure!(
         free_bytes >= required_bytes,
-        "free_bytes={free_bytes} is below required_bytes={required_bytes}. Free {} on its file system, or start the server, \
-         which converts as space allows",
+        "free_bytes={free_bytes} is below required_bytes={required_bytes}. Free {} on its file system",
         ByteSize(required_bytes - free_bytes)
     );
 
@@ -61,6 +64,8 @@ pub async fn convert_server_directory(path: &Path) -> Result<Option<String>> {
     });
     let summaries = try_join_all(conversions).await.context("the conversion has stopped, and a rerun continues it")?;
     progress_bar.finish_and_clear();
+    fs::File::create(path.join(CONVERSION_MARKER_FILE))?.sync_all()?;
+    fs::File::open(path)?.sync_all()?;
     Ok(Some(format_report(&summaries)))
 }
 

@@ -81,6 +81,12 @@ impl NodeDirectory {
         hasher.finalize()
     }
 
+    fn hash_converted_content(fixture_name: &str, node_name: &str) -> blake3::Hash {
+        let directory = Self::extract(fixture_name, node_name);
+        directory.convert().unwrap();
+        directory.hash_content()
+    }
+
     fn flip_bit(&self, file_name: &str, offset: u64) {
         let (file, mut byte) = (File::options().read(true).write(true).open(self.path.join(file_name)).unwrap(), [0]);
         file.read_exact_at(&mut byte, offset).unwrap();
@@ -114,9 +120,10 @@ fn build_command(directory: &Path) -> Command {
 fn convert_each_old_directory_once() {
     let old_nodes = OLD_FIXTURES.into_iter().flat_map(|name| [(name, "controller-1"), (name, "server-1")]);
     let converting_nodes = ["server-1", "server-2"].map(|name| ("converting-cluster-0.3.1", name));
-    for (fixture_name, node_name) in old_nodes.chain(converting_nodes) {
+    let unfinalized_nodes = ["stored-data-0.3.0", "converting-cluster-0.3.1"].map(|name| (name, "controller-1"));
+    for (fixture_name, node_name) in old_nodes.chain(converting_nodes).chain(unfinalized_nodes) {
         let directory = NodeDirectory::extract(fixture_name, node_name);
-        let expected = directory.hash_content();
+        let expected = NodeDirectory::hash_converted_content(fixture_name, node_name);
         let report = directory.convert().unwrap();
         assert!(report.starts_with("Converted") && report.lines().count() == 1, "{fixture_name}: {report}");
         assert_eq!(directory.hash_content(), expected, "{fixture_name}/{node_name}");
@@ -126,8 +133,9 @@ fn convert_each_old_directory_once() {
 
 #[test]
 fn change_no_directory_of_the_current_format() {
+    NodeDirectory::extract("stored-data-0.3.1", "controller-1").assert_unchanged(Ok(UNCHANGED_MESSAGE));
     for fixture_name in ["stored-data-0.3.0", "stored-data-0.3.1"] {
-        for node_name in ["controller-1", "server-1", "gateway-1"] {
+        for node_name in ["server-1", "gateway-1"] {
             NodeDirectory::extract(fixture_name, node_name).assert_unchanged(Ok(UNCHANGED_MESSAGE));
         }
     }
@@ -143,19 +151,19 @@ fn continue_after_kills() {
         ("converting-cluster-0.3.1", "server-2"),
     ] {
         let directory = NodeDirectory::extract(fixture_name, node_name);
-        let expected = directory.hash_content();
+        let expected = NodeDirectory::hash_converted_content(fixture_name, node_name);
         for delay in std::iter::successors(Some(Duration::from_millis(2)), |delay| Some(delay.mul_f64(1.5))) {
             let mut command = build_command(&directory.path);
             let mut process = command.env("TMPDIR", directory.root.path()).stdout(Stdio::null()).spawn().unwrap();
             std::thread::sleep(delay);
             process.kill().unwrap();
             let exit_code = process.wait().unwrap().code();
-            assert_eq!(directory.hash_content(), expected, "{fixture_name}/{node_name} delay={delay:?}");
             if let Some(exit_code) = exit_code {
                 assert_eq!(exit_code, 0);
                 break;
             }
         }
+        assert_eq!(directory.hash_content(), expected, "{fixture_name}/{node_name}");
         directory.assert_unchanged(Ok(UNCHANGED_MESSAGE));
     }
 }
@@ -185,6 +193,17 @@ fn change_no_shard_if_a_later_one_is_damaged() {
 }
 
 #[test]
+fn convert_server_with_damaged_index_on_request() {
+    let directory = NodeDirectory::extract("stored-data-ca7fcc2", "server-1");
+    directory.flip_bit(&directory.find_file(|name| name.starts_with("shard-2.") && name.contains(".index.")), 30);
+    directory.assert_unchanged(Err("--record-damage"));
+    assert!(build_command(&directory.path).arg("--record-damage").output().unwrap().status.success());
+    let request = ExportRequest { volume_name: "", replica_id: None, snapshot: None, should_salvage: false };
+    let result = export_replica(&directory.path, request, &directory.root.path().join("image"), |_, _| ());
+    assert!(matches!(result, Err(ExportError::UnknownVolume { .. })), "result={result:?}");
+}
+
+#[test]
 fn refuse_controller_with_damaged_snapshot() {
     let directory = NodeDirectory::extract("stored-data-ca7fcc2", "controller-1");
     directory.flip_bit("controller.snapshot", 1000);
@@ -202,7 +221,7 @@ fn leave_only_the_region_of_a_damaged_block_to_the_server() {
     assert!(directory.convert().unwrap().contains("has region_count=1 left"));
     directory.flip_bit(data_name, 0);
     assert_eq!(directory.convert().unwrap().lines().count(), 1);
-    assert_eq!(directory.hash_content(), NodeDirectory::extract("stored-data-0.1.0", "server-1").hash_content());
+    assert_eq!(directory.hash_content(), NodeDirectory::hash_converted_content("stored-data-0.1.0", "server-1"));
 }
 
 #[test]

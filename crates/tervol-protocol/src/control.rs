@@ -815,22 +815,13 @@ pub struct VolumeSummary {
     /// That of the volume's config.
     #[n(3)]
     pub revision: Option<Revision>,
-    /// Whether it follows a migration from before release 0.3.0, and a deleted volume has had its name. Only a listing of all
-    /// volumes has it.
-    #[cbor(n(4), default, skip_if = "crate::encoding::is_default")]
-    pub is_replacement_since_migration: bool,
+    // Release 0.3.1 uses tag 4.
 }
 
 impl From<&VolumeConfig> for VolumeSummary {
     fn from(config: &VolumeConfig) -> Self {
         let (ids, revision) = (Some(config.into()), Some(config.revision));
-        Self {
-            name: config.name.to_string(),
-            size_bytes: config.size_bytes,
-            ids,
-            revision,
-            is_replacement_since_migration: false,
-        }
+        Self { name: config.name.to_string(), size_bytes: config.size_bytes, ids, revision }
     }
 }
 

@@ -48,9 +48,9 @@ pub struct SnapshotSummary {
     /// The time of its creation. `None` from release 0.3.0.
     #[n(3)]
     pub unix_milliseconds: Option<u64>,
-    /// Whether its volume's lineage precedes a migration from before release 0.3.0, and the snapshot is known to follow that.
+    /// Whether the gateway must refuse a name without IDs, because an earlier client may know another snapshot by it.
     #[cbor(n(4), default, skip_if = "crate::encoding::is_default")]
-    pub follows_migration: bool,
+    pub requires_ids: bool,
 }
 
 /// What a gateway needs to read the snapshots of one volume.

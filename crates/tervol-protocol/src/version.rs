@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterVersion(pub u32);
 
 impl ClusterVersion {
-    /// The first version that the controllers store. A migrated state has it.
+    /// The first version that the controllers store. A state from before release 0.3.0 has it.
     pub const FIRST: Self = Self(5);
     pub const SNAPSHOT_GROUPS: Self = Self(6);
     pub const TENANTS: Self = Self(6);

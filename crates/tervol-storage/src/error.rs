@@ -12,6 +12,15 @@ use crate::file_name::FileName;
 /// Reads of metadata before it counts as unreadable.
 pub(crate) const MAX_READ_ATTEMPT_COUNT: usize = 4;
 
+const CONVERSION_REMEDY: &str = "stop all nodes and their clients, and run `tervol-migrate --directory DATA_DIRECTORY` for each controller and server";
+
+fn describe_version_remedy(format_version: u32) -> String {
+    match format_version {
+        1 | 5 => format!("which is from an earlier release: {CONVERSION_REMEDY}"),
+        _ => "but this build supports only 1, 5 and 6".into(),
+    }
+}
+
 /// After any of these the store must not be used again.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -21,8 +30,10 @@ pub enum StoreError {
     DirectoryLocked { path: PathBuf },
     #[error("{operation} failed on file={}: {source}", file.map_or(".".to_owned(), |file| file.to_string()))]
     Io { operation: &'static str, file: Option<FileName>, source: io::Error },
-    #[error("file={file} has format_version={format_version}, but this build supports only 1, 5 and 6")]
+    #[error("file={file} has format_version={format_version}, {}", describe_version_remedy(*format_version))]
     UnsupportedVersion { file: FileName, format_version: u32 },
+    #[error("the checksum conversion of replica_id={replica_id} has not ended: {CONVERSION_REMEDY}")]
+    UnconvertedChecksums { replica_id: tervol_protocol::ReplicaId },
     #[error("no manifest copy is intact (manifest.0: {}; manifest.1: {})", .causes[0], .causes[1])]
     DamagedManifest { causes: [FormatError; 2] },
     #[error("wal_bytes={wal_bytes} is not a multiple of 4096 in allowed_bytes={allowed_bytes:?}")]

@@ -72,6 +72,7 @@ pub use file_name::FileName;
 pub use frame::{ARE_STALE_FRAMES_ACCEPTED, compute_body_checksum};
 pub use io::{DiskQuota, DiskQuotas, QuotaUnit};
 pub use manifest::ScrubPosition;
+pub use migration::FrameDecoders;
 pub use options::StoreOptions;
 pub use replica::WriteTicket;
 pub use store::*;

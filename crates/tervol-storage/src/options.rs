@@ -16,6 +16,8 @@ const POSTPONED_CHANGE_LIMIT: usize = 1 << 17;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
+    /// Whether [`crate::Store::open`] fails with [`crate::StoreError::UnconvertedChecksums`].
+    pub requires_converted_checksums: bool,
     /// Size of the WAL ring, fixed when the directory is formatted. Every record must fit in half of it.
     pub wal_bytes: u64,
     /// The disk counts as full when its free and reclaimable space is less than the WAL size plus this margin.
@@ -63,6 +65,7 @@ impl StoreOptions {
         // The deltas are part of the block maps.
         let delta_limit = (memory_bytes / 8 / DELTA_BYTES) as usize;
         Self {
+            requires_converted_checksums: false,
             wal_bytes: (memory_bytes >> 22).min(256) << 20,
             reserve_margin_bytes: 256 << 20,
             cache_bytes: (memory_bytes / 16) as usize,
@@ -116,6 +119,7 @@ impl StoreOptions {
     #[cfg(feature = "test-util")]
     pub fn new_tiny() -> Self {
         Self {
+            requires_converted_checksums: false,
             wal_bytes: 256 << 10,
             reserve_margin_bytes: 256 << 10,
             cache_bytes: 2 << 10,

@@ -11,7 +11,7 @@ use tervol_api::{ClusterStatus, UpgradeStatus};
 use tokio::task::JoinSet;
 
 use crate::cluster::{STEP_TIMEOUT, check_exit};
-use crate::process::map_in_parallel;
+use crate::process::{map_in_parallel, run_command};
 use crate::report::Sample;
 use crate::{CheckedVolume, ClusterOptions, Load, LoadOptions, LocalCluster, wait_until};
 
@@ -178,7 +178,12 @@ impl Upgrade<'_> {
         self.install_release(true)?;
         self.measure_step("joint_restart".into(), |upgrade| {
             upgrade.cluster.stop_all_nodes()?;
-            upgrade.cluster.start_all_nodes()
+            let converter = upgrade.arguments.new_binary.with_file_name("tervol-migrate");
+            for node in upgrade.cluster.list_nodes()? {
+                run_command(std::process::Command::new(&converter).arg("--directory").arg(node.data_directory))?;
+            }
+            upgrade.cluster.start_all_nodes()?;
+            wait_until(STEP_TIMEOUT, || upgrade.cluster.run_tervol(&["recovery", "admit", "gateway-1"])).map(drop)
         })?;
         self.measure_step("finalize".into(), |upgrade| {
             wait_until(STEP_TIMEOUT, || upgrade.cluster.run_tervol(&["upgrade", "finalize"])).map(drop)

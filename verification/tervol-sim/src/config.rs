@@ -182,6 +182,7 @@ impl SimulationConfig {
             failure_timeout,
             replacement_delay: failure_timeout * choose(random, &[0, 1, 3, 10]),
             store: StoreOptions {
+                requires_converted_checksums: false,
                 postponed_change_limit: StoreOptions::default().postponed_change_limit,
                 wal_bytes,
                 reserve_margin_bytes: choose(random, &[64, 256]) << 10,

@@ -366,13 +366,7 @@ impl Leader {
                 send_snapshot_list(&mut self.outbox, state, gateway_id, request_id, &name)
             }
             ControlRequest::ListVolumes { request_id, name } => {
-                let replacement_ids = name.is_none().then(|| state.list_replacements_since_migration());
-                let summarize = |record: &VolumeRecord| VolumeSummary {
-                    is_replacement_since_migration: replacement_ids
-                        .as_ref()
-                        .is_some_and(|ids| ids.contains(&record.config.volume_id)),
-                    ..VolumeSummary::from(&record.config)
-                };
+                let summarize = |record: &VolumeRecord| VolumeSummary::from(&record.config);
                 let is_granted = |record: &&VolumeRecord| state.is_granted(gateway_id, &record.config.name);
                 let volumes = match name {
                     Some(name) => state.find_volume(&name).into_iter().filter(is_granted).map(summarize).collect(),

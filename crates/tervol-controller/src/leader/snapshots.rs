@@ -190,16 +190,19 @@ pub(super) fn describe_snapshot(snapshot: &SnapshotRecord, space: Option<&Replic
     }
 }
 
-fn build_listing(state: &ClusterState, request_id: u64, record: Option<&VolumeRecord>) -> ControlCommand {
-    let first_revision = record
-        .filter(|record| record.config.lineage_id == tervol_protocol::LineageId::MIGRATED)
-        .and_then(|_| state.find_revision_after_migration());
+fn build_listing(
+    state: &ClusterState,
+    gateway_id: GatewayId,
+    request_id: u64,
+    record: Option<&VolumeRecord>,
+) -> ControlCommand {
+    let requires_ids = record.is_some_and(|record| state.is_gateway_unadmitted(gateway_id, record));
     let summarize = |snapshot: &SnapshotRecord| SnapshotSummary {
         id: snapshot.id,
         name: snapshot.name.clone(),
         size_bytes: snapshot.size_bytes,
         unix_milliseconds: Some(snapshot.unix_milliseconds),
-        follows_migration: first_revision.is_some_and(|revision| snapshot.id.0 >= revision.0),
+        requires_ids,
     };
     let list_snapshots = |record: &VolumeRecord| SnapshotListing {
         config: record.config.clone(),
@@ -339,5 +342,5 @@ pub(super) fn send_snapshot_list(
     if let Some(record) = record.filter(|record| !record.config.readers.contains(&gateway_id)) {
         outbox.propose(Command::AddReader { volume_id: record.config.volume_id, gateway_id });
     }
-    outbox.send(NodeId::Gateway(gateway_id), build_listing(state, request_id, record));
+    outbox.send(NodeId::Gateway(gateway_id), build_listing(state, gateway_id, request_id, record));
 }

@@ -36,13 +36,12 @@ fn requires_authority(command: &Command) -> bool {
 }
 
 /// A new cluster starts at the newest version. The log shows whether it is new, because the state may not be applied yet.
-pub(super) fn build_first_batch(context: &Context, state: &crate::ClusterState) -> Arc<Batch> {
+pub(super) fn build_first_batch(context: &Context) -> Arc<Batch> {
     let is_new = context.log_store.get().is_some_and(|log_store| !log_store.has_commands());
     let mut commands =
         Vec::from_iter(is_new.then(|| Command::FinalizeUpgrade { version: VersionRange::get_supported().max }));
     commands.push(Command::InitializeCluster { cluster_id: ClusterId(rand::random()) });
-    let timeline_id = if is_new { TimelineId(rand::random()) } else { state.build_timeline_id(rand::random()) };
-    commands.push(Command::StartTimeline { timeline_id });
+    commands.push(Command::StartTimeline { timeline_id: TimelineId(rand::random()) });
     Arc::new(Batch::Commands(commands))
 }
 

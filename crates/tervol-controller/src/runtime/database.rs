@@ -15,7 +15,7 @@ use super::config::RuntimeError;
 use super::format::{FORMAT_VERSION, LEGACY_FORMAT_VERSIONS};
 
 pub(super) const FILE_NAME: &str = "controller.redb";
-const FORMAT_VERSION_KEY: &str = "format_version";
+pub(super) const FORMAT_VERSION_KEY: &str = "format_version";
 const WRITE_QUEUE_CAPACITY: usize = 256;
 /// The log is in memory, so the file is read only at startup.
 const CACHE_BYTES: usize = 16 << 20;
@@ -25,6 +25,8 @@ const VALUE_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("values")
 
 pub(super) enum Change {
     PutValue(&'static str, Vec<u8>),
+    #[cfg(feature = "conversion")]
+    RemoveValue(&'static str),
     PutEntry(u64, Vec<u8>),
     RemoveEntries((Bound<u64>, Bound<u64>)),
 }
@@ -76,7 +78,7 @@ impl Database {
             Some(version) if version == FORMAT_VERSION || LEGACY_FORMAT_VERSIONS.contains(&version) => {}
             Some(version) => {
                 return Err(io::Error::other(format!(
-                    "format_version={version} is not supported: expected {FORMAT_VERSION} or one of {LEGACY_FORMAT_VERSIONS:?}"
+                    "format_version={version} is not supported: expected {FORMAT_VERSION}"
                 )));
             }
             None => {
@@ -88,6 +90,15 @@ impl Database {
         }
         tokio::spawn(commit_writes(database.file.clone(), receiver));
         Ok(database)
+    }
+
+    /// Returns when the writer has released the file. No clone of `self` may remain.
+    #[cfg(feature = "conversion")]
+    pub async fn close(self) {
+        drop(self.writes);
+        while Arc::strong_count(&self.file) > 1 {
+            tokio::task::yield_now().await;
+        }
     }
 
     pub fn wrap_error(&self, error: io::Error) -> RuntimeError {
@@ -194,6 +205,8 @@ fn commit_changes<'a>(file: &redb::Database, changes: impl IntoIterator<Item = &
         for change in changes {
             match change {
                 Change::PutValue(key, value) => drop(values.insert(key, value.as_slice())?),
+                #[cfg(feature = "conversion")]
+                Change::RemoveValue(key) => drop(values.remove(key)?),
                 Change::PutEntry(index, entry) => drop(log.insert(index, entry.as_slice())?),
                 Change::RemoveEntries(range) => log.retain_in(*range, |_, _| false)?,
             }

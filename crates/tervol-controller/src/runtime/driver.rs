@@ -89,7 +89,7 @@ pub(super) async fn drive_core(
                 waiting_hashes = Vec::new();
                 duplicates = DuplicateFilter::default();
                 preparation = term.map(|_| Preparation::AwaitingFirstEntry);
-                writes.extend(term.map(|_| write_batch(build_first_batch(context, core.get_state()), Vec::new())));
+                writes.extend(term.map(|_| write_batch(build_first_batch(context), Vec::new())));
             } else if let Some(pending) = &mut preparation {
                 let written_index = write_result.and_then(Result::ok).map(|(index, _)| index);
                 match pending.poll_step(context.timeouts.authority_reports, core, &answer_times, written_index) {

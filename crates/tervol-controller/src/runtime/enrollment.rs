@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::config::RuntimeError;
 use super::database::{Change, Database};
-use super::format::{FORMAT_VERSION, TypeConfig};
+use super::format::TypeConfig;
 use super::members::build_founding_membership;
 
 pub(super) const ENROLLMENT_KEY: &str = "enrollment";
@@ -46,7 +46,7 @@ pub(super) struct Barrier {
 }
 
 impl Enrollment {
-    /// Writes nothing. Fails if the directory belongs to another `name`, or is not migrated and has other `members`.
+    /// Writes nothing. Fails if the directory belongs to another `name`.
     pub fn read_or_create(
         database: &Database,
         name: &str,
@@ -63,8 +63,7 @@ impl Enrollment {
                 group_id: 0,
             });
         };
-        let is_migrated = database.read_format_version().is_ok_and(|version| version == Some(FORMAT_VERSION));
-        if recorded.name != name || !is_migrated && !recorded.members.is_subset(&names) {
+        if recorded.name != name {
             return Err(recorded.build_mismatch_error(name, members));
         }
         Ok(if recorded.phase == Phase::Empty { Self { members: names, ..recorded } } else { recorded })

@@ -19,7 +19,10 @@ use crate::{ClusterState, Command};
 
 /// Covers the directory's files and the RPCs between controllers. A new field or command raises only the `ClusterVersion`.
 pub(super) const FORMAT_VERSION: u32 = 7;
-pub(super) const LEGACY_FORMAT_VERSIONS: [u32; 2] = [2, 5];
+/// No node opens a directory in which `tervol-migrate` has replaced the log, but has yet to remove the snapshot.
+pub(super) const CONVERTING_FORMAT_VERSION: u32 = 0;
+/// Only `tervol-migrate` reads them.
+pub(super) const LEGACY_FORMAT_VERSIONS: [u32; 3] = [2, 5, CONVERTING_FORMAT_VERSION];
 /// The first byte of an encoded state.
 const STATE_PREFIX: [u8; 1] = [FORMAT_VERSION as u8];
 
@@ -44,13 +47,39 @@ pub(super) enum Batch {
     #[display("{} commands", _0.len())]
     #[n(0)]
     Commands(#[n(0)] Vec<Command>),
-    /// A JSON array of commands of format 2 or 5. In a log, all such entries precede the first `Commands`.
+    /// A JSON array of commands of format 2 or 5. Only `tervol-migrate` applies it, but a log may retain it behind its snapshot.
     #[display("legacy commands")]
     #[n(1)]
     Legacy(#[n(0)] String),
+    /// The first entry of a log that `tervol-migrate` has written. It replaces the state.
+    #[display("converted state")]
+    #[n(2)]
+    ConvertedState(#[n(0)] Box<ClusterState>),
+}
+
+/// `cause` names what only `tervol-migrate` reads.
+pub(super) fn build_conversion_error(cause: &str) -> io::Error {
+    io::Error::other(format!(
+        "the data directory is from an earlier release ({cause}): stop all nodes and their clients, and run \
+         `tervol-migrate --directory DATA_DIRECTORY` for each controller and server. If the other controllers already run this \
+         release, empty this directory instead"
+    ))
+}
+
+pub(super) fn build_legacy_entry_error() -> io::Error {
+    build_conversion_error("a log entry has format_version=2 or 5")
 }
 
 impl Batch {
+    pub fn apply_to(&self, state: &mut ClusterState) -> io::Result<()> {
+        match self {
+            Self::Commands(commands) => commands.iter().for_each(|command| drop(state.apply(command))),
+            Self::Legacy(_) => return Err(build_legacy_entry_error()),
+            Self::ConvertedState(converted) => state.clone_from(converted),
+        }
+        Ok(())
+    }
+
     /// A controller that stored the finalization of an unsupported version would count toward its quorum.
     fn validate_version(self) -> Result<Self, UnsupportedVersion> {
         if let Self::Commands(commands) = &self {
@@ -146,6 +175,13 @@ struct StateVersion(#[n(0)] ClusterVersion);
 
 pub(super) fn is_current_state(bytes: &[u8]) -> bool {
     bytes.starts_with(&STATE_PREFIX)
+}
+
+pub(super) fn decode_snapshot_state(bytes: &[u8]) -> io::Result<ClusterState> {
+    match is_current_state(bytes) {
+        true => decode_state(bytes),
+        false => Err(build_conversion_error("its snapshot has format_version=2 or 5")),
+    }
 }
 
 pub(super) fn encode_state(state: &ClusterState) -> Vec<u8> {

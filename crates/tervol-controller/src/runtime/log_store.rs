@@ -16,7 +16,7 @@ use super::election_backoff::ElectionBackoff;
 use super::format::{TypeConfig, decode_entry, encode_entry};
 
 pub(super) const VOTE_KEY: &str = "vote";
-const LAST_PURGED_KEY: &str = "last_purged";
+pub(super) const LAST_PURGED_KEY: &str = "last_purged";
 
 #[derive(Clone)]
 pub(super) struct LogStore {

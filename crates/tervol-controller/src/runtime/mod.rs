@@ -20,6 +20,7 @@ mod leadership;
 mod log_store;
 mod members;
 mod membership;
+#[cfg(feature = "conversion")]
 mod migration;
 mod monitoring;
 mod node_network;
@@ -56,12 +57,14 @@ use self::enrollment::Enrollment;
 pub use self::http_api::build_openapi;
 use self::log_store::LogStore;
 use self::members::Members;
+#[cfg(feature = "conversion")]
+pub use self::migration::convert_directory;
 use self::node_network::NodeNetwork;
 use self::peers::Peers;
 use self::recovery::Recovery;
 use self::shared_core::SharedCore;
 use self::state_machine::StateMachine;
-pub use self::survivor::{convert_directory, read_surviving_state};
+pub use self::survivor::read_surviving_state;
 use self::thread_pool::ThreadPool;
 
 /// A member that lags a snapshot by more entries receives the snapshot.
@@ -96,9 +99,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let directory = config.data_directory.clone();
     let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
     second_cluster::validate_directory(&database)?;
-    // A configuration error must not migrate the directory.
-    Enrollment::read_or_create(&database, &name, &config.members)?;
-    let stored = stored_state::load_stored_state(&config.data_directory, &database).await;
+    let stored = stored_state::load_stored_state(&config.data_directory, &database);
     let (stored, membership) = stored.map_err(|error| database.wrap_error(error))?;
     let enrollment = Enrollment::read_or_create(&database, &name, &config.members)?;
     members.set_membership(enrollment.build_membership());

@@ -10,10 +10,10 @@ use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::task::spawn_blocking;
 
-use super::format::{Batch, TypeConfig};
-use super::migration::ReplayedState;
+use super::format::{Batch, TypeConfig, build_legacy_entry_error, decode_snapshot_state, encode_state};
 use super::shared_core::SharedCore;
 use super::snapshot_file::{Snapshot, SnapshotFile, get_next_index};
+use crate::ClusterState;
 
 /// Commands between snapshots, which bounds both the log's memory and the replay after a restart.
 const MIN_SNAPSHOT_COMMAND_COUNT: usize = 4000;
@@ -23,8 +23,6 @@ const SNAPSHOT_COMMANDS_PER_VOLUME: usize = 2;
 pub(super) struct StateMachine {
     shared: Arc<SharedCore>,
     applied: SnapshotMetaOf<TypeConfig>,
-    /// Set until the first `Batch::Commands` is applied. Meanwhile the core has a converted copy, for reads.
-    legacy_state: Option<ReplayedState>,
     /// The log index and the content of each batch. Includes every applied batch that the stored snapshot lacks.
     recent_batches: Vec<(u64, Arc<Batch>)>,
     /// The number of commands since the last `snapshot_signal`.
@@ -42,14 +40,14 @@ pub(super) struct SnapshotBuilder {
 
 impl SnapshotBuilder {
     fn replay_batches(self) -> io::Result<Snapshot> {
-        let (state, first_index) = match self.file.read()? {
+        let (mut state, first_index) = match self.file.read()? {
             Some(stored) if stored.meta.last_log_id >= self.meta.last_log_id => return Ok(stored),
-            Some(stored) => (ReplayedState::decode_snapshot(&stored.snapshot)?, get_next_index(&stored)),
-            None => (ReplayedState::default(), 0),
+            Some(stored) => (decode_snapshot_state(&stored.snapshot)?, get_next_index(&stored)),
+            None => (ClusterState::default(), 0),
         };
         let mut batches = self.batches.iter().filter(|(index, _)| *index >= first_index);
-        let state = batches.try_fold(state, |state, (_, batch)| state.apply_batch(batch))?;
-        let snapshot = Snapshot { meta: self.meta, snapshot: state.encode_snapshot() };
+        batches.try_for_each(|(_, batch)| batch.apply_to(&mut state))?;
+        let snapshot = Snapshot { meta: self.meta, snapshot: encode_state(&state) };
         self.file.save(&snapshot)?;
         Ok(snapshot)
     }
@@ -60,38 +58,28 @@ impl StateMachine {
         let (mut file, _) = SnapshotFile::open(directory)?;
         file.group_id = group_id;
         let (applied, state) = match file.read()? {
-            Some(snapshot) => (snapshot.meta, ReplayedState::decode_snapshot(&snapshot.snapshot)?),
+            Some(snapshot) => (snapshot.meta, decode_snapshot_state(&snapshot.snapshot)?),
             None => Default::default(),
         };
         let file = Arc::new(file);
-        let mut machine =
-            Self { shared, applied, legacy_state: None, recent_batches: Vec::new(), command_count: 0, file };
+        let machine = Self { shared, applied, recent_batches: Vec::new(), command_count: 0, file };
         machine.replace_state(state);
         Ok(machine)
     }
 
-    fn replace_state(&mut self, state: ReplayedState) {
-        self.legacy_state = state.is_legacy().then(|| state.clone());
-        let state = state.into_current();
+    fn replace_state(&self, state: ClusterState) {
         self.shared.lock().0.core.replace_state(state);
     }
 
     fn apply_batch(&mut self, batch: &Batch) -> io::Result<()> {
-        if let Some(state) = self.legacy_state.take() {
-            let has_legacy_entries = state != ReplayedState::default();
-            let state = state.apply_batch(batch)?;
-            if state.is_legacy() {
-                self.legacy_state = Some(state);
+        let commands = match batch {
+            Batch::Commands(commands) => commands,
+            Batch::Legacy(_) => return Err(build_legacy_entry_error()),
+            Batch::ConvertedState(state) => {
+                self.replace_state(ClusterState::clone(state));
                 return Ok(());
             }
-            self.replace_state(state);
-            if has_legacy_entries {
-                // No later start has to replay a legacy entry.
-                self.shared.snapshot_signal.notify_one();
-            }
-            return Ok(());
-        }
-        let Batch::Commands(commands) = batch else { return Err(ReplayedState::build_order_error()) };
+        };
         let (mut locked, now) = self.shared.lock();
         commands.iter().for_each(|command| locked.core.apply(now, command));
         self.command_count += commands.len();
@@ -133,9 +121,6 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                 responder.send(());
             }
         }
-        if let Some(state) = self.legacy_state.take() {
-            self.replace_state(state);
-        }
         Ok(())
     }
 
@@ -148,9 +133,8 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<TypeConfig>, snapshot: Vec<u8>) -> io::Result<()> {
         let file = self.file.clone();
         let snapshot = Snapshot { meta: meta.clone(), snapshot };
-        let store_snapshot = move || {
-            ReplayedState::decode_snapshot(&snapshot.snapshot).and_then(|state| file.save(&snapshot).map(|()| state))
-        };
+        let store_snapshot =
+            move || decode_snapshot_state(&snapshot.snapshot).and_then(|state| file.save(&snapshot).map(|()| state));
         let state = spawn_blocking(store_snapshot).await??;
         self.replace_state(state);
         self.applied = meta.clone();
@@ -182,7 +166,6 @@ mod tests {
 
     use super::*;
     use crate::runtime::database::Database;
-    use crate::runtime::format::encode_state;
     use crate::runtime::log_store::LogStore;
     use crate::{Command, ControllerOptions};
 

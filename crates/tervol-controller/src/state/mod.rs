@@ -15,6 +15,7 @@ mod idempotency;
 mod import;
 mod late_retry;
 mod membership;
+#[cfg(feature = "conversion")]
 mod migration;
 mod reconstruction;
 mod record;
@@ -57,7 +58,8 @@ pub(crate) use self::expired_tokens::{TokenAge, TokenScope};
 pub(crate) use self::import::ImportProgress;
 pub use self::import::{ImportCommand, ImportCompletion, ImportStep};
 pub(crate) use self::membership::is_proposal_resolved;
-pub(crate) use self::migration::convert_legacy_state;
+#[cfg(feature = "conversion")]
+pub(crate) use self::migration::{convert_legacy_state, finish_conversion};
 pub use self::reconstruction::RecoveryCommand;
 pub(crate) use self::record::ReplicaRecord;
 pub use self::record::{ServerLoad, ServerRecord, VolumeRecord};

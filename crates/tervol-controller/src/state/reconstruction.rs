@@ -8,6 +8,7 @@ mod access;
 mod former_servers;
 mod history;
 mod membership;
+#[cfg(feature = "conversion")]
 mod migration;
 mod names;
 mod resolution;
@@ -278,6 +279,11 @@ impl ClusterState {
         self.reconstruction.admitted_gateways.contains(&gateway_id)
             && (record.import_token.is_some()
                 || !self.reconstruction.attach_only_names.contains(record.config.name.as_str()))
+    }
+
+    /// Whether `gateway_id` may have a client that knew another volume by this name before a conversion or a recovery.
+    pub(crate) fn is_gateway_unadmitted(&self, gateway_id: GatewayId, record: &VolumeRecord) -> bool {
+        record.fences.may_have_lost_fence(gateway_id) && !self.is_gateway_admitted(gateway_id, record)
     }
 
     /// Returns the servers that a surviving controller knew, and that have not reported.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{ClusterVersion, Revision, TimelineId, TimelinePosition};
+use tervol_protocol::{Revision, TimelineId, TimelinePosition};
 
 use super::{ClusterState, Transaction};
 
@@ -12,10 +12,6 @@ use super::{ClusterState, Transaction};
 const MAX_TIMELINE_COUNT: usize = 1 << 16;
 /// A gap skips at most this part of a generation's spare revisions: at first, at least 2^23.
 const GAP_DIVISOR: u64 = 2048;
-/// The high bits of the ID of the first timeline after a migration. The leader chooses that ID, so it dates the migration without
-/// a change of the state's format or transitions.
-const MIGRATION_TAG: u64 = 0x6d_6967;
-const TAG_SHIFT: u32 = 40;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct Timelines {
@@ -34,24 +30,6 @@ impl ClusterState {
     pub(super) fn iter_timeline_ends(&self) -> impl Iterator<Item = (TimelineId, Revision)> {
         let last_revisions = self.timelines.ids_by_first_revision.keys().skip(1).map(|first| Revision(first.0 - 1));
         self.iter_timeline_ids().zip(last_revisions.chain([self.revision]))
-    }
-
-    /// Returns the ID of a new leader's timeline. The state may not be applied yet, so a later timeline can have the tag too.
-    pub(crate) fn build_timeline_id(&self, random_bits: u64) -> TimelineId {
-        // The new timeline replaces one that has no revision yet.
-        let has_tag = self.find_revision_after_migration().is_some_and(|revision| revision <= self.revision);
-        let is_tagged = self.cluster_version == ClusterVersion::FIRST && !has_tag;
-        TimelineId(if is_tagged {
-            MIGRATION_TAG << TAG_SHIFT | random_bits >> (u64::BITS - TAG_SHIFT)
-        } else {
-            random_bits
-        })
-    }
-
-    /// Returns the first revision that is known to follow a migration from before release 0.3.0.
-    pub(crate) fn find_revision_after_migration(&self) -> Option<Revision> {
-        let mut timelines = self.timelines.ids_by_first_revision.iter();
-        timelines.find(|(_, timeline_id)| timeline_id.0 >> TAG_SHIFT == MIGRATION_TAG).map(|(revision, _)| *revision)
     }
 
     /// Returns `None` if `revision` precedes the oldest recorded timeline.
@@ -101,22 +79,5 @@ impl Transaction<'_> {
             timeline_ids.pop_first();
         }
         Some(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::state::Command;
-
-    #[test]
-    fn keep_first_revision_after_migration_through_changes_of_leader() {
-        let mut state = ClusterState { revision: Revision(7), ..ClusterState::default() };
-        for (random_bits, allocation_count) in [(1 << 60, 0), (2 << 60, 1), (3 << 60, 0)] {
-            state.apply(&Command::StartTimeline { timeline_id: state.build_timeline_id(random_bits) });
-            state.revision.0 += allocation_count;
-            assert_eq!(state.find_revision_after_migration(), Some(Revision(8)), "random_bits={random_bits}");
-        }
-        assert_eq!(state.find_newest_timeline_id(), Some(TimelineId(3 << 60)));
     }
 }

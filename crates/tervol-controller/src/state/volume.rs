@@ -198,26 +198,6 @@ impl ClusterState {
         self.retention.purged_volumes.iter()
     }
 
-    /// Returns the volumes under whose names a client from before release 0.3.0 may know others. A clone has the lineage of its
-    /// source, so only its ID dates one of a migrated volume.
-    pub(crate) fn list_replacements_since_migration(&self) -> std::collections::BTreeSet<VolumeId> {
-        let first_revision = self.find_revision_after_migration();
-        // A restored volume has an earlier ID, and may have had another name. Its event precedes its revision.
-        let events = self.event_log.archived_events.iter().chain(&self.event_log.recent_events).rev();
-        let restored_names: std::collections::BTreeSet<_> = events
-            .take_while(|event| first_revision.is_some_and(|revision| event.revision.0 + 1 >= revision.0))
-            .filter(|event| event.kind == EventKind::VolumeRestored)
-            .filter_map(|event| event.volume.as_deref())
-            .collect();
-        let is_later_volume = |config: &&VolumeConfig| {
-            config.lineage_id != tervol_protocol::LineageId::MIGRATED
-                || first_revision.is_some_and(|revision| config.volume_id.get_revision() >= revision)
-                || restored_names.contains(config.name.as_str())
-        };
-        let records = self.retention.deleted_creations.iter().filter_map(|(name, _)| self.find_volume(name));
-        records.map(|record| &record.config).filter(is_later_volume).map(|config| config.volume_id).collect()
-    }
-
     pub(crate) fn is_creation_deleted(&self, name: &str, token: u64) -> bool {
         self.retention.deleted_creations.contains(&(name.to_owned(), token))
     }

@@ -32,31 +32,25 @@ fn list_names(fixture: &mut Fixture, name: Option<&str>) -> Vec<String> {
     }
 }
 
-/// Returns whether a listing marks a later volume of a deleted one's name, after `deletion_count` deletions of other volumes.
-fn is_replacement_marked(deletion_count: usize) -> bool {
+#[test]
+fn refuse_replacement_of_converted_volume_after_1024_deletions() {
     let mut fixture = Fixture::new(3);
-    for name in std::iter::once("db").chain(std::iter::repeat_n("other", deletion_count)) {
-        fixture.create_volume(name).unwrap();
+    fixture.create_volume("db").unwrap();
+    let mut state = fixture.core.get_state().clone();
+    state.fence_existing_names();
+    fixture.core.replace_state(state);
+    fixture.replace_leader();
+    fixture.run_for(TIMEOUT);
+    for name in std::iter::once("db").chain(std::iter::repeat_n("other", 1024)) {
+        if name != "db" {
+            fixture.create_volume(name).unwrap();
+        }
         let query = tervol_api::DeleteVolumeQuery { is_purged: true, ..Default::default() };
         fixture.execute(AdminRequest::DeleteVolume { name: name.into(), query }).unwrap();
     }
     fixture.create_volume("db").unwrap();
     add_grant(&mut fixture, "db");
-    match exchange_request(&mut fixture, ControlRequest::ListVolumes { request_id: 1, name: None }) {
-        ControlCommand::VolumeList { volumes, .. } => volumes[0].is_replacement_since_migration,
-        reply => panic!("reply={reply:?}"),
-    }
-}
-
-#[test]
-fn mark_replacement_in_listing() {
-    assert!(is_replacement_marked(1));
-}
-
-#[test]
-#[should_panic(expected = "the replacement counts as a new name")]
-fn mark_replacement_in_listing_after_1024_deletions() {
-    assert!(is_replacement_marked(1024), "the replacement counts as a new name");
+    assert_eq!(fixture.attach(RESTRICTED, 1, false), Some(Err(AttachError::Fenced { name: "db".into() })));
 }
 
 #[test]

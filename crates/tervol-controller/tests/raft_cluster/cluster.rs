@@ -54,6 +54,11 @@ impl Cluster {
         assert!(tar.status().unwrap().success());
     }
 
+    pub async fn extract_converted_fixture(&self, name: &str, fixture_name: &str) {
+        self.extract_fixture(name, fixture_name);
+        assert!(tervol_controller::runtime::convert_directory(self.get_directory(name)).await.unwrap());
+    }
+
     pub fn create_stopped() -> Self {
         let (directory, authority) = (TempDir::new().unwrap(), CertificateAuthority::generate().unwrap());
         let addresses = BTreeMap::from(NAMES.map(|name| (name.to_owned(), allocate_address())));

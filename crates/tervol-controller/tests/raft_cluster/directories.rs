@@ -110,7 +110,8 @@ async fn check_missing_entry_refused(cluster: &Cluster, leader: String, format_v
     drop(table);
     transaction.commit().unwrap();
     drop(database);
-    check_start_refused(cluster, &leader, &format!("expected_index={index}")).await;
+    let expected = if format_version == 7 { format!("expected_index={index}") } else { "tervol-migrate".into() };
+    check_start_refused(cluster, &leader, &expected).await;
     // The refused process may not have released its lock yet.
     let copy = tempfile::tempdir().unwrap();
     std::fs::write(copy.path().join("controller.redb"), cluster.read_database(&leader)).unwrap();
@@ -119,7 +120,7 @@ async fn check_missing_entry_refused(cluster: &Cluster, leader: String, format_v
         format_version,
         "a failed upgrade must permit a downgrade"
     );
-    let error = runtime::read_surviving_state(copy.path()).await.unwrap_err();
+    let error = runtime::convert_directory(copy.path()).await.unwrap_err();
     assert!(error.to_string().contains("expected_index"), "error={error}");
 }
 
@@ -128,8 +129,10 @@ async fn refuse_format_2_directory_of_another_cluster() {
     let [foreign, first, second] = NAMES;
     let mut cluster = Cluster::create_stopped();
     let client = cluster.build_admin_client();
-    cluster.extract_fixture(foreign, "used-cluster-0.1.0");
-    [first, second].into_iter().for_each(|name| cluster.extract_fixture(name, "stored-data-0.1.0"));
+    cluster.extract_converted_fixture(foreign, "used-cluster-0.1.0").await;
+    for name in [first, second] {
+        cluster.extract_converted_fixture(name, "stored-data-0.1.0").await;
+    }
 
     [foreign, first].into_iter().for_each(|name| cluster.start_controller(name));
     check_no_leader(&client, FAILURE_TIMEOUT * 6).await;

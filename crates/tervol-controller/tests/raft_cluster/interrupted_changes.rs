@@ -79,7 +79,9 @@ async fn commit_revision_after_each_change_of_the_voters() {
 #[tokio::test]
 async fn complete_changes_after_loss_of_leader_at_each_entry() {
     let mut cluster = Cluster::create_stopped();
-    NAMES.into_iter().for_each(|name| cluster.extract_fixture(name, "stored-data-ca7fcc2"));
+    for name in NAMES {
+        cluster.extract_converted_fixture(name, "stored-data-ca7fcc2").await;
+    }
     cluster.add_config(ADDED);
     ALL_NAMES.into_iter().for_each(|name| cluster.start_controller(name));
     let client = cluster.build_admin_client();

@@ -21,7 +21,7 @@ fn create_reader() -> SnapshotReader {
         name: id.0.to_string(),
         size_bytes: BLOCK_BYTES,
         unix_milliseconds: None,
-        follows_migration: false,
+        requires_ids: false,
     });
     let listing = SnapshotListing { config, snapshots: snapshots.to_vec() };
     let mut reader =

@@ -20,11 +20,10 @@ use super::export_filter::ExportFilter;
 use super::ledger_file::LedgerFile;
 use super::processes::{identify_peer, select_exited_processes};
 use super::shards::Shards;
-use super::upgrade_file::{ClientStart, UpgradeFile};
 use super::usage::{VolumeMeter, get_unix_milliseconds};
 use crate::{
     ClientEntry, ClientHistory, ClientId, ClientPeer, ControlError, ExportRequest, IoError, IoOutput, IoRequest,
-    LostConnection, OpenedExport, TlsConnection,
+    OpenedExport, TlsConnection,
 };
 
 /// How long a client waits for the answer to another client's attach with another lock token.
@@ -34,15 +33,12 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
     pub ledger_file: Arc<LedgerFile>,
-    upgrade_file: Arc<UpgradeFile>,
-    pub rolling_upgrade_file: Arc<UpgradeFile>,
     /// `None` without a TLS listener.
     earlier_tokens: Option<Arc<EarlierTokens>>,
     is_user_isolated: bool,
     peer: ClientPeer,
     /// The processes between a forked worker and its `parent_id`.
     intermediate_ids: Vec<ProcessId>,
-    client_start: ClientStart,
     filter: Option<ExportFilter>,
     /// Set only for a connection over TLS. It outlives the export, so that the connection's result can decide whether it is lost.
     tls_client: OnceLock<Arc<ClientGuard>>,
@@ -52,37 +48,29 @@ impl VolumeBackend {
     pub fn new(
         shards: Arc<Shards>,
         ledger_file: Arc<LedgerFile>,
-        upgrade_file: Arc<UpgradeFile>,
-        rolling_upgrade_file: Arc<UpgradeFile>,
         earlier_tokens: Option<Arc<EarlierTokens>>,
         is_user_isolated: bool,
     ) -> Self {
         Self {
             shards,
             ledger_file,
-            upgrade_file,
-            rolling_upgrade_file,
             earlier_tokens,
             is_user_isolated,
             peer: ClientPeer::Unidentified,
             intermediate_ids: Vec::new(),
-            client_start: ClientStart::Ticks(0),
             filter: None,
             tls_client: OnceLock::new(),
         }
     }
 
     fn bind_connection(&self, peer: ClientPeer, filter: Option<ExportFilter>) -> Self {
-        let start_ticks = if let ClientPeer::Process(process) = peer { process.id.start_ticks } else { None };
         let unbound_backend = Self::new(
             self.shards.clone(),
             self.ledger_file.clone(),
-            self.upgrade_file.clone(),
-            self.rolling_upgrade_file.clone(),
             self.earlier_tokens.clone(),
             self.is_user_isolated,
         );
-        Self { peer, client_start: ClientStart::Ticks(start_ticks.unwrap_or(0)), filter, ..unbound_backend }
+        Self { peer, filter, ..unbound_backend }
     }
 
     /// Returns the backend for one connection over TLS.
@@ -134,41 +122,14 @@ impl VolumeBackend {
         self.find_process().into_iter().chain(self.intermediate_ids.iter().copied()).chain(parent_id)
     }
 
-    /// Returns the connection that the client may have had to a release before 0.3.0, which has left no record of it.
-    fn find_earlier_connection(&self, name: &ExportName) -> Option<LostConnection> {
-        let ids =
-            self.upgrade_file.find_earlier_volume(self.client_start, &name.volume).filter(|_| has_only_name(name))?;
-        Some(LostConnection { ids, requires_same_volume: true, writer_stamp: None })
-    }
-
-    /// Lets [`Self::find_earlier_connection`] answer for `name`. Fails if the leader reports its volume as a replacement.
-    async fn list_earlier_volume(&self, name: &ExportName) -> Result<(), ExportError> {
-        if has_only_name(name) && self.upgrade_file.needs_listing(self.client_start, &name.volume) {
-            let volumes = self.query_volumes(None).await.map_err(convert_control_error)?;
-            let replacement =
-                volumes.iter().find(|volume| volume.name == name.volume && volume.is_replacement_since_migration);
-            let replacement_ids = replacement.and_then(|volume| volume.ids);
-            self.upgrade_file.record_volumes(volumes, Some(&name.volume)).await;
-            if let Some(ids) = replacement_ids {
-                return Err(convert_control_error(ControlError::from_replacement(name, ids, self.peer)));
-            }
-        }
-        Ok(())
-    }
-
     fn collect_history(&self, name: &ExportName) -> ClientHistory {
         if name.is_snapshot() {
             return ClientHistory::default();
         }
         let processes = Vec::from_iter(self.iter_processes());
-        let mut lost_connections = self.ledger_file.lock_ledger().list_lost_connections(name, self.peer, &processes);
-        lost_connections.extend(self.find_earlier_connection(name));
-        let list_written_volumes =
-            |file: &UpgradeFile| processes.iter().rev().find_map(|process| file.list_written_volumes(*process));
+        let lost_connections = self.ledger_file.lock_ledger().list_lost_connections(name, self.peer, &processes);
         ClientHistory {
             lost_connections,
-            written_volume_ids: list_written_volumes(&self.upgrade_file),
-            written_volume_ids_since_rolling_upgrade: list_written_volumes(&self.rolling_upgrade_file),
             has_other_token_client: (name.find_token().zip(self.earlier_tokens.as_ref()))
                 .is_some_and(|(token, earlier_tokens)| earlier_tokens.has_other_client(token, self.peer)),
         }
@@ -187,10 +148,8 @@ impl VolumeBackend {
         }
     }
 
-    /// Whether the client may have opened an earlier snapshot of that name before an upgrade, which has left no record of it.
-    fn is_snapshot_newer_than_client(&self, export: &VolumeExport) -> bool {
-        let snapshot = export.shared.lock_state().core.find_snapshot(export.client_id).cloned();
-        snapshot.is_some_and(|snapshot| self.upgrade_file.may_replace_snapshot(self.client_start, &snapshot))
+    fn requires_snapshot_ids(export: &VolumeExport) -> bool {
+        export.shared.lock_state().core.find_snapshot(export.client_id).is_some_and(|snapshot| snapshot.requires_ids)
     }
 
     async fn open_client(&self, name: &ExportName) -> Result<VolumeExport, ControlError> {
@@ -260,7 +219,6 @@ impl VolumeBackend {
     }
 
     async fn admit_client(&self, name: &ExportName) -> Result<VolumeExport, ExportError> {
-        self.list_earlier_volume(name).await?;
         let export = self.open_client(name).await.map_err(convert_control_error)?;
         if self.is_over_tls() {
             self.tls_client.get_or_init(|| export.guard.clone());
@@ -281,23 +239,13 @@ impl VolumeBackend {
     /// Fails if the client may be reconnecting to an earlier export of `name`.
     async fn record_local_client(&self, export: &VolumeExport, name: &ExportName) -> Result<(), ExportError> {
         let entry = self.describe_client(export, name)?;
-        // The gateway may have first reached the controllers for this client, or the volume may be new.
-        self.list_earlier_volume(name).await?;
         let is_replaced = self.ledger_file.lock_ledger().is_export_replaced(&entry);
-        if is_replaced
-            || self.find_earlier_connection(name).is_some_and(|lost| !lost.ids.has_same_volume(entry.ids))
-            || !entry.has_stated_ids && self.is_snapshot_newer_than_client(export)
-        {
+        if is_replaced || !entry.has_stated_ids && Self::requires_snapshot_ids(export) {
             return Err(convert_control_error(ControlError::from_replacement(name, entry.ids, self.peer)));
         }
         if export.is_read_only {
             self.ledger_file.record_reader(export.client_id, entry).await.map_err(convert_control_error)?;
         } else if self.find_process().is_some() && ClientHistory::is_enforced_for(name) {
-            for process in self.iter_processes() {
-                for file in [&self.upgrade_file, &self.rolling_upgrade_file] {
-                    file.record_writer(process, entry.ids.volume_id).await;
-                }
-            }
             self.ledger_file.record_writer(export.client_id, entry).await;
         }
         Ok(())
@@ -327,11 +275,6 @@ impl VolumeBackend {
         });
         receiver.await.expect("`shard` holds the sender")
     }
-}
-
-/// Whether a client from before release 0.3.0 may be reconnecting to `name`, and cannot tell another volume from its own.
-fn has_only_name(name: &ExportName) -> bool {
-    name.ids.is_none() && matches!(name.mode, ExportMode::Plain | ExportMode::ReadOnly | ExportMode::Snapshot(_))
 }
 
 impl Backend for VolumeBackend {

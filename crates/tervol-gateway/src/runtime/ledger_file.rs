@@ -13,10 +13,6 @@ pub(super) struct LedgerFile {
     file: StateFile,
     ledger: Mutex<ClientLedger>,
     removals: Notify,
-    /// Whether an earlier process has left a valid file during this boot of the kernel.
-    pub has_predecessor: bool,
-    /// Whether a release before 0.3.0 has left the file.
-    pub has_earlier_format: bool,
 }
 
 impl LedgerFile {
@@ -24,16 +20,9 @@ impl LedgerFile {
     pub fn load(socket_path: &Path, inherited_entries: Vec<ClientEntry>) -> Arc<Self> {
         let file = StateFile::new(socket_path, "readers");
         let saved_entries = file.load_state::<Vec<ClientEntry>>();
-        let (has_predecessor, has_earlier_format) = (saved_entries.is_some(), file.has_earlier_format());
         let ledger =
             ClientLedger::new(read_namespace_inode().ok(), saved_entries.unwrap_or_default(), inherited_entries);
-        Arc::new(Self {
-            file,
-            ledger: Mutex::new(ledger),
-            removals: Notify::new(),
-            has_predecessor,
-            has_earlier_format,
-        })
+        Arc::new(Self { file, ledger: Mutex::new(ledger), removals: Notify::new() })
     }
 
     pub fn lock_ledger(&self) -> MutexGuard<'_, ClientLedger> {

@@ -121,18 +121,6 @@ fn read_process_id(pid: i32) -> io::Result<Option<ProcessId>> {
     Ok(Some(ProcessId { kernel_boot_id, namespace_inode, pid, start_ticks, pidfd_inode }))
 }
 
-pub(super) fn find_own_start_ticks() -> Option<u64> {
-    read_process_id(std::process::id() as i32).ok()??.start_ticks
-}
-
-/// Returns the start time of a process that starts now.
-pub(super) fn find_present_ticks() -> Option<u64> {
-    // No process has a start time that this one can compare, unless it has one itself.
-    find_own_start_ticks()?;
-    let uptime = <procfs::Uptime as procfs::Current>::current().ok()?.uptime;
-    Some((uptime * procfs::ticks_per_second() as f64).round() as u64)
-}
-
 /// Returns true only with proof, so no error counts as an exit. Blocks on `/proc`.
 pub(super) fn has_process_exited(recorded: ProcessId) -> bool {
     let Ok(namespace_inode) = read_namespace_inode() else { return false };

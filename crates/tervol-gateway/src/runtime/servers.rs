@@ -119,14 +119,10 @@ impl Servers {
                 VolumeExport::restore(backend, &shards[shard_index], client_id, size_bytes, state.is_read_only());
             let entry = restore_entry(&shards[shard_index].lock_state().core, client_id, reader_entry);
             if let Some(entry) = entry {
-                for process in entry.iter_writing_processes() {
-                    backend.rolling_upgrade_file.insert_writer(process, entry.ids.volume_id);
-                }
                 backend.ledger_file.lock_ledger().insert_client(client_id, entry);
             }
             nbd_connections.push(IdleConnection::restore(adopt_descriptor(socket)?, export, state)?);
         }
-        backend.rolling_upgrade_file.save_state();
         let listener = Listener::restore(adopt_descriptor(state.listener)?, &config.socket_path)?;
         Ok(Self { nbd: Server::new(listener, backend.clone(), nbd_connections) })
     }

@@ -68,15 +68,6 @@ impl StateFile {
         read_state().inspect_err(|error| tracing::warn!(path = ?self.path, %error, "ignoring a state file")).ok()?
     }
 
-    /// Whether a release before 0.3.0 has written the file.
-    pub fn has_earlier_format(&self) -> bool {
-        let is_earlier_state = |(bytes, checksum): (&[u8], &[u8; 4])| {
-            bytes.first().is_some_and(|version| *version < FORMAT_VERSION)
-                && compute_checksum(bytes) == u32::from_le_bytes(*checksum)
-        };
-        fs::read(&self.path).is_ok_and(|bytes| bytes.split_last_chunk().is_some_and(is_earlier_state))
-    }
-
     /// Replaces the file atomically. Concurrent calls save their states in the order in which they have built them.
     pub fn save_state<T: Encode<()>>(&self, build_state: impl FnOnce() -> T) -> Result<(), SaveError> {
         let mut saved_bytes = self.saved_bytes.lock().expect("no holder of the lock panics");

@@ -406,19 +406,6 @@ fn refuse_client_of_replaced_volume_before_it_becomes_the_writer() {
 }
 
 #[test]
-fn admit_process_from_before_upgrade_only_as_first_writer() {
-    let mut scenario = Scenario::new();
-    scenario.cluster.config.lineage_id = LineageId::MIGRATED;
-    for (pid, volume_ids, expected) in [(1, vec![], true), (2, vec![], false), (1, vec![VolumeId(1)], true)] {
-        let history = ClientHistory { written_volume_ids: Some(volume_ids), ..ClientHistory::default() };
-        let (client_id, may_write) = reopen_export(&mut scenario, "db", build_peer(pid, None), history).unwrap();
-        assert_eq!(may_write, expected, "pid={pid}");
-        scenario.gateway.release_client(client_id);
-        scenario.run_for(FAILURE_TIMEOUT);
-    }
-}
-
-#[test]
 fn take_volume_by_force_unless_client_has_lost_a_writable_connection() {
     for writer_stamp in [None, Some(WriterStamp(None))] {
         let mut scenario = Scenario::new();

@@ -10,7 +10,8 @@ use roaring::RoaringBitmap;
 use tervol_protocol::encoding::encode_tagged;
 use tervol_protocol::*;
 
-use super::{decode_index_items, decode_manifest, decode_wal_batch};
+use super::all_releases::{decode_manifest, decode_wal_batch};
+use super::decode_index_items;
 use crate::frame::{FormatVersion, FrameChecksum, FrameKey, FrameLocation, HEADER_SIZE};
 use crate::index::IndexItem;
 use crate::manifest::*;

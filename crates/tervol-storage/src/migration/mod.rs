@@ -1,21 +1,27 @@
-//! Converts what a start reads from the directories of earlier releases: the manifest, the WAL and the index logs.
+//! Decodes the frames of earlier releases. Only `tervol-migrate` reads their manifests and WALs. A server still reads their index
+//! logs, because that of a quarantined replica never changes.
 //!
 //! The submodules hold frozen copies of the released types. Never change their fields or variants; change only their
 //! conversions to the current types. A directory of version 5 can still hold frames of version 1, so each frame is decoded
 //! by its own version.
 //!
-//! No step overwrites an old frame that a start needs, so a crash at any point leaves a directory that opens:
+//! No step overwrites an old frame that a start needs, so a crash at any point leaves a directory that the converter opens:
 //!
 //! 1. The start converts in memory, and writes both manifest copies like any other start.
 //! 2. The ordinary checkpoints move the tail of the WAL past the old batches.
 //! 3. [`convert_indexes`] writes the next generation of each index.
 
+#[cfg(feature = "conversion")]
+mod all_releases;
 #[cfg(test)]
 mod golden_tests;
 mod index_log;
+#[cfg(feature = "conversion")]
 mod manifest;
+#[cfg(feature = "conversion")]
 mod metadata;
 mod records;
+#[cfg(feature = "conversion")]
 mod wal;
 
 use std::rc::Rc;
@@ -23,25 +29,24 @@ use std::rc::Rc;
 use crate::checkpoint::Checkpointer;
 use crate::context::StoreContext;
 use crate::error::FormatError;
-use crate::frame::{FormatVersion, decode_compact};
+use crate::frame::{BodyDecoder, FormatVersion, decode_compact};
 use crate::index::IndexItem;
 use crate::manifest::Manifest;
 use crate::wal::WalBatch;
 
-use self::metadata::{HeaderV1, HeaderV5};
-
-pub(crate) fn decode_manifest(version: FormatVersion, body: &[u8]) -> Result<Manifest, FormatError> {
-    match version {
-        FormatVersion::V1 => decode_compact(body).map(manifest::convert_version_1),
-        FormatVersion::V5 => decode_compact(body).map(manifest::convert_version_5),
-        _ => Manifest::decode_body(version, body),
-    }
+/// Selects the releases whose manifests and WALs a store opens.
+#[derive(Clone, Copy, Debug)]
+pub struct FrameDecoders {
+    pub(crate) decode_manifest: BodyDecoder<Manifest>,
+    pub(crate) decode_wal_batch: BodyDecoder<WalBatch>,
 }
 
-pub(crate) fn decode_wal_batch(version: FormatVersion, body: &[u8]) -> Result<WalBatch, FormatError> {
+impl FrameDecoders {
+    pub const CURRENT: Self = Self { decode_manifest: Manifest::decode_body, decode_wal_batch: decode_current_batch };
+}
+
+fn decode_current_batch(version: FormatVersion, body: &[u8]) -> Result<WalBatch, FormatError> {
     match version {
-        FormatVersion::V1 => decode_compact::<wal::WalBatch<HeaderV1>>(body).map(Into::into),
-        FormatVersion::V5 => decode_compact::<wal::WalBatch<HeaderV5>>(body).map(Into::into),
         FormatVersion::CURRENT => decode_compact(body),
         FormatVersion(format_version) => Err(FormatError::Version { format_version }),
     }

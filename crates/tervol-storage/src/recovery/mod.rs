@@ -5,7 +5,7 @@ mod replay;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tervol_protocol::{BootId, DiskId};
+use tervol_protocol::{BootId, DiskId, ReplicaId};
 
 use self::replay::{Damage, recover_replicas};
 use crate::context::StoreContext;
@@ -15,7 +15,7 @@ use crate::error::StoreError;
 use crate::file_name::FileName;
 use crate::geometry::{Extent, locate_address};
 use crate::manifest::{ALLOWED_WAL_BYTES, COPIES, Manifest, SLACK_SIZE};
-use crate::migration::decode_manifest;
+use crate::migration::FrameDecoders;
 use crate::options::StoreOptions;
 use crate::replica::{FIRST_QUARANTINE_SLOT, ReplicaState};
 use crate::runtime::{Runtime, TaskReceiver};
@@ -38,7 +38,7 @@ pub(crate) async fn is_unformatted(disk: &DiskQueue) -> Result<bool, StoreError>
         || (files.contains(&FileName::Wal)
             && disk.read(FileName::Wal, 0, PAGE_SIZE).await?.iter().any(|byte| *byte != 0));
     Ok(!has_content
-        && matches!(Manifest::read(disk, &files, decode_manifest).await, Err(StoreError::DamagedManifest { .. })))
+        && matches!(Manifest::read(disk, &files, Manifest::decode_body).await, Err(StoreError::DamagedManifest { .. })))
 }
 
 pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: DiskId) -> Result<(), StoreError> {
@@ -99,9 +99,9 @@ fn is_unused_index(state: &ReplicaState, file: FileName) -> bool {
 }
 
 impl LoadedStore {
-    pub async fn load(disk: DiskQueue, options: StoreOptions) -> Result<Self, StoreError> {
+    pub async fn load(disk: DiskQueue, options: StoreOptions, decoders: FrameDecoders) -> Result<Self, StoreError> {
         let (files, open_errors) = open_files(&disk).await?;
-        let (manifest, current_copy) = Manifest::read(&disk, &files, decode_manifest).await?;
+        let (manifest, current_copy) = Manifest::read(&disk, &files, decoders.decode_manifest).await?;
         // A name with a damaged inode can be neither removed nor reused.
         let mut names = (0..=u8::MAX).map(|copy| FileName::Manifest { copy });
         let other_copy = names.find(|file| *file != current_copy && !open_errors.contains_key(file));
@@ -112,7 +112,7 @@ impl LoadedStore {
         let engine = Rc::new(Engine::new(runtime, disk, options, manifest.clone()));
         files.into_iter().for_each(|file| engine.context.open_files.insert_file(file));
         open_errors.keys().for_each(|file| engine.context.open_files.insert_unopenable_file(*file));
-        let damage = recover_replicas(&engine, &manifest).await?;
+        let damage = recover_replicas(&engine, &manifest, decoders).await?;
         let mut open_error = None;
         for (file, error) in open_errors {
             let Some(replica) = file.get_replica_id().and_then(|id| engine.context.replicas.find_by_id(id)) else {
@@ -126,6 +126,20 @@ impl LoadedStore {
             }
         }
         Ok(Self { engine, task_receiver, damage, open_error, copies })
+    }
+
+    /// Returns a replica with a vote whose checksum conversion has not ended. Each new clone of a converted volume starts one, so a
+    /// clone does not count.
+    pub fn find_unconverted_replica(&self) -> Option<ReplicaId> {
+        let replicas = &self.engine.context.replicas;
+        let is_unconverted = |state: &ReplicaState| {
+            state.can_convert_offline()
+                && state.map.is_converting()
+                && state.metadata.volume_state.checksum_phase.is_in_progress()
+        };
+        let mut roots =
+            replicas.list_public().into_iter().filter(|replica| replicas.iter_sources(replica).next().is_none());
+        roots.find(|replica| replica.read_state(is_unconverted)).map(|replica| replica.get_public_id())
     }
 
     /// Makes the recovered state and the new boot generation durable. Needs no free space.

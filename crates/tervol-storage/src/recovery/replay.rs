@@ -15,7 +15,7 @@ use crate::geometry::get_region;
 use crate::manifest::{ControllerRecord, Manifest, ManifestContent, ManifestEntry, StoredCheckpoint, WalSegment};
 use crate::map::get_group;
 use crate::metadata::{CloneSource, ReplicaCondition};
-use crate::migration::decode_wal_batch;
+use crate::migration::FrameDecoders;
 use crate::replica::{CoveredSnapshots, DiskReplica, PendingRecord, Redirect, ReplicaRegistry, ReplicaState};
 use crate::space::UnitKind;
 use crate::wal::{BatchSalt, EntryId, Wal, WalEntry, WalReader, WalTicket};
@@ -49,7 +49,11 @@ pub(crate) enum Damage {
 }
 
 /// Fills the empty `engine` with the replicas of the stored `manifest` and the WAL. Does not change the directory.
-pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Result<Vec<Damage>, StoreError> {
+pub(super) async fn recover_replicas(
+    engine: &Engine,
+    manifest: &Manifest,
+    decoders: FrameDecoders,
+) -> Result<Vec<Damage>, StoreError> {
     let mut replay = Replay {
         engine,
         replicas: &engine.context.replicas,
@@ -65,7 +69,7 @@ pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Re
         load_count: 0,
     };
     replay.load_checkpoints().await?;
-    replay.replay_wal().await?;
+    replay.replay_wal(decoders).await?;
     replay.apply_deferred_commits();
     replay.check_log_continuity();
     replay.check_clones();
@@ -171,10 +175,10 @@ impl Replay<'_> {
     }
 
     /// Replays up to the end of the log or its first damage, and starts the segment of this boot.
-    async fn replay_wal(&mut self) -> Result<(), StoreError> {
+    async fn replay_wal(&mut self, decoders: FrameDecoders) -> Result<(), StoreError> {
         let manifest = self.manifest;
         let tail = manifest.wal_tail;
-        let mut reader = WalReader::new(self.disk, manifest.wal_bytes, tail, decode_wal_batch);
+        let mut reader = WalReader::new(self.disk, manifest.wal_bytes, tail, decoders.decode_wal_batch);
         let mut is_damaged = false;
         let mut segments = Vec::new();
         let mut position = tail;

@@ -247,6 +247,11 @@ impl ReplicaState {
         state
     }
 
+    /// The proof of any other replica converts its checksums.
+    pub fn can_convert_offline(&self) -> bool {
+        self.metadata.coverage.is_complete && !self.metadata.header.is_suspect && !self.is_quarantined()
+    }
+
     /// Must be called whenever the replica gets versions that it has not received as a payload.
     pub fn restart_conversion(&mut self) {
         if self.metadata.volume_state.checksum_phase != ChecksumPhase::Native {

@@ -1,12 +1,17 @@
 //! The part of the public interface that converts the checksums of earlier formats.
 
+#[cfg(feature = "conversion")]
 mod offline;
 
 use tervol_protocol::ReplicaId;
 
+#[cfg(feature = "conversion")]
 pub use self::offline::{ConversionRefusal, ConversionSummary, PendingConversion};
 use super::Store;
 use crate::error::ReadError;
+
+/// `tervol-migrate` creates this file in a server's directory when it has converted each region that needs no peer.
+pub const CONVERSION_MARKER_FILE: &str = "converted-offline";
 
 impl Store {
     /// Returns the number of regions in which a live version, own or inherited, may have only a CRC32C.

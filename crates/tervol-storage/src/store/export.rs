@@ -12,6 +12,7 @@ use tervol_protocol::{BLOCK_BYTES, Position, ReplicaId, SnapshotId, StoredReplic
 use super::Store;
 use crate::disk::{DataDirectory, Directory, DiskCompletion, DiskQueue};
 use crate::error::{ExportError, ReadError, StoreError};
+use crate::migration::FrameDecoders;
 use crate::options::StoreOptions;
 use crate::recovery::LoadedStore;
 
@@ -108,7 +109,11 @@ impl StoppedShard {
     fn load(root: &DataDirectory, shard: usize) -> Result<Self, StoreError> {
         let directory = Directory::new(root.clone(), shard);
         let queue = DiskQueue::new();
-        let loaded = run_until(&directory, &queue, LoadedStore::load(queue.clone(), StoreOptions::default()))?;
+        let loaded = run_until(
+            &directory,
+            &queue,
+            LoadedStore::load(queue.clone(), StoreOptions::default(), FrameDecoders::CURRENT),
+        )?;
         let (store, recovery) = Store::from_loaded(loaded);
         Ok(Self { directory, queue, store, replicas: recovery.replicas })
     }

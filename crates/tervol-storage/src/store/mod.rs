@@ -29,12 +29,15 @@ use crate::engine::{Engine, spawn_periodic_tasks};
 use crate::error::{ReadError, StoreError};
 use crate::manifest::ScrubPosition;
 use crate::metadata::ReplicaMetadata;
+use crate::migration::FrameDecoders;
 use crate::options::StoreOptions;
 use crate::recovery::{LoadedStore, format_if_empty};
 use crate::replica::{DiskReplica, LogWrite, ReplicaState, WriteTicket};
 use crate::runtime::TaskReceiver;
 use crate::wal::WalEntry;
 
+pub use self::conversion::CONVERSION_MARKER_FILE;
+#[cfg(feature = "conversion")]
 pub use self::conversion::{ConversionRefusal, ConversionSummary, PendingConversion};
 pub use self::export::{ExportRequest, ExportSummary, export_replica};
 pub use self::shards::StoreLoad;
@@ -83,12 +86,26 @@ impl Store {
         new_disk_id: DiskId,
         boot_id: BootId,
     ) -> Result<(Self, Recovery), StoreError> {
+        Self::open_with_decoders(disk, options, new_disk_id, boot_id, FrameDecoders::CURRENT).await
+    }
+
+    pub async fn open_with_decoders(
+        disk: DiskQueue,
+        options: StoreOptions,
+        new_disk_id: DiskId,
+        boot_id: BootId,
+        decoders: FrameDecoders,
+    ) -> Result<(Self, Recovery), StoreError> {
+        let requires_converted_checksums = options.requires_converted_checksums;
         format_if_empty(&disk, options.wal_bytes, new_disk_id).await?;
-        let mut loaded = LoadedStore::load(disk.clone(), options.clone()).await?;
+        let mut loaded = LoadedStore::load(disk.clone(), options.clone(), decoders).await?;
         // An outage of the device may outlast the retries of a read. The second load then fails, or finds no damage.
         if !loaded.damage.is_empty() {
             drop(loaded);
-            loaded = LoadedStore::load(disk, options).await?;
+            loaded = LoadedStore::load(disk, options, decoders).await?;
+        }
+        if let Some(replica_id) = loaded.find_unconverted_replica().filter(|_| requires_converted_checksums) {
+            return Err(StoreError::UnconvertedChecksums { replica_id });
         }
         loaded.start_boot(boot_id).await?;
         Ok(Self::from_loaded(loaded))

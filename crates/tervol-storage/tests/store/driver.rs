@@ -62,10 +62,21 @@ impl Driver {
         Self::open_with_options(disk, seed, StoreOptions::new_tiny())
     }
 
-    pub fn open_with_options(mut disk: MemoryDisk, seed: u64, options: StoreOptions) -> Result<Self, StoreError> {
+    pub fn open_with_options(disk: MemoryDisk, seed: u64, options: StoreOptions) -> Result<Self, StoreError> {
+        Self::open_with_decoders(disk, seed, options, FrameDecoders::CURRENT)
+    }
+
+    pub fn open_with_decoders(
+        mut disk: MemoryDisk,
+        seed: u64,
+        options: StoreOptions,
+        decoders: FrameDecoders,
+    ) -> Result<Self, StoreError> {
         let queue = DiskQueue::new();
-        let (store, recovery) =
-            disk.run_until(&queue, Store::open(queue.clone(), options.clone(), DiskId(seed), BootId(seed)))?;
+        let (store, recovery) = disk.run_until(
+            &queue,
+            Store::open_with_decoders(queue.clone(), options.clone(), DiskId(seed), BootId(seed), decoders),
+        )?;
         let mut driver = Self {
             store,
             recovery,

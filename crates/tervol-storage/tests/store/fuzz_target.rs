@@ -135,7 +135,7 @@ pub fn check_edited_image(image: &Image, magics: &[&[u8; 4]], edits: &[u8]) -> O
 }
 
 fn use_recovered_store(disk: MemoryDisk) -> Option<Recovery> {
-    let mut driver = Driver::open(disk, 0).ok()?;
+    let mut driver = Driver::open_with_decoders(disk, 0, StoreOptions::new_tiny(), FrameDecoders::ALL_RELEASES).ok()?;
     for StoredReplica { replica_id, applied, unapplied, state, .. } in driver.recovery.replicas.clone() {
         assert!((applied.lsn.0 + 1..).zip(unapplied).all(|(lsn, record)| record.position.lsn == Lsn(lsn)));
         driver.store.apply_through(replica_id, Lsn(u64::MAX));

@@ -64,13 +64,14 @@ fn load_shards(server_directory: &Path) -> Vec<MemoryDisk> {
 }
 
 fn open_driver(disk: MemoryDisk) -> Driver {
-    Driver::open_with_options(disk, 1, StoreOptions::default()).unwrap()
+    Driver::open_with_decoders(disk, 1, StoreOptions::default(), FrameDecoders::ALL_RELEASES).unwrap()
 }
 
 #[derive(Clone, Copy)]
 enum Converter {
     Server,
     Offline,
+    OfflineWithDamage,
 }
 
 /// Returns the running store, and the task that converts it.
@@ -78,12 +79,15 @@ async fn start_converter(
     converter: Converter,
     queue: DiskQueue,
 ) -> Result<(Store, LocalBoxFuture<'static, ()>), StoreError> {
-    if let Converter::Offline = converter {
-        let conversion = PendingConversion::load(queue, StoreOptions::default()).await.unwrap();
+    if !matches!(converter, Converter::Server) {
+        let records_damage = matches!(converter, Converter::OfflineWithDamage);
+        let conversion = PendingConversion::load(queue, StoreOptions::default(), records_damage).await.unwrap();
         let store = conversion.expect("the shard has an earlier format").start_boot(BootId(0)).await?;
         return Ok((store.clone(), store.convert_shard().map(drop).boxed_local()));
     }
-    let (store, recovery) = Store::open(queue, StoreOptions::default(), DiskId(0), BootId(0)).await?;
+    let (store, recovery) =
+        Store::open_with_decoders(queue, StoreOptions::default(), DiskId(0), BootId(0), FrameDecoders::ALL_RELEASES)
+            .await?;
     let converter = store.clone();
     let convert_checksums = async move {
         for replica in recovery.replicas {
@@ -239,6 +243,8 @@ fn leave_no_old_checksum_or_frame_and_write_no_wal_batch_offline() {
         };
         run_converter(Converter::Offline, &mut disk, check_change).unwrap();
         disk.discard_unflushed_changes();
+        let options = StoreOptions { requires_converted_checksums: true, ..StoreOptions::default() };
+        assert!(Driver::open_with_options(disk.clone(), 1, options).is_ok());
         for (file, offset) in list_old_frames(&mut disk) {
             assert_eq!(file, FileName::Wal);
             write_page(&mut disk, file, offset, &[0; PAGE_SIZE]);
@@ -251,6 +257,37 @@ fn leave_no_old_checksum_or_frame_and_write_no_wal_batch_offline() {
             );
         }
         assert!(read_replicas(disk) == expected);
+    }
+}
+
+#[test]
+fn refuse_shards_that_need_the_converter() {
+    for archive_name in ARCHIVE_NAMES.into_iter().chain(["converting-cluster-0.3.1"]) {
+        let options = StoreOptions { requires_converted_checksums: true, ..StoreOptions::default() };
+        let find_error =
+            |disk| Driver::open_with_options(disk, 1, options.clone()).err().map(|error| error.to_string());
+        let errors: Vec<_> = load_fixture(archive_name).disks.into_iter().filter_map(find_error).collect();
+        assert!(
+            !errors.is_empty() && errors.iter().all(|error| error.contains("`tervol-migrate --directory")),
+            "{errors:?}"
+        );
+    }
+}
+
+/// The converter skips the suspect replicas, but the server must find no frame that it refuses.
+#[test]
+fn open_shard_whose_wal_damage_the_converter_has_recorded() {
+    for archive_name in ["stored-data-0.1.0", "stored-data-ca7fcc2"] {
+        let mut disk = load_fixture(archive_name).disks.remove(0);
+        let wal_frames = list_old_frames(&mut disk).into_iter().filter(|(file, _)| *file == FileName::Wal);
+        wal_frames.step_by(2).for_each(|(file, offset)| write_page(&mut disk, file, offset, &[0; PAGE_SIZE]));
+        run_converter(Converter::OfflineWithDamage, &mut disk, |_, _| ()).unwrap();
+        let options = StoreOptions { requires_converted_checksums: true, ..StoreOptions::default() };
+        let driver = Driver::open_with_options(disk, 1, options).unwrap();
+        assert!(
+            driver.recovery.replicas.iter().any(|replica| replica.header.is_suspect),
+            "archive_name={archive_name}"
+        );
     }
 }
 

@@ -31,7 +31,7 @@ pub enum ControllerRecoveryCommand {
     Resume(super::resume::ResumeCommand),
     /// Show the servers that have reported, and the replicas that belong to no volume yet
     Status(Format),
-    /// Let gateways attach volumes again. First stop each of their clients that had lost a volume before the recovery, or whose volume no server has reported
+    /// Let gateways attach volumes again. After `tervol-migrate`, first stop all their earlier clients. After a recovery, first stop each of their clients that had lost a volume before the recovery, or whose volume no server has reported
     Admit {
         #[arg(required = true, value_name = "GATEWAY")]
         gateways: Vec<String>,

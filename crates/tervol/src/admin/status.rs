@@ -36,7 +36,10 @@ pub fn format_status(status: &ClusterStatus) -> String {
     lines.push(format_space(&status.space));
     lines.extend(status.describe_verification().map(|description| format!("Verification:\t{description}")));
     if status.converting_volume_count > 0 {
-        lines.push(format!("Checksums:\tconverting volume_count={}", status.converting_volume_count));
+        lines.push(format!(
+            "Checksums:\tvolume_count={} wait for the comparison of their converted replicas",
+            status.converting_volume_count
+        ));
     }
     lines.push(format!(
         "Controllers:\t{reachable_count} of {} reachable, leader {}",

@@ -143,9 +143,9 @@ fn run_postinst(previous_version: &str, failed_reload_count: usize) -> Result<St
 
 #[test]
 fn fail_installation_unless_gateway_reloads() -> Result<()> {
-    run_postinst("0.3.0", 0)?;
-    run_postinst("0.3.0", 3)?;
-    crate::support::assert_error(run_postinst("0.3.0", 1000), "still runs the old program.\nDo not restart");
+    run_postinst("0.3.1", 0)?;
+    run_postinst("0.3.1", 3)?;
+    crate::support::assert_error(run_postinst("0.3.1", 1000), "still runs the old program.\nDo not restart");
     Ok(())
 }
 

@@ -3,12 +3,13 @@
 //! `scripts/generate-fixture` adds this release's. An archive lists its own expected content, so `build_fixture` may
 //! change freely. Never regenerate the archive of a released version.
 
-mod offline_conversion;
+mod earlier_clients;
+pub mod offline_conversion;
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +21,7 @@ use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::{self, NbdClient};
 
+use self::offline_conversion::convert_directories;
 use crate::support::*;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -303,6 +305,11 @@ fn extract_fixture(archive_path: &Path) -> Result<(LocalCluster, Expectation)> {
     Ok((cluster, expected))
 }
 
+fn extract_converted_fixture(fixture_name: &str) -> Result<(LocalCluster, Expectation)> {
+    let (cluster, expected) = extract_fixture(&locate_fixture(fixture_name))?;
+    convert_directories(&cluster).map(|()| (cluster, expected))
+}
+
 fn check_export(cluster: &LocalCluster, name: &str, window: &Window) -> Result<NbdClient> {
     let command = if name.contains('@') { "snapshot" } else { "volume" };
     let mut client = NbdClient::connect(&run_line(cluster, &format!("{command} uri {}", name.replace('@', " ")))?)?;
@@ -334,12 +341,17 @@ fn wait_for_conversion(cluster: &LocalCluster) -> Result<()> {
     })
 }
 
-fn check_fixture(archive_path: &Path) -> Result<()> {
-    check_extracted_fixture(archive_path, extract_fixture(archive_path)?)
-}
-
-fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalCluster, Expectation)) -> Result<()> {
+/// Only the directories of a finalized release 0.3.1 or later open without `tervol-migrate`.
+fn check_fixture(archive_path: &Path, needs_conversion: bool) -> Result<()> {
+    let (cluster, expected) = extract_fixture(archive_path)?;
+    if needs_conversion {
+        assert_error(cluster.start_node("controller-1"), "`tervol-migrate --directory");
+        convert_directories(&cluster)?;
+    }
     cluster.start_all_nodes()?;
+    if needs_conversion {
+        run_lines_with_retries(&cluster, &["recovery admit gateway-1"])?;
+    }
     for (command, expected) in &expected.outputs {
         let actual = serde_json::from_str(&run_line(&cluster, &format!("{command} --json"))?)?;
         ensure!(contains_fields(&actual, expected), "{command}: expected {expected}, got {actual}");
@@ -407,7 +419,7 @@ fn open_generated_fixture() -> Result<()> {
     let output_path = std::env::var_os("TERVOL_FIXTURE_OUTPUT");
     // The pending rollback depends on timing, so only an archive that is kept has it. The check proves that it has started.
     build_fixture(&archive_path, output_path.is_some())?;
-    check_fixture(&archive_path)?;
+    check_fixture(&archive_path, false)?;
     if let Some(output_path) = output_path {
         fs::copy(&archive_path, output_path)?;
     }
@@ -416,8 +428,7 @@ fn open_generated_fixture() -> Result<()> {
 
 #[test]
 fn recover_controllers_from_released_directories() -> Result<()> {
-    let archive_path = locate_fixture("stored-data-0.1.0");
-    let (cluster, expected) = extract_fixture(&archive_path)?;
+    let (cluster, expected) = extract_converted_fixture("stored-data-0.1.0")?;
     let survivor = cluster.get_scratch_directory().join("survivor");
     fs::rename(cluster.get_node("controller-1")?.data_directory, &survivor)?;
     ["controller-2", "controller-3"].into_iter().try_for_each(|name| cluster.wipe_node(name))?;
@@ -441,8 +452,7 @@ fn recover_controllers_from_released_directories() -> Result<()> {
 /// That release records no clean stop, so no proof can replace the absent server.
 #[test]
 fn elect_without_absent_server_after_migration() -> Result<()> {
-    let archive_path = locate_fixture("stored-data-ca7fcc2");
-    let (cluster, _) = extract_fixture(&archive_path)?;
+    let (cluster, _) = extract_converted_fixture("stored-data-ca7fcc2")?;
     cluster
         .list_nodes()?
         .iter()
@@ -467,216 +477,17 @@ fn elect_without_absent_server_after_migration() -> Result<()> {
     Ok(())
 }
 
-/// Returns a cluster from ca7fcc2 whose gateway is stopped, and has no file of this release. This process and the credentials of
-/// `nbd-client` precede the gateway's first start.
-fn start_upgrade_without_gateway() -> Result<LocalCluster> {
-    let archive_path = locate_fixture("stored-data-ca7fcc2");
-    let (cluster, _) = extract_fixture(&archive_path)?;
-    let mut command = Command::new("find");
-    command.arg(cluster.get_cluster_directory()).args(["-regextype", "egrep", "-regex"]);
-    run_command(command.args([r".*(/(readers|upgrade|cluster-info)\.[0-9a-f]+|\.readers|\.upgrade)", "-delete"]))?;
-    let nodes = cluster.list_nodes()?;
-    nodes.iter().filter(|node| node.role != "gateway").try_for_each(|node| cluster.start_node(&node.name))?;
-    // A new volume needs all three servers.
-    wait_until(TIMEOUT, || {
-        let servers: Vec<serde_json::Value> = serde_json::from_str(&run_line(&cluster, "server list --json")?)?;
-        ensure!(servers.iter().all(|server| server["is_online"] == true), "servers={servers:?}");
-        Ok(())
-    })?;
-    Ok(cluster)
-}
-
-fn replace_empty_volume(cluster: &LocalCluster) -> Result<()> {
-    wait_until(TIMEOUT, || run_line(cluster, "volume delete empty"))?;
-    run_line(cluster, "volume create empty --size 4KiB").map(drop)
-}
-
-#[test]
-fn refuse_replaced_exports_to_clients_from_before_upgrade() -> Result<()> {
-    let cluster = start_upgrade_without_gateway()?;
-    cluster.start_node("gateway-1")?;
-    let uri = wait_until(TIMEOUT, || run_line(&cluster, "volume uri empty"))?;
-    let (_, socket_path) = uri.split_once("?socket=").context("the URI has no socket")?;
-    wait_until(TIMEOUT, || {
-        let bytes = fs::read(format!("{socket_path}.upgrade"))?;
-        ensure!(bytes.windows(5).any(|bytes| bytes == b"empty"), "the file has no listing");
-        Ok(())
-    })?;
-    replace_empty_volume(&cluster)?;
-    for line in ["volume create new --size 4KiB", "snapshot create new first"] {
-        run_line(&cluster, line)?;
-    }
-    let read_over_tls = |export_name: &str| {
-        let arguments = build_tls_arguments(&cluster, export_name)?;
-        run_command(
-            cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-r", "-c", "read 0 1"]),
-        )
-    };
-    for export_name in ["empty", "empty+read-only", "new@first"] {
-        let result = NbdClient::connect(&uri.replace("/empty?", &format!("/{export_name}?")));
-        assert_error(result.map(drop).map_err(Into::into), "was replaced");
-        assert_error(read_over_tls(export_name), "lacks the IDs");
-    }
-    cluster.connect_export("new")?.read_at(0, 1)?;
-    // These processes follow the upgrade.
-    run_command(Command::new("qemu-io").args(["-r", "-f", "raw", &uri, "-c", "read 0 1"]))?;
-    cluster.close();
-    Ok(())
-}
-
-/// Returns the result of this process's connection to `empty`, which `replace_volume` replaces before the gateway's first start.
-fn open_volume_after_early_replacement(replace_volume: impl Fn(&LocalCluster) -> Result<()>) -> Result<Result<()>> {
-    let cluster = start_upgrade_without_gateway()?;
-    replace_volume(&cluster)?;
-    run_line(&cluster, "volume create new --size 4KiB")?;
-    cluster.start_node("gateway-1")?;
-    for export_name in ["late+read-only", "new+read-only"] {
-        wait_until(TIMEOUT, || cluster.connect_export(export_name))?;
-    }
-    let result = cluster.connect_export("empty+read-only").map(drop);
-    cluster.close();
-    Ok(result)
-}
-
-#[test]
-fn refuse_volume_that_was_replaced_before_first_start_of_upgraded_gateway() -> Result<()> {
-    assert_error(open_volume_after_early_replacement(replace_empty_volume)?, "was replaced");
-    Ok(())
-}
-
-#[test]
-fn refuse_clone_that_has_replaced_a_volume_before_first_start_of_upgraded_gateway() -> Result<()> {
-    let result = open_volume_after_early_replacement(|cluster| {
-        run_lines_with_retries(
-            cluster,
-            &["volume delete empty", "snapshot create late origin", "volume clone late origin empty"],
-        )
-    })?;
-    assert_error(result, "was replaced");
-    Ok(())
-}
-
 fn run_lines_with_retries(cluster: &LocalCluster, lines: &[&str]) -> Result<()> {
     lines.iter().try_for_each(|line| wait_until(TIMEOUT, || run_line(cluster, line)).map(drop))
 }
 
-#[test]
-fn refuse_later_volume_of_name_that_first_listing_of_upgraded_gateway_lacks() -> Result<()> {
-    let cluster = start_upgrade_without_gateway()?;
-    run_lines_with_retries(&cluster, &["volume delete empty"])?;
-    cluster.start_node("gateway-1")?;
-    wait_until(TIMEOUT, || cluster.connect_export("late+read-only"))?;
-    run_line(&cluster, "volume create empty --size 4KiB")?;
-    for export_name in ["empty", "empty+read-only"] {
-        assert_error(cluster.connect_export(export_name).map(drop), "was replaced");
-    }
-    cluster.close();
-    Ok(())
-}
-
-#[test]
-fn refuse_restored_volume_and_snapshots_to_clients_from_before_upgrade() -> Result<()> {
-    let cluster = start_upgrade_without_gateway()?;
-    run_lines_with_retries(&cluster, &["snapshot create late-reverted later"])?;
-    cluster.start_node("gateway-1")?;
-    let uri = run_line(&cluster, "volume uri empty")?;
-    let open_without_ids =
-        |name: &str| anyhow::Ok(NbdClient::connect(&uri.replace("/empty?", &format!("/{name}?"))).map(drop)?);
-    wait_until(TIMEOUT, || open_without_ids("late-reverted@base"))?;
-    assert_error(open_without_ids("late-reverted@later"), "was replaced");
-    cluster.connect_export("late-reverted@later")?;
-    let lines = [
-        "volume delete empty",
-        "volume delete late-reverted --with-snapshots",
-        "volume restore late-reverted --as empty",
-    ];
-    run_lines_with_retries(&cluster, &lines)?;
-    assert_error(open_without_ids("empty@base"), "was replaced");
-    cluster.close();
-    Ok(())
-}
-
-#[test]
-fn refuse_volume_that_was_restored_under_other_name_before_first_start_of_upgraded_gateway() -> Result<()> {
-    let lines = [
-        "volume delete empty",
-        "volume delete late-reverted --with-snapshots",
-        "volume restore late-reverted --as empty",
-    ];
-    assert_error(
-        open_volume_after_early_replacement(|cluster| run_lines_with_retries(cluster, &lines))?,
-        "was replaced",
-    );
-    Ok(())
-}
-
-/// `has_reader_file` is true for a gateway of ca7fcc2. One of 5c46859 leaves no file.
-fn open_replaced_volume_after_finalization(has_reader_file: bool) -> Result<Result<()>> {
-    open_volume_after_early_replacement(|cluster| {
-        replace_empty_volume(cluster)?;
-        if has_reader_file {
-            let uri = run_line(cluster, "volume uri empty")?;
-            let (_, socket_path) = uri.split_once("?socket=").context("the URI has no socket")?;
-            // Format 1, an unknown boot ID, and no reader.
-            let state = [1, 0, 0];
-            let bytes = [state.as_slice(), &tervol_protocol::compute_checksum(&state).to_le_bytes()].concat();
-            fs::create_dir_all(Path::new(socket_path).parent().context("the socket has no directory")?)?;
-            fs::write(format!("{socket_path}.readers"), bytes)?;
-        }
-        wait_until(TIMEOUT, || run_line(cluster, "upgrade finalize --ignore-offline")).map(drop)
-    })
-}
-
-#[test]
-fn refuse_replaced_volume_on_gateway_of_ca7fcc2_that_starts_after_finalization() -> Result<()> {
-    assert_error(open_replaced_volume_after_finalization(true)?, "was replaced");
-    Ok(())
-}
-
-#[test]
-fn refuse_replaced_volume_on_gateway_of_5c46859_that_starts_after_finalization() -> Result<()> {
-    let result = open_replaced_volume_after_finalization(false)?;
-    tervol_harness::known_issue::expect_known_failure("the reader has reached the later volume", || {
-        ensure!(result.is_err(), "the reader has reached the later volume");
-        Ok(())
-    })
-}
-
-#[test]
-fn kill_nodes_during_migration() -> Result<()> {
-    let archive_path = locate_fixture("used-cluster-0.1.0");
-    let (cluster, expected) = extract_fixture(&archive_path)?;
-    let nodes = cluster.list_nodes()?;
-    for delay_milliseconds in [5, 10, 20, 40, 80, 160, 320, 640, 1280] {
-        let mut processes = Vec::new();
-        for node in nodes.iter().filter(|node| node.role != "gateway") {
-            let config_path = cluster.get_cluster_directory().join(format!("config/{}.toml", node.name));
-            let mut command = cluster.create_tervol_command();
-            command.args([&node.role, "--config"]).arg(config_path).stderr(Stdio::null());
-            processes.push((&node.name, ChildGuard::spawn(&mut command)?));
-        }
-        std::thread::sleep(Duration::from_millis(delay_milliseconds));
-        for (name, mut process) in processes {
-            process.check_running().with_context(|| format!("node={name} delay_milliseconds={delay_milliseconds}"))?;
-        }
-    }
-    check_extracted_fixture(&archive_path, (cluster, expected))
-}
-
-/// Defines two tests for each archive, so that they run in parallel.
+/// Defines a test for each archive, so that they run in parallel.
 macro_rules! define_fixture_tests {
     ($($test_name:ident: $fixture_name:literal,)*) => {
         $(#[test]
         fn $test_name() -> Result<()> {
-            check_fixture(&locate_fixture($fixture_name))
+            check_fixture(&locate_fixture($fixture_name), $fixture_name != "stored-data-0.3.1")
         })*
-
-        mod converted {
-            $(#[test]
-            fn $test_name() -> anyhow::Result<()> {
-                super::offline_conversion::check_converted_fixture(&super::locate_fixture($fixture_name))
-            })*
-        }
 
         #[test]
         fn test_every_committed_fixture() -> Result<()> {

@@ -80,7 +80,7 @@ fn refuse_other_versions() -> Result<()> {
 #[test]
 fn upgrade_and_roll_back_mixed_versions_under_load() -> Result<()> {
     let (old_binary, new_binary) = (locate_binary()?, locate_binary()?);
-    run_upgrade(&UpgradeArguments { old_binary, new_binary, old_version: Some(5), joint_restart: false })
+    run_upgrade(&UpgradeArguments { old_binary, new_binary, old_version: Some(7), joint_restart: false })
 }
 
 fn hash_files(cluster: &LocalCluster, name: &str) -> Result<String> {
@@ -100,7 +100,7 @@ fn check_start_refused(cluster: &LocalCluster, name: &str, expected: &str) -> Re
 
 #[test]
 fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
-    let version_override = VersionOverride::create(Some(5))?;
+    let version_override = VersionOverride::create(Some(7))?;
     let extra_arguments = ["--wal-size", "8MiB"].map(String::from).into();
     let cluster = LocalCluster::start(ClusterOptions {
         environment: version_override.build_environment(),
@@ -119,7 +119,7 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
             cluster.start_node(name)
         })
     };
-    check_each_role(6, "cluster_version=5 is outside supported_versions=6..=6")?;
+    check_each_role(8, "cluster_version=7 is outside supported_versions=8..=8")?;
 
     ["controller-2", "server-2", "server-3", "server-4"].into_iter().try_for_each(|name| cluster.restart_node(name))?;
     wait_for_controllers(&cluster)?;
@@ -128,8 +128,8 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
     wait_until(TIMEOUT, || cluster.check_refusal(&["upgrade", "finalize"], "start controller-3"))?;
     cluster.kill_node("server-4")?;
     run_line(&cluster, "upgrade finalize --ignore-offline")?;
-    version_override.set_version(Some(5))?;
-    let expected = "cluster_version=8 is outside supported_versions=5..=5";
+    version_override.set_version(Some(7))?;
+    let expected = "cluster_version=8 is outside supported_versions=7..=7";
     check_start_refused(&cluster, "controller-3", expected)?;
 
     // Both nodes have missed the finalization, and start while no controller can report it.
@@ -149,8 +149,8 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
     cluster.restart_node("controller-3")?;
     cluster.start_node("server-4")?;
 
-    check_each_role(5, expected)?;
-    version_override.set_version(Some(5))?;
+    check_each_role(7, expected)?;
+    version_override.set_version(Some(7))?;
     cluster.signal_node("gateway-1", rustix::process::Signal::HUP)?;
     wait_for_log(&cluster, "gateway-1", &format!("refuses to take over: error: {expected}"))?;
     volume.read_back()?;
@@ -161,7 +161,7 @@ fn refuse_nodes_that_are_too_new_or_too_old() -> Result<()> {
 /// The finalization does not require a removed server.
 #[test]
 fn refuse_old_node_that_is_connected_at_the_finalization() -> Result<()> {
-    let version_override = VersionOverride::create(Some(5))?;
+    let version_override = VersionOverride::create(Some(7))?;
     let environment = version_override.build_environment();
     let cluster = LocalCluster::start(ClusterOptions { environment, server_count: 4, ..Default::default() })?;
     run_line(&cluster, "server remove server-4")?;
@@ -176,14 +176,14 @@ fn refuse_old_node_that_is_connected_at_the_finalization() -> Result<()> {
         Ok(())
     })?;
     wait_until(TIMEOUT, || run_line(&cluster, "upgrade finalize"))?;
-    wait_for_log(&cluster, "server-4", "cluster_version=8 is outside supported_versions=5..=5")?;
+    wait_for_log(&cluster, "server-4", "cluster_version=8 is outside supported_versions=7..=7")?;
     cluster.close();
     Ok(())
 }
 
 #[test]
 fn keep_directory_of_old_controller_that_no_peer_answers() -> Result<()> {
-    let version_override = VersionOverride::create(Some(5))?;
+    let version_override = VersionOverride::create(Some(7))?;
     let cluster = LocalCluster::start(ClusterOptions {
         environment: version_override.build_environment(),
         ..Default::default()
@@ -197,7 +197,7 @@ fn keep_directory_of_old_controller_that_no_peer_answers() -> Result<()> {
     wait_until(TIMEOUT, || run_line(&cluster, "upgrade finalize --ignore-offline"))?;
     cluster.kill_all_nodes()?;
 
-    version_override.set_version(Some(5))?;
+    version_override.set_version(Some(7))?;
     let hashes = hash_files(&cluster, "controller-3")?;
     cluster.start_node("controller-3")?;
     cluster.kill_node("controller-3")?;

@@ -69,7 +69,6 @@ fn restart_uncompared(simulation: &mut Simulation, members: &mut [usize]) -> Out
     members.iter().for_each(|server| simulation.start_server(*server));
     simulation.run_for(TIMEOUT / 10)?;
     members.sort_by_key(|server| simulation.find_primary(0) != Some(*server));
-    assert!(find_conversion(simulation, 0).is_some());
     Ok(rule)
 }
 
@@ -137,6 +136,7 @@ fn serve_nothing_until_members_are_compared(seed: u64) -> Outcome {
     simulation.start_reader(0, 0, "base", vec![SnapshotQuery::Read(0..1)]);
     simulation.run_for(TIMEOUT / 30)?;
     assert_eq!((simulation.get_result(request), simulation.get_count("compared_snapshot_reads")), (None, 0));
+    assert!(find_conversion(&simulation, 0).is_some_and(|conversion| conversion.is_comparing));
     assert_eq!(simulation.find_cluster_status().unwrap().converting_volume_count, 1);
     simulation.run_for(TIMEOUT)?;
     assert_eq!(simulation.get_result(request), None);

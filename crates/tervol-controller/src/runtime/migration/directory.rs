@@ -10,12 +10,13 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 use tervol_protocol::ClusterId;
 
-use super::replay::replay_log;
+use super::replay::replay_history;
 use crate::runtime::database::{Change, Database, build_damage_error};
 use crate::runtime::enrollment::{ENROLLMENT_KEY, Enrollment};
 use crate::runtime::format::{Batch, FORMAT_VERSION, TypeConfig, encode_entry};
 use crate::runtime::log_store::LogStore;
 use crate::runtime::snapshot_file::{SnapshotFile, validate_group_id};
+use crate::runtime::stored_state::StoredHistory;
 
 /// Format 5 writes this key once the snapshot of format 2, which names no Raft group, has been replaced.
 const GROUP_REQUIRED_KEY: &str = "is_snapshot_group_required";
@@ -43,18 +44,18 @@ fn decode_legacy_entry(bytes: &[u8]) -> io::Result<EntryOf<TypeConfig>> {
     Ok(Entry { log_id, payload })
 }
 
-/// Validates the whole directory first, and changes the database in one transaction. Until that commits, the release that
-/// wrote the directory can open it.
-pub(in crate::runtime) async fn migrate_directory(directory: &Path, database: &Database) -> io::Result<()> {
-    let Some(format_version) = database.read_format_version()?.filter(|version| *version != FORMAT_VERSION) else {
-        return Ok(());
-    };
+/// Gives the entries and the snapshot header of format 2 or 5 the current encoding, as release 0.3.x did. Returns false for a later format.
+pub(super) async fn upgrade_containers(directory: &Path, database: &Database) -> io::Result<bool> {
+    if database.read_format_version()? == Some(FORMAT_VERSION) {
+        return Ok(false);
+    }
     let log_store = LogStore::load_with_decoder(database.clone(), decode_legacy_entry)?;
     let (mut file, snapshot) = SnapshotFile::open(directory)?;
     let mut group_id = Enrollment::read_group_id(database)?;
     let is_snapshot_unbound =
         group_id.is_some() && file.group_id.is_none() && database.read_value(GROUP_REQUIRED_KEY)?.is_none();
-    let cluster_id = replay_log(snapshot.as_ref(), &log_store)?.get_cluster_id();
+    let history = StoredHistory { snapshot, log_store };
+    let cluster_id = replay_history(&history)?.get_cluster_id();
 
     let mut changes = vec![Change::put_format_version()];
     // Format 2 stores no group ID, so its groups take the ID of their cluster.
@@ -67,17 +68,15 @@ pub(in crate::runtime) async fn migrate_directory(directory: &Path, database: &D
         enrollment.insert("group_id".into(), cluster_id.0.into());
         changes.push(Change::put_json(ENROLLMENT_KEY, &enrollment));
     }
-    match snapshot {
+    match &history.snapshot {
         Some(snapshot) if is_snapshot_unbound => {
             file.group_id = group_id;
-            file.save(&snapshot)?;
+            file.save(snapshot)?;
         }
         Some(_) => validate_group_id(file.group_id, Some(group_id.unwrap_or_default()))?,
         None => {}
     }
-    let entries = log_store.list_entries(..);
+    let entries = history.log_store.list_entries(..);
     changes.extend(entries.iter().map(|entry| Change::PutEntry(entry.log_id.index, encode_entry(entry))));
-    database.write(changes).await?;
-    tracing::info!(format_version, entry_count = entries.len(), "migrated the data directory");
-    Ok(())
+    database.write(changes).await.map(|()| true)
 }

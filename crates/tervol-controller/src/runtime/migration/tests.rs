@@ -1,102 +1,76 @@
-//! Migrates the controller directories of the released fixtures.
+//! Converts the controller directories of the released fixtures.
 
 use std::process::Command as Process;
 use std::sync::Arc;
 
-use openraft::storage::RaftStateMachine;
-use openraft::type_config::alias::EntryOf;
-use openraft::{Entry, EntryPayload, LogId, RaftSnapshotBuilder};
 use tempfile::TempDir;
-use tervol_protocol::TimelineId;
+use tervol_protocol::encoding::encode_tagged;
+use tervol_protocol::{ClusterVersion, TimelineId};
 
+use super::replay::ReplayedState;
 use super::*;
-use crate::runtime::SharedCore;
-use crate::runtime::database::Database;
-use crate::runtime::format::{Batch, TypeConfig, is_current_state};
-use crate::runtime::log_store::LogStore;
-use crate::runtime::snapshot_file::{Snapshot, SnapshotFile, get_next_index};
-use crate::runtime::state_machine::StateMachine;
-use crate::{ClusterState, Command, ControllerOptions};
+use crate::Command;
+use crate::runtime::format::{Batch, encode_state};
+use crate::runtime::read_surviving_state;
 
 const FIXTURE_NAMES: [&str; 3] = ["stored-data-0.1.0", "used-cluster-0.1.0", "stored-data-ca7fcc2"];
 
-/// Returns the snapshot of a migrated directory, its later entries, and the first entry of an upgraded leader.
-async fn load_history(fixture_name: &str) -> (Snapshot, Vec<EntryOf<TypeConfig>>) {
+fn extract_directory(fixture_name: &str) -> TempDir {
     let directory = TempDir::new().unwrap();
     let archive_path = format!("../../verification/tervol-harness/tests/fixtures/{fixture_name}.tar.gz");
     let mut tar = Process::new("tar");
     tar.args(["--extract", "--strip-components=2", "--file", &archive_path, "--directory"]).arg(directory.path());
     assert!(tar.arg("data/controller-1").status().unwrap().success());
+    directory
+}
+
+async fn load_history(fixture_name: &str) -> StoredHistory {
+    let directory = extract_directory(fixture_name);
     let database = Database::open(directory.path()).unwrap();
-    migrate_directory(directory.path(), &database).await.unwrap();
-    let snapshot = SnapshotFile::open(directory.path()).unwrap().1;
-    let snapshot =
-        snapshot.unwrap_or(Snapshot { meta: Default::default(), snapshot: ReplayedState::default().encode_snapshot() });
-    let mut entries = LogStore::load(database).unwrap().list_entries(get_next_index(&snapshot)..);
-    let LogId { leader_id, index } = entries.last().unwrap().log_id;
-    let batch = Batch::Commands(vec![Command::StartTimeline { timeline_id: TimelineId(7) }]);
-    entries.push(Entry { log_id: LogId::new(leader_id, index + 1), payload: EntryPayload::Normal(batch.into()) });
-    (snapshot, entries)
+    upgrade_containers(directory.path(), &database).await.unwrap();
+    StoredHistory::load(directory.path(), &database).unwrap()
 }
 
-struct TestMachine {
-    directory: TempDir,
-    shared: Arc<SharedCore>,
-    machine: StateMachine,
+fn decode_snapshot(history: &StoredHistory) -> ReplayedState {
+    let snapshot = history.snapshot.as_ref();
+    snapshot.map(|snapshot| ReplayedState::decode_snapshot(&snapshot.snapshot).unwrap()).unwrap_or_default()
 }
 
-impl TestMachine {
-    fn open_directory(directory: TempDir) -> Self {
-        let shared = Arc::new(SharedCore::new(ControllerOptions::default()));
-        let machine = StateMachine::load(directory.path(), Some(1), shared.clone()).unwrap();
-        Self { directory, shared, machine }
-    }
+fn apply_batches(state: ReplayedState, batches: &[Arc<Batch>]) -> ReplayedState {
+    batches.iter().fold(state, |state, batch| state.apply_batch(batch).unwrap())
+}
 
-    async fn from_snapshot(snapshot: &Snapshot) -> Self {
-        let mut follower = Self::open_directory(TempDir::new().unwrap());
-        follower.machine.install_snapshot(&snapshot.meta, snapshot.snapshot.clone()).await.unwrap();
-        follower
-    }
+fn encode_legacy_state(state: &ReplayedState) -> Vec<u8> {
+    let ReplayedState::Legacy(state) = state else { panic!("the state is converted") };
+    state.encode_snapshot()
+}
 
-    async fn apply_entries(&mut self, entries: &[EntryOf<TypeConfig>]) -> std::io::Result<ClusterState> {
-        self.machine.apply(futures::stream::iter(entries.iter().map(|entry| Ok((entry.clone(), None))))).await?;
-        Ok(self.shared.lock().0.core.get_state().clone())
-    }
-
-    async fn build_snapshot(&mut self) -> Snapshot {
-        self.machine.get_snapshot_builder().await.build_snapshot().await.unwrap()
-    }
+/// The first entry of an upgraded leader of release 0.3.x.
+fn build_first_batch() -> Arc<Batch> {
+    Batch::Commands(vec![Command::StartTimeline { timeline_id: TimelineId(7) }]).into()
 }
 
 #[tokio::test]
 async fn reach_equal_states_from_different_snapshot_indexes() {
     for fixture_name in FIXTURE_NAMES.into_iter().chain(["upgraded-cluster-ca7fcc2"]) {
-        let (snapshot, entries) = load_history(fixture_name).await;
-        let expected = TestMachine::from_snapshot(&snapshot).await.apply_entries(&entries).await.unwrap();
+        let history = load_history(fixture_name).await;
+        let (expected, batches) = (replay_history(&history).unwrap(), history.list_batches().unwrap());
         assert!(expected.get_volumes().len() > 1, "fixture_name={fixture_name}");
-        let mut leader = TestMachine::from_snapshot(&snapshot).await;
-        for index in 0..entries.len() {
-            let (applied, remaining) = (&entries[index..=index], &entries[index + 1..]);
-            let state = leader.apply_entries(applied).await.unwrap();
-            let snapshot = leader.build_snapshot().await;
-            assert_eq!(is_current_state(&snapshot.snapshot), remaining.is_empty());
-            let mut follower = TestMachine::from_snapshot(&snapshot).await;
-            assert!(follower.apply_entries(&[]).await.unwrap() == state, "fixture_name={fixture_name} index={index}");
-            assert!(
-                follower.apply_entries(remaining).await.unwrap() == expected,
-                "fixture_name={fixture_name} index={index}"
-            );
-            leader = TestMachine::open_directory(leader.directory);
+        let mut state = decode_snapshot(&history);
+        for index in 0..batches.len() {
+            state = apply_batches(state, &batches[index..=index]);
+            let decoded = ReplayedState::decode_snapshot(&encode_legacy_state(&state)).unwrap();
+            let actual = apply_batches(decoded, &batches[index + 1..]).into_current();
+            assert!(actual == expected, "fixture_name={fixture_name} index={index}");
         }
     }
 }
 
 #[tokio::test]
 async fn refuse_legacy_entry_after_conversion() {
-    let (snapshot, entries) = load_history(FIXTURE_NAMES[0]).await;
-    let mut machine = TestMachine::from_snapshot(&snapshot).await;
-    machine.apply_entries(&entries).await.unwrap();
-    assert!(machine.apply_entries(&entries).await.unwrap_err().to_string().contains("a legacy log entry follows"));
+    let batches = load_history(FIXTURE_NAMES[0]).await.list_batches().unwrap();
+    let state = apply_batches(ReplayedState::default(), &[build_first_batch()]);
+    assert!(state.apply_batch(&batches[0]).unwrap_err().to_string().contains("a legacy log entry follows"));
 }
 
 /// The hashes are of `read_surviving_state` in a build of commit ca7fcc2.
@@ -108,10 +82,9 @@ async fn replay_legacy_entries_like_their_release() {
         "b1b98f854ff8b898958d5f36bfdfd65a1bcfbc4c89bfe926f146ba44e689df17",
     ];
     for (fixture_name, expected_hash) in FIXTURE_NAMES.into_iter().zip(expected_hashes) {
-        let (snapshot, entries) = load_history(fixture_name).await;
-        let mut machine = TestMachine::from_snapshot(&snapshot).await;
-        machine.apply_entries(&entries[..entries.len() - 1]).await.unwrap();
-        assert_eq!(blake3::hash(&machine.build_snapshot().await.snapshot).to_string(), expected_hash);
+        let history = load_history(fixture_name).await;
+        let state = apply_batches(decode_snapshot(&history), &history.list_batches().unwrap());
+        assert_eq!(blake3::hash(&encode_legacy_state(&state)).to_string(), expected_hash);
     }
 }
 
@@ -122,10 +95,16 @@ async fn replay_tagged_entries_like_their_release() {
         ("stored-data-0.3.0", "c271cea0609b6604bb8c406fda0873f082cc7c691c38e09550f2edad473bb5a0"),
         ("stored-data-0.3.1", "fe7600022c8a07cc4879620fdefe4679c07b75d47c9dd682fb33de401ec1a03b"),
     ] {
-        let (snapshot, entries) = load_history(fixture_name).await;
-        let (mut machine, mut hasher) = (TestMachine::from_snapshot(&snapshot).await, blake3::Hasher::new());
-        for entry in entries.chunks(1) {
-            hasher.update(&tervol_protocol::encoding::encode_tagged(&machine.apply_entries(entry).await.unwrap()));
+        let history = load_history(fixture_name).await;
+        let (mut state, mut hasher) = (decode_snapshot(&history).into_current(), blake3::Hasher::new());
+        let entries =
+            history.log_store.list_entries(snapshot_file::get_next_index(history.snapshot.as_ref().unwrap())..);
+        let payloads = entries.into_iter().map(|entry| entry.payload);
+        for payload in payloads.chain([openraft::EntryPayload::Normal(build_first_batch())]) {
+            if let openraft::EntryPayload::Normal(batch) = payload {
+                batch.apply_to(&mut state).unwrap();
+            }
+            hasher.update(&encode_tagged(&state));
         }
         assert_eq!(hasher.finalize().to_string(), expected_hash, "fixture_name={fixture_name}");
     }
@@ -135,24 +114,35 @@ async fn replay_tagged_entries_like_their_release() {
 fn convert_snapshot_of_running_controller_recovery() {
     let json = r#"[{"Recover":{"StartWithTimelineChecks":{"cluster_id":1,"generation":2,"server_count":3}}}]"#;
     let state = ReplayedState::default().apply_batch(&Batch::Legacy(json.into())).unwrap();
-    let bytes = state.encode_snapshot();
+    let bytes = encode_legacy_state(&state);
     assert_eq!((bytes[0], &ReplayedState::decode_snapshot(&bytes).unwrap()), (6, &state));
     assert_eq!(state.into_current().find_required_server_count(), Some(3));
 }
 
-/// Controllers of two builds may convert the same log. Until the release, `TERVOL_UPDATE_GOLDEN=1` rewrites the hashes.
+/// The hashes are those of release 0.3.1, whose entries may follow the converted state.
 #[tokio::test]
 async fn match_golden_hashes_of_converted_states() {
-    const GOLDEN_PATH: &str = "tests/converted_states.txt";
     let mut text = String::new();
     for fixture_name in FIXTURE_NAMES {
-        let (snapshot, entries) = load_history(fixture_name).await;
-        let mut machine = TestMachine::from_snapshot(&snapshot).await;
-        machine.apply_entries(&entries).await.unwrap();
-        text += &format!("{fixture_name} {}\n", blake3::hash(&machine.build_snapshot().await.snapshot));
+        let mut state = replay_history(&load_history(fixture_name).await).unwrap();
+        build_first_batch().apply_to(&mut state).unwrap();
+        text += &format!("{fixture_name} {}\n", blake3::hash(&encode_state(&state)));
     }
-    if std::env::var_os("TERVOL_UPDATE_GOLDEN").is_some() {
-        std::fs::write(GOLDEN_PATH, &text).unwrap();
+    assert_eq!(text, include_str!("../../../tests/converted_states.txt"), "the conversion or the encoding has changed");
+}
+
+#[tokio::test]
+async fn refuse_each_unfinalized_directory_until_its_conversion() {
+    for fixture_name in FIXTURE_NAMES.into_iter().chain(["stored-data-0.3.0", "converting-cluster-0.3.1"]) {
+        let directory = extract_directory(fixture_name);
+        let error = read_surviving_state(directory.path()).await.unwrap_err().to_string();
+        assert!(error.contains("`tervol-migrate --directory"), "fixture_name={fixture_name}: {error}");
+        assert!(convert_directory(directory.path()).await.unwrap());
+        let (copy, database) = open_copy(directory.path()).unwrap();
+        let state = StoredHistory::load(copy.path(), &database).unwrap().replay_state().unwrap();
+        let previous = replay_history(&load_history(fixture_name).await).unwrap();
+        assert_eq!(state.get_cluster_version(), ClusterVersion::CORRECTED_TRANSITIONS);
+        assert!(state.contains_position(previous.get_position()));
+        assert!(state.get_volumes().keys().eq(previous.get_volumes().keys()));
     }
-    assert_eq!(text, std::fs::read_to_string(GOLDEN_PATH).unwrap(), "the conversion or the encoding has changed");
 }

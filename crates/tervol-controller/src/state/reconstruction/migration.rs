@@ -1,10 +1,23 @@
-//! Conversion of a legacy controller recovery.
+//! Conversion of a legacy controller recovery, and the fences that a conversion shares with a recovery.
 
 use tervol_legacy_state as legacy;
 use tervol_protocol::{Revision, TimelinePosition, VolumeId};
 
 use super::{History, Reconstruction, ReportedReplica, ResolvedVolume};
+use crate::state::ClusterState;
 use crate::state::migration::convert::*;
+
+impl ClusterState {
+    /// No record shows which gateway has a client of an earlier release that may reconnect by a name. So each is fenced from each
+    /// existing name, and from all later volumes of that name, until the operator admits it.
+    pub fn fence_existing_names(&mut self) {
+        self.reconstruction.admitted_gateways.clear();
+        for record in self.volumes.values_mut() {
+            record.fences.fence_all_gateways(None);
+            self.reconstruction.fenced_names.insert(record.config.name.to_string());
+        }
+    }
+}
 
 convert_structs! {
     ReportedReplica { server_id, entry };

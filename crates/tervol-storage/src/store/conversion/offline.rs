@@ -1,7 +1,7 @@
-//! Converts the shard of a stopped server, by the steps that a running server takes in the background.
+//! Converts the shard of a stopped server, as far as that needs no peer.
 //!
 //! It applies no record and keeps each replica's `ChecksumPhase`, so the volume still has to compare its members. It consists of
-//! one boot, table merges and checkpoints, so a crash at any point leaves a shard that opens.
+//! one boot, table merges and checkpoints, so a crash at any point leaves a shard that another run opens.
 
 use std::rc::Rc;
 
@@ -12,6 +12,7 @@ use crate::disk::DiskQueue;
 use crate::error::{ReadError, StoreError};
 use crate::frame::FormatVersion;
 use crate::manifest::Manifest;
+use crate::migration::FrameDecoders;
 use crate::options::StoreOptions;
 use crate::recovery::{LoadedStore, is_unformatted};
 use crate::replica::DiskReplica;
@@ -25,7 +26,9 @@ pub enum ConversionRefusal {
     #[error(transparent)]
     Store(#[from] StoreError),
     /// A boot would quarantine replicas or mark them as suspect, although the cause may be transient.
-    #[error("the shard is damaged, and only a running server can repair it. A start would report: {description}")]
+    #[error(
+        "the shard is damaged: {description}. Check the disk. If the damage is permanent, pass --record-damage, and the server's peers repair it"
+    )]
     Damaged { description: String },
 }
 
@@ -42,11 +45,15 @@ pub struct PendingConversion(LoadedStore);
 
 impl PendingConversion {
     /// Returns `None` if nothing in the shard has an earlier format. Changes no file.
-    pub async fn load(disk: DiskQueue, options: StoreOptions) -> Result<Option<Self>, ConversionRefusal> {
+    pub async fn load(
+        disk: DiskQueue,
+        options: StoreOptions,
+        records_damage: bool,
+    ) -> Result<Option<Self>, ConversionRefusal> {
         if is_unformatted(&disk).await? {
             return Ok(None);
         }
-        let loaded = LoadedStore::load(disk.clone(), options).await?;
+        let loaded = LoadedStore::load(disk.clone(), options, FrameDecoders::ALL_RELEASES).await?;
         let files = disk.list_files().await?.into_iter().collect();
         let has_old_log = match Manifest::read(&disk, &files, Manifest::decode_body).await {
             Ok((manifest, _)) => manifest.needs_unsalted_batches(),
@@ -61,7 +68,7 @@ impl PendingConversion {
         {
             return Ok(None);
         }
-        match loaded.damage.first() {
+        match loaded.damage.first().filter(|_| !records_damage) {
             Some(damage) => Err(ConversionRefusal::Damaged { description: damage.to_string() }),
             None => Ok(Some(Self(loaded))),
         }
@@ -111,12 +118,10 @@ impl Store {
         summary
     }
 
-    /// Returns the bytes of data that it has read. Like a running server, it skips a replica that has no vote.
+    /// Returns the bytes of data that it has read. It skips a replica that has no vote.
     async fn convert_replica(&self, replica: &Rc<DiskReplica>) -> u64 {
         let context = &self.engine.context;
-        let can_vote = replica.read_state(|state| {
-            state.metadata.coverage.is_complete && !state.metadata.header.is_suspect && !state.is_quarantined()
-        });
+        let can_vote = replica.read_state(|state| state.can_convert_offline());
         let count_regions = || replica.read_state(|state| state.map.count_unconverted_regions());
         let (mut converted_bytes, mut failure_count) = (0, 0);
         // Failed regions are retried cyclically after all others, so this ends when each remaining one has failed in a row.

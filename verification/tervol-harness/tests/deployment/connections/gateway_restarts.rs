@@ -114,29 +114,6 @@ fn refuse_superseded_process_with_lock_token() -> Result<()> {
     Ok(())
 }
 
-/// Release 0.3.0 leaves no record of a writer, as with `+force`, and no file of an upgrade.
-#[test]
-fn restrict_superseded_writer_that_has_lost_its_connection_before_rolling_upgrade() -> Result<()> {
-    let cluster = start_cluster()?;
-    let [uri, other_uri] = [cluster.create_volume("db", MIB)?.uri, cluster.create_volume("other", MIB)?.uri];
-    let _lost_writer = cluster.connect_export("db+force")?;
-    // Its handshake follows a save of all records.
-    drop(connect_reader(&uri)?);
-    cluster.kill_node("gateway-1")?;
-    let (_, socket_path) = uri.split_once("?socket=").context("the URI has no socket")?;
-    run_command(Command::new("rm").arg("--force").arg(format!("{socket_path}.rolling-upgrade")))?;
-    run_line(&cluster, "volume detach db --force")?;
-    run_line(&cluster, "volume unfence db --gateway gateway-1")?;
-    cluster.start_node("gateway-1")?;
-    for (name, uri, is_writable) in [("db", uri, false), ("other", other_uri, true)] {
-        wait_until(TIMEOUT, || write_from_other_process(&uri))?;
-        wait_until_detached(&cluster, name)?;
-        assert_eq!(NbdClient::connect(&uri)?.write_at(0, &[3; 4096]).is_ok(), is_writable, "name={name}");
-    }
-    cluster.close();
-    Ok(())
-}
-
 #[test]
 fn restrict_daemon_of_superseded_worker_after_its_launcher_has_exited() -> Result<()> {
     const SCRIPT: &str = "

@@ -6,22 +6,16 @@ use tervol_harness::process::locate_binary;
 
 use super::*;
 
-fn locate_converter() -> Result<PathBuf> {
+pub fn locate_converter() -> Result<PathBuf> {
     Ok(locate_binary()?.with_file_name("tervol-migrate"))
 }
 
-fn convert_directories(cluster: &LocalCluster) -> Result<()> {
+pub fn convert_directories(cluster: &LocalCluster) -> Result<()> {
     let program = locate_converter()?;
     cluster
         .list_nodes()?
         .iter()
         .try_for_each(|node| run_command(Command::new(&program).arg("--directory").arg(&node.data_directory)).map(drop))
-}
-
-pub fn check_converted_fixture(archive_path: &Path) -> Result<()> {
-    let (cluster, expected) = extract_fixture(archive_path)?;
-    convert_directories(&cluster)?;
-    check_extracted_fixture(archive_path, (cluster, expected))
 }
 
 /// Changes each nonzero block at `block_index` of a chunk file, and keeps its CRC32C.
@@ -49,15 +43,18 @@ fn hold_stale_blocks_that_have_been_converted_offline() -> Result<()> {
         let content = fs::read(&path)?;
         anyhow::Ok(fs::remove_file(path).map(|()| content)?)
     };
-    let expected = export_replica("server-1")?;
     let servers = ["server-1", "server-2", "server-3"];
     for (server, block_index) in servers.into_iter().zip(0..) {
         corrupt_blocks_with_equal_crc(&cluster.get_node(server)?.data_directory, block_index)?;
     }
+    assert_error(cluster.start_node("server-1"), "`tervol-migrate --directory");
     convert_directories(&cluster)?;
-    for server in servers {
-        ensure!(export_replica(server)?[..3 * 4096] != expected[..3 * 4096], "server={server} has no wrong block");
-    }
+    let [expected, second, third] =
+        [export_replica("server-1")?, export_replica("server-2")?, export_replica("server-3")?];
+    ensure!(
+        expected[..4096] != second[..4096] && second[4096..8192] != third[4096..8192],
+        "a server has no wrong block"
+    );
     cluster.start_all_nodes()?;
     run_lines_with_retries(&cluster, &["volume detach db --force", "volume attach db --allow-plain-name"])?;
     let mut client = NbdClient::connect(&run_line(&cluster, "volume uri db")?)?;
@@ -68,15 +65,20 @@ fn hold_stale_blocks_that_have_been_converted_offline() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn change_nothing_without_space_for_the_conversion() -> Result<()> {
-    const SCRIPT: &str = r#"mount -t tmpfs -o size=100m tmpfs "$1" && cd "$1" && tar -xf "$2" data/server-1
-        checksums=$(cksum data/server-1/*)
-        ! "$3" --directory data/server-1 2>&1 && [ "$checksums" = "$(cksum data/server-1/*)" ]"#;
+fn check_refusal_without_space(node_name: &str, expected: &str) -> Result<()> {
+    const SCRIPT: &str = r#"mount -t tmpfs -o size=100m tmpfs "$1" && cd "$1" && tar -xf "$2" "data/$4"
+        cat /dev/zero >filler 2>/dev/null; checksums=$(cksum "data/$4"/*)
+        ! "$3" --directory "data/$4" 2>&1 && [ "$checksums" = "$(cksum "data/$4"/*)" ]"#;
     let directory = tempfile::tempdir()?;
     let mut command = Command::new("unshare");
     command.args(["--mount", "sh", "-c", SCRIPT, "sh"]).arg(directory.path());
-    let output = run_command(command.arg(locate_fixture("stored-data-0.1.0")).arg(locate_converter()?))?;
-    ensure!(output.contains("is below required_bytes="), "output={output}");
+    let output = run_command(command.arg(locate_fixture("stored-data-0.1.0")).arg(locate_converter()?).arg(node_name))?;
+    ensure!(output.contains(expected), "output={output}");
     Ok(())
+}
+
+#[test]
+fn change_nothing_without_space_for_the_conversion() -> Result<()> {
+    check_refusal_without_space("server-1", "is below required_bytes=")?;
+    check_refusal_without_space("controller-1", "No space left on device")
 }
