@@ -142,6 +142,9 @@ impl SessionProgress {
             false if completed_bytes < total_bytes => return Some(0.0),
             false => (lag_bytes, self.proof.compute_rate().max(self.completion.compute_rate())),
         };
+        // The first digests are small, and `proved_bytes` omits those that are being computed. Half of one is assumed to be done.
+        let session_seconds = (self.reported_at - self.first_reported_at).max(STABLE_SESSION_AGE).as_secs_f64();
+        let rate = rate.max(lag_bytes.min(DIGEST_BYTES as f64) / 2.0 / session_seconds);
         (rate >= 1.0).then(|| final_lag_bytes / rate)
     }
 

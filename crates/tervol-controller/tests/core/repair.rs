@@ -402,3 +402,13 @@ fn estimate_remaining_time_between_two_digests() {
         }
     }
 }
+
+/// The copy has 16 MiB/s and needs 49 s more. Only the first digest, of one region, has matched.
+#[test]
+fn estimate_remaining_time_before_the_first_large_digest() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(3);
+    fixture.propose_members(&[primary, backup]);
+    (0..=30).for_each(|step| report_proof_progress(&mut fixture, step * (8 << 20), step.min(1) << 20, 0));
+    let estimated_seconds = fixture.get_status().rebuilds[0].remaining_seconds.unwrap();
+    assert!((49..200).contains(&estimated_seconds), "estimated_seconds={estimated_seconds}");
+}
