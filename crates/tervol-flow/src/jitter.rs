@@ -27,8 +27,9 @@ pub(crate) struct JitterEstimator {
 }
 
 impl JitterEstimator {
-    pub fn get_duration(&self) -> Duration {
-        *self.excesses.unwrap_or_default().select_nth_unstable(1).1
+    /// Returns `None` before the end of the first interval.
+    pub fn find_duration(&self) -> Option<Duration> {
+        Some(*self.excesses?.select_nth_unstable(1).1)
     }
 
     pub fn record_round_trip(&mut self, now: Timestamp, round_trip: Duration) {

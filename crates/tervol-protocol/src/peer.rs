@@ -131,8 +131,7 @@ pub enum FollowerMessage {
     },
     /// Cumulative. It does not wait for the disk.
     BaseChunkReceived(ChunkReceipt),
-    /// These chunks are merged and written. An empty range means that a disk quota delays the learner, and starts at the
-    /// recipient's oldest chunk that waits for it, or at `u64::MAX`.
+    /// These chunks are merged and written. Before cluster version 8, an empty range encodes a [`QuotaDelay`].
     BaseChunkWritten {
         sequences: Range<u64>,
         is_cpu_saturated: bool,
@@ -163,6 +162,39 @@ pub enum FollowerMessage {
     /// Needs cluster version 8.
     #[serde(with = "crate::wire::variant_since_v8")]
     BaseOutdated(Position),
+    /// Needs cluster version 8. Use [`QuotaDelay::create_message`] and [`FollowerMessage::find_quota_delay`].
+    #[serde(with = "crate::wire::variant_since_v8")]
+    QuotaDelay(QuotaDelay),
+}
+
+/// A disk quota delays the learner, so neither its lanes nor its session may time out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct QuotaDelay {
+    /// The recipient's oldest chunk that waits for the quota. An earlier one without a reply is lost.
+    pub oldest_sequence: Option<u64>,
+}
+
+impl QuotaDelay {
+    pub fn create_message(self, cluster_version: crate::ClusterVersion) -> FollowerMessage {
+        if cluster_version >= crate::ClusterVersion::V8 {
+            return FollowerMessage::QuotaDelay(self);
+        }
+        let sequence = self.oldest_sequence.unwrap_or(u64::MAX);
+        FollowerMessage::BaseChunkWritten { sequences: sequence..sequence, is_cpu_saturated: false }
+    }
+}
+
+impl FollowerMessage {
+    /// Decodes the result of [`QuotaDelay::create_message`] for any cluster version.
+    pub fn find_quota_delay(&self) -> Option<QuotaDelay> {
+        match self {
+            Self::QuotaDelay(delay) => Some(*delay),
+            Self::BaseChunkWritten { sequences, .. } if sequences.is_empty() => {
+                Some(QuotaDelay { oldest_sequence: Some(sequences.start).filter(|sequence| *sequence != u64::MAX) })
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -225,6 +257,9 @@ pub struct ChunkReceipt {
     /// The servers from which the learner's shard is receiving chunks. Zero if it is unknown.
     #[serde(with = "crate::wire::field_since_v8")]
     pub path_count: u32,
+    /// The round trip that the learner's guests have without a rebuild. Zero if it is unknown.
+    #[serde(with = "crate::wire::field_since_v8")]
+    pub reference_microseconds: u32,
 }
 
 /// What a base lane has recently waited for most.
@@ -265,7 +300,7 @@ pub enum Bottleneck {
     /// The operator's limit.
     #[n(5)]
     RateLimit,
-    /// A thread of the source nearly always runs or waits for a core.
+    /// A thread of the source nearly always runs or waits for a core, or the source is at its CPU quota.
     #[n(6)]
     SourceCpu,
     #[n(7)]

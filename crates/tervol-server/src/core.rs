@@ -162,9 +162,15 @@ impl ShardCore {
         empty_server.map_or(Duration::ZERO, |running| running.set.server.timeouts.heartbeat_interval)
     }
 
-    /// Returns the cores that the process may use, if background work must leave a part of them to guests.
+    /// Returns the cores that the process may use, if it has background work that must leave a part of them to guests.
     pub(crate) fn find_cpu_quota(&self) -> Option<f64> {
-        self.resources.get_cpu_quota().filter(|_| self.running.iter().any(|running| running.set.server.is_disk_paced()))
+        let quota_cores = self.resources.get_cpu_quota()?;
+        let ReplicaSet { server, effects, .. } = &self.running.as_ref()?.set;
+        (server.is_disk_paced() && (server.has_rebuild() || effects.store.has_background_step())).then_some(quota_cores)
+    }
+
+    pub(crate) fn set_cpu_retry_time(&mut self, retry_time: Option<Timestamp>) {
+        self.running.iter_mut().for_each(|running| running.set.server.set_cpu_retry_time(retry_time));
     }
 
     pub fn get_counters(&self) -> Counters {
@@ -407,6 +413,9 @@ impl Node for ShardCore {
                 build_echo_output(source, Message::EchoReply { send_time, padding_bytes: padding.data.len() as u64 }),
             ),
             (NodeId::Server(peer), Message::EchoReply { send_time, padding_bytes }) => {
+                if padding_bytes == 0 {
+                    running.set.server.record_round_trip(now - Timestamp(send_time));
+                }
                 running.performance.record_round_trip(peer, now - Timestamp(send_time), padding_bytes)
             }
             (source, message) => running.set.handle_message(source, message),

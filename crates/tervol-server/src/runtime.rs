@@ -112,6 +112,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
     let mut background = BackgroundScheduler::default();
     let mut cpu_pacer = CpuPacer::default();
     let mut turn_end_time = None;
+    let mut retry_time = None;
     loop {
         let now = Timestamp(origin.elapsed());
         let has_input = !events.is_empty();
@@ -123,6 +124,11 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
             core.poll_stop();
         }
         events.drain(..).for_each(|event| event.deliver_to(&mut core, now));
+        if turn_end_time.is_none() {
+            let request_turn = |cores| cpu_pacer.request_turn(now, read_process_cpu_time(), cores).err();
+            retry_time = core.find_cpu_quota().and_then(request_turn);
+            core.set_cpu_retry_time(retry_time);
+        }
         let deadline = core.advance(now);
         if let Some(error) = core.get_fatal_error() {
             return Err(RuntimeError::Fatal(error.format_message(shard)));
@@ -149,11 +155,7 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         content.into_iter().chain(messages).for_each(|event| drop(event_sender.try_send((shard, event))));
         core.sample_segments(|peer| network.take_segment_counts(NodeId::Server(peer)));
 
-        let background_store = core.get_store().filter(|store| store.has_background_step());
-        let quota_cores = background_store.filter(|_| turn_end_time.is_none()).and_then(|_| core.find_cpu_quota());
-        let retry_time =
-            quota_cores.and_then(|cores| cpu_pacer.request_turn(now, read_process_cpu_time(), cores).err());
-        let background_store = background_store.filter(|_| retry_time.is_none());
+        let background_store = core.get_store().filter(|store| store.has_background_step() && retry_time.is_none());
         if let Some(store) = background_store {
             let now = Timestamp(origin.elapsed());
             turn_end_time = turn_end_time.or_else(|| background.start_turn(now, has_input));

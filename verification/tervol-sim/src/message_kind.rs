@@ -87,9 +87,9 @@ impl MessageKind {
             Message::Follower(fenced) => match fenced.body {
                 FollowerMessage::Acknowledge(_) => Self::Acknowledgment,
                 FollowerMessage::RebuildStarted { .. } => Self::RebuildStarted,
-                FollowerMessage::BaseChunkReceived { .. } | FollowerMessage::BaseChunkWritten { .. } => {
-                    Self::BaseChunkWritten
-                }
+                FollowerMessage::BaseChunkReceived { .. }
+                | FollowerMessage::BaseChunkWritten { .. }
+                | FollowerMessage::QuotaDelay(_) => Self::BaseChunkWritten,
                 FollowerMessage::HedgedBlocks { .. } => Self::HedgedBlocks,
                 FollowerMessage::Digest { .. } => Self::Digest,
                 FollowerMessage::RebuildCompleted => Self::RebuildCompleted,

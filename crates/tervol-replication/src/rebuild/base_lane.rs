@@ -157,7 +157,7 @@ impl BaseLane {
         self.continue_reads(context);
         // A lack of CPU time delays reads, receipts and writes alike.
         let bottleneck = match self.send_chunks(context.server, limits) {
-            Bottleneck::SourceDisk | Bottleneck::Network if context.server.is_cpu_saturated => Bottleneck::SourceCpu,
+            Bottleneck::SourceDisk | Bottleneck::Network if context.server.is_cpu_limited() => Bottleneck::SourceCpu,
             Bottleneck::TargetDisk | Bottleneck::Network if self.is_learner_saturated => Bottleneck::TargetCpu,
             bottleneck => bottleneck,
         };
@@ -293,6 +293,13 @@ impl BaseLane {
     }
 
     pub fn handle_reply(&mut self, server: &mut ServerState, reply: FollowerMessage) {
+        if let Some(delay) = reply.find_quota_delay() {
+            let oldest_sequences = self.unwritten_chunks.keys().next().zip(delay.oldest_sequence);
+            if oldest_sequences.is_some_and(|(unwritten, delayed)| *unwritten >= delayed) {
+                self.write_progress_time = server.now;
+            }
+            return;
+        }
         match reply {
             FollowerMessage::BaseChunkReceived(receipt) => {
                 let Ok(index) = self.unreceived_chunks.binary_search_by_key(&receipt.sequence, |entry| entry.0) else {
@@ -303,19 +310,13 @@ impl BaseLane {
                 self.receipt_progress_time = server.now;
                 self.has_learner_guest = receipt.has_guest_traffic;
             }
-            FollowerMessage::BaseChunkWritten { sequences, is_cpu_saturated } if !sequences.is_empty() => {
+            FollowerMessage::BaseChunkWritten { sequences, is_cpu_saturated } => {
                 self.is_learner_saturated = is_cpu_saturated;
                 if self.unwritten_chunks.keys().next().is_some_and(|oldest| sequences.contains(oldest)) {
                     self.write_progress_time = server.now;
                 }
                 let chunks = self.unwritten_chunks.extract_if(sequences, |_, _| true);
                 self.written_bytes += chunks.map(|(_, chunk)| chunk.byte_count).sum::<u64>();
-            }
-            // A disk quota delays the chunks from `sequences.start` on. An earlier one is lost.
-            FollowerMessage::BaseChunkWritten { sequences, .. }
-                if self.unwritten_chunks.keys().next().is_some_and(|oldest| *oldest >= sequences.start) =>
-            {
-                self.write_progress_time = server.now;
             }
             _ => {}
         }

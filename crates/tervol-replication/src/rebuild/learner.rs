@@ -1,11 +1,11 @@
 //! The learner's side of one rebuild session.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ClusterVersion, Coverage, DigestScope, END_REGION, EpochHistory, FollowerMessage, Lsn, PrimaryMessage, RecordFate,
-    ServerId, Sharing, StartRebuild, Watermark,
+    ClusterVersion, Coverage, DigestScope, END_REGION, EpochHistory, FollowerMessage, Lsn, PrimaryMessage, QuotaDelay,
+    RecordFate, Sharing, StartRebuild, Watermark,
 };
 
 use super::checkpoints::CheckpointSchedule;
@@ -213,25 +213,16 @@ impl Learner {
 
     /// Keeps the lanes and the session from timing out. A reset waits for the merges of the previous session.
     fn report_quota_delay(&self, local: &LocalState, context: &mut Context) {
-        let mut oldest_merges = self.receiver.collect_oldest_merges();
-        if !oldest_merges.is_empty() || self.phase == Phase::Resetting {
-            oldest_merges.entry(self.upstream.server_id).or_insert(u64::MAX);
+        let oldest_merges = self.receiver.collect_oldest_merges();
+        let mut delays =
+            BTreeMap::from_iter(oldest_merges.into_iter().map(|(sender, sequence)| (sender, Some(sequence))));
+        if !delays.is_empty() || self.phase == Phase::Resetting {
+            delays.entry(self.upstream.server_id).or_default();
         }
-        for (sender, sequence) in oldest_merges {
-            self.report_written_chunks(local, context, sender, sequence..sequence);
+        for (server_id, oldest_sequence) in delays {
+            let message = QuotaDelay { oldest_sequence }.create_message(context.server.cluster_version);
+            Upstream { server_id, ..self.upstream }.send(local, context, message);
         }
-    }
-
-    fn report_written_chunks(
-        &self,
-        local: &LocalState,
-        context: &mut Context,
-        sender: ServerId,
-        sequences: Range<u64>,
-    ) {
-        let message =
-            FollowerMessage::BaseChunkWritten { sequences, is_cpu_saturated: context.server.is_cpu_saturated };
-        Upstream { server_id: sender, ..self.upstream }.send(local, context, message);
     }
 
     fn start_checkpoint(&mut self, local: &LocalState, context: &mut Context) {
@@ -257,7 +248,9 @@ impl Learner {
                 self.receiver.record_merge_end(sender, sequences.start);
                 // After a failed merge, its region never counts as copied, and its lane times out.
                 if matches!(output, JobOutput::Done) {
-                    self.report_written_chunks(local, context, sender, sequences);
+                    let is_cpu_saturated = context.server.is_cpu_limited();
+                    let message = FollowerMessage::BaseChunkWritten { sequences, is_cpu_saturated };
+                    Upstream { server_id: sender, ..self.upstream }.send(local, context, message);
                 }
             }
             JobTag::ReadAhead { session } if session == self.upstream.session => {

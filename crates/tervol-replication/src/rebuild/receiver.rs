@@ -60,7 +60,13 @@ impl BaseReceiver {
         let now = context.server.now;
         context.server.counters.base_lane_bytes_received += byte_count;
         let has_guest_traffic = context.server.has_guest_traffic();
-        let body = ChunkReceipt { sequence, delay_microseconds: 0, has_guest_traffic, path_count: 0 };
+        let body = ChunkReceipt {
+            sequence,
+            delay_microseconds: 0,
+            has_guest_traffic,
+            path_count: 0,
+            reference_microseconds: 0,
+        };
         context.server.push_receipt(QueuedReceipt {
             destination: sender,
             receipt: Fenced {

@@ -217,7 +217,7 @@ impl Rebuild {
         commit_lsn: Lsn,
         message: FollowerMessage,
     ) {
-        if matches!(&message, FollowerMessage::BaseChunkWritten { sequences, .. } if sequences.is_empty()) {
+        if message.find_quota_delay().is_some() {
             self.quota_delay_time = context.server.now;
             if matches!(self.phase, Phase::Starting(_)) {
                 link.restart(context.server, LinkState::Starting, self.base_lsn);

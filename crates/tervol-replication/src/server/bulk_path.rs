@@ -38,6 +38,8 @@ pub(super) struct BulkPath {
     pub is_peer_without_guests: bool,
     /// From the last receipt.
     pub peer_path_count: usize,
+    /// The round trip of the peer's guests without a rebuild.
+    pub peer_reference: Option<Duration>,
     /// The turn in which the last chunk left.
     pub last_turn: u64,
     /// Each lane adds at most one window.
@@ -45,8 +47,8 @@ pub(super) struct BulkPath {
     /// Ascending by time.
     sent_chunks: VecDeque<SentChunk>,
     last_send_time: Timestamp,
-    /// When a sent chunk last filled the window.
-    last_full_time: Timestamp,
+    /// When a sent chunk last occupied over half of the window, or made the next one wait.
+    last_use_time: Timestamp,
 }
 
 impl BulkPath {
@@ -69,19 +71,30 @@ impl BulkPath {
         recent_chunks.filter(|sent| !sent.is_window_ignored)
     }
 
+    fn is_window_closed(&self, now: Timestamp) -> bool {
+        now < self.window.get_ready_time() || self.is_window_full(now)
+    }
+
+    fn count_in_flight_bytes(&self, now: Timestamp) -> u64 {
+        self.iter_in_flight(now).map(|sent| sent.byte_count).sum()
+    }
+
     fn is_window_full(&self, now: Timestamp) -> bool {
-        let in_flight_bytes: u64 = self.iter_in_flight(now).map(|sent| sent.byte_count).sum();
+        let in_flight_bytes = self.count_in_flight_bytes(now);
         let next_bytes = self.waiting_chunks.front().map_or(1, |chunk| chunk.byte_count);
         in_flight_bytes > 0 && in_flight_bytes + next_bytes > self.window.get_size_bytes()
     }
 
     pub fn can_send(&self, now: Timestamp) -> bool {
-        self.waiting_chunks.front().is_some_and(|chunk| chunk.is_window_ignored || !self.is_window_full(now))
+        self.waiting_chunks.front().is_some_and(|chunk| chunk.is_window_ignored || !self.is_window_closed(now))
     }
 
     /// Returns when the window opens for a waiting chunk without a receipt.
     pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
         self.waiting_chunks.front()?;
+        if !self.is_window_full(now) {
+            return Some(self.window.get_ready_time()).filter(|time| *time > now);
+        }
         self.iter_in_flight(now).last().map(|sent| sent.mark.send_time + WINDOW_TIMEOUT)
     }
 
@@ -90,11 +103,12 @@ impl BulkPath {
         let chunk = self.waiting_chunks.pop_front().expect("a path that can send has a chunk");
         let Chunk { volume_id, sequence, byte_count, is_window_ignored, .. } = chunk;
         while self.sent_chunks.pop_front_if(|sent| now - sent.mark.send_time >= SAMPLE_TIMEOUT).is_some() {}
-        let mark = self.window.record_send(now, self.sent_chunks.is_empty());
+        let paced_bytes = if is_window_ignored { 0 } else { byte_count };
+        let mark = self.window.record_send(now, paced_bytes, self.sent_chunks.is_empty());
         self.sent_chunks.push_back(SentChunk { volume_id, sequence, byte_count, mark, is_window_ignored });
         self.last_send_time = now;
-        if self.is_window_full(now) {
-            self.last_full_time = now;
+        if self.is_window_closed(now) || 2 * self.count_in_flight_bytes(now) > self.window.get_size_bytes() {
+            self.last_use_time = now;
         }
         chunk
     }
@@ -105,11 +119,13 @@ impl BulkPath {
         let Some(index) = self.sent_chunks.iter().position(is_received) else { return };
         let delay = Duration::from_micros(receipt.delay_microseconds);
         // The receipts of one flight may arrive together, and only the first finds the window full.
-        let was_full = self.is_window_full(now) || self.last_full_time >= self.sent_chunks[index].mark.send_time;
-        let is_limiting = was_full && delay <= MAX_IDLE_LINK_DELAY;
+        let was_used = self.is_window_full(now) || self.last_use_time >= self.sent_chunks[index].mark.send_time;
+        let is_limiting = was_used && delay <= MAX_IDLE_LINK_DELAY;
         let sent = self.sent_chunks.remove(index).expect("the index was just found");
         self.window.record_receipt(now, sent.mark, sent.byte_count, delay, is_limiting);
         self.is_peer_without_guests = !receipt.has_guest_traffic;
         self.peer_path_count = receipt.path_count as usize;
+        self.peer_reference =
+            Some(Duration::from_micros(receipt.reference_microseconds.into())).filter(|reference| !reference.is_zero());
     }
 }

@@ -1,14 +1,14 @@
 //! Gives a server's base lanes the capacity of its link that other messages leave.
 //!
-//! Outgoing chunks wait here for their path's window and the egress limit. Receipts wait for the ingress limit, because each lets its lane send
-//! another chunk to this server. The lanes' windows bound both queues.
+//! Outgoing chunks wait here for their path's window, the egress limit and the CPU quota. Receipts wait for the ingress limit and
+//! the CPU quota, because each lets its lane send another chunk to this server. The lanes' windows bound both queues.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tervol_flow::{Class, LinkBudget, PathWindow, Scheduler};
+use tervol_flow::{Class, LinkBudget, PathWindow, ReferenceLatency, Scheduler};
 use tervol_protocol::{
     BLOCK_BYTES, ChunkReceipt, Fenced, FollowerMessage, Lane, Message, NetworkOutput, NodeId, PrimaryMessage,
     RebuildSettings, ServerId, Timestamp,
@@ -17,6 +17,7 @@ use tervol_protocol::{
 use super::bulk_path::{BulkPath, Chunk, WINDOW_TIMEOUT};
 use super::lane_counter::LaneCounter;
 use super::operator_limit::OperatorLimit;
+use super::path_counter::PathCounter;
 
 /// Framing, TLS and TCP headers of one message.
 const MESSAGE_OVERHEAD_BYTES: u64 = 100;
@@ -30,10 +31,11 @@ const INGRESS_SHARE: f64 = 0.85;
 /// A guest's request may wait for one chunk in each queue, so a chunk takes at most this long at the known capacity.
 const MAX_CHUNK_DURATION: Duration = Duration::from_micros(350);
 
-/// The queue that a path tolerates if nothing else protects the guests. The NIC's speed does not, because the path may be slower.
+/// The least queue that a path tolerates if nothing else protects the guests. The NIC's speed does not, because the path may be slower.
 const UNKNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_micros(500);
-/// With a configured capacity the shapers set the rate, and priority queues yield by themselves. This bounds the queue if the
-/// setting is too high, and the size of chunks.
+/// Guests overtake this queue, but still wait for the packets that are being processed.
+const PRIORITY_QUEUE_DURATION: Duration = Duration::from_millis(1);
+/// With a configured capacity the shapers set the rate. This bounds the queue if the setting is too high.
 const KNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_millis(3);
 /// Applies if the path does not yield to guests.
 const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
@@ -60,6 +62,8 @@ pub struct LinkLimits {
     /// Zero if it is unknown.
     nic_bytes_per_second: Arc<AtomicU64>,
     lanes: LaneCounter,
+    egress_path_count: Arc<AtomicUsize>,
+    ingress_path_count: Arc<AtomicUsize>,
     pub(crate) operator_limit: OperatorLimit,
 }
 
@@ -73,6 +77,8 @@ pub(crate) struct LinkShaper {
     egress: LinkBudget,
     ingress: LinkBudget,
     paths: BTreeMap<PathKey, BulkPath>,
+    egress_paths: PathCounter,
+    ingress_paths: PathCounter,
     turn_count: u64,
     receipts: Scheduler<ServerId, QueuedReceipt>,
     urgent_receipt_count: usize,
@@ -81,25 +87,31 @@ pub(crate) struct LinkShaper {
     nic_bytes_per_second: Arc<AtomicU64>,
     /// Bytes per second. While it is `None`, no message is counted or delayed.
     capacity: Option<u64>,
-    max_chunk_bytes: u64,
     pub lanes: LaneCounter,
+    pub reference: ReferenceLatency,
+    /// Until then, the process has no CPU time for chunks that are not urgent.
+    pub cpu_ready_time: Timestamp,
 }
 
 impl LinkShaper {
     pub fn new(limits: &LinkLimits) -> Self {
-        let LinkLimits { egress, ingress, nic_bytes_per_second, lanes, .. } = limits.clone();
+        let LinkLimits { egress, ingress, nic_bytes_per_second, lanes, egress_path_count, ingress_path_count, .. } =
+            limits.clone();
         Self {
             egress,
             ingress,
             paths: BTreeMap::new(),
+            egress_paths: PathCounter::new(egress_path_count),
+            ingress_paths: PathCounter::new(ingress_path_count),
             turn_count: 0,
             receipts: Scheduler::new(BLOCK_BYTES as u32),
             urgent_receipt_count: 0,
             arrival_times: BTreeMap::new(),
             nic_bytes_per_second,
             capacity: None,
-            max_chunk_bytes: u64::MAX,
             lanes,
+            reference: ReferenceLatency::default(),
+            cpu_ready_time: Timestamp::default(),
         }
     }
 
@@ -110,24 +122,31 @@ impl LinkShaper {
         let capacity =
             Some(settings.link_bytes_per_second.unwrap_or(nic_share)).filter(|rate| is_yielding && *rate > 0);
         self.capacity = capacity.filter(|_| has_guests && has_rebuild);
-        self.max_chunk_bytes =
-            capacity.map_or(u64::MAX, |rate| (rate as f64 * MAX_CHUNK_DURATION.as_secs_f64()) as u64);
-        let path_count = self.paths.values().filter(|path| path.is_busy(now)).count();
+        let max_chunk_bytes = capacity.map_or(u64::MAX, |rate| (rate as f64 * MAX_CHUNK_DURATION.as_secs_f64()) as u64);
+        let path_count = self.egress_paths.set_own_count(self.paths.values().filter(|path| path.is_busy(now)).count());
+        let own_reference = self.reference.find_round_trip().filter(|_| has_guests);
+        let min_queue_duration = match settings.link_bytes_per_second {
+            _ if settings.has_priority_queues => PRIORITY_QUEUE_DURATION,
+            Some(_) => KNOWN_CAPACITY_QUEUE_DURATION,
+            None => UNKNOWN_CAPACITY_QUEUE_DURATION,
+        };
         for (key, path) in &mut self.paths {
             path.window.path_count = path_count.max(path.peer_path_count);
+            path.window.max_chunk_bytes = max_chunk_bytes;
             let is_paced = settings.is_pacing_enabled && !key.is_urgent && (has_guests || !path.is_peer_without_guests);
-            path.window.set_queue_duration(match settings.link_bytes_per_second {
-                _ if !is_paced => UNPACED_QUEUE_DURATION,
-                None if !settings.has_priority_queues => UNKNOWN_CAPACITY_QUEUE_DURATION,
-                _ => KNOWN_CAPACITY_QUEUE_DURATION,
-            });
+            if !is_paced {
+                path.window.set_tolerance(UNPACED_QUEUE_DURATION, None);
+                continue;
+            }
+            let peer_reference = path.peer_reference.filter(|_| !path.is_peer_without_guests);
+            path.window.set_tolerance(min_queue_duration, own_reference.into_iter().chain(peer_reference).min());
         }
     }
 
     /// Returns the bytes that a lane may have without a receipt, and those of its next chunk.
     pub fn get_lane_limits(&self, key: PathKey) -> (u64, u64) {
         let window = self.paths.get(&key).map_or_else(PathWindow::default, |path| path.window);
-        (window.get_size_bytes(), window.compute_chunk_bytes(self.max_chunk_bytes))
+        (window.get_size_bytes(), window.compute_chunk_bytes())
     }
 
     pub fn record_sent_message(&mut self, now: Timestamp, message: &Message) {
@@ -166,7 +185,7 @@ impl LinkShaper {
     }
 
     pub fn has_spare_egress(&self, now: Timestamp) -> bool {
-        self.egress.get_ready_time() <= now
+        self.egress.get_ready_time().max(self.cpu_ready_time) <= now
     }
 
     pub fn push_chunk(&mut self, key: PathKey, chunk: Chunk) {
@@ -174,7 +193,6 @@ impl LinkShaper {
     }
 
     pub fn push_receipt(&mut self, queued: QueuedReceipt) {
-        self.arrival_times.retain(|_, time| queued.arrival_time - *time < WINDOW_TIMEOUT);
         self.arrival_times.insert(queued.destination, queued.arrival_time);
         self.urgent_receipt_count += usize::from(queued.is_urgent);
         let class = if queued.is_urgent { Class::Guest } else { Class::Bulk };
@@ -188,12 +206,15 @@ impl LinkShaper {
         retry_times.into_iter().chain(self.paths.values().map(|path| path.get_deadline(now))).flatten().min()
     }
 
-    /// The paths take turns. Fails with the time at which the link is free.
+    /// The paths take turns. Fails with the time at which the link and the CPU are free.
     fn send_chunks(&mut self, now: Timestamp, mut send: impl FnMut(NetworkOutput)) -> Result<(), Timestamp> {
         while let Some((&key, path)) = (self.paths.iter_mut())
             .filter(|(_, path)| path.can_send(now))
             .min_by_key(|(key, path)| (!key.is_urgent, path.last_turn))
         {
+            if now < self.cpu_ready_time && !key.is_urgent {
+                return Err(self.cpu_ready_time);
+            }
             if self.capacity.is_some() && !key.is_urgent {
                 self.egress.request_start(now)?;
             }
@@ -206,10 +227,16 @@ impl LinkShaper {
         Ok(())
     }
 
-    /// Fails with the time at which the link is free.
+    /// Fails with the time at which the link and the CPU are free.
     fn send_receipts(&mut self, now: Timestamp, mut send: impl FnMut(NetworkOutput)) -> Result<(), Timestamp> {
+        self.arrival_times.retain(|_, time| now - *time < WINDOW_TIMEOUT);
+        let path_count = self.ingress_paths.set_own_count(self.arrival_times.len()) as u32;
         while !self.receipts.is_empty() {
-            if self.capacity.is_some() && self.urgent_receipt_count == 0 && self.receipts.len() < MAX_RECEIPT_COUNT {
+            let is_paced = self.urgent_receipt_count == 0 && self.receipts.len() < MAX_RECEIPT_COUNT;
+            if is_paced && now < self.cpu_ready_time {
+                return Err(self.cpu_ready_time);
+            }
+            if is_paced && self.capacity.is_some() {
                 self.ingress.request_start(now)?;
             }
             let queued = self.receipts.pop().expect("the queue is not empty");
@@ -219,7 +246,11 @@ impl LinkShaper {
             let delay_microseconds = (now - queued.arrival_time).as_micros() as u64;
             let body = FollowerMessage::BaseChunkReceived(ChunkReceipt {
                 delay_microseconds,
-                path_count: self.arrival_times.len() as u32,
+                path_count,
+                reference_microseconds: self
+                    .reference
+                    .find_round_trip()
+                    .map_or(0, |reference| reference.as_micros() as u32),
                 ..body
             });
             let message = Message::Follower(Fenced { volume_id, replica_id, session, body });
@@ -313,8 +344,13 @@ mod tests {
         (1..=3).for_each(|volume_id| push_chunk(&mut shaper, VolumeId(volume_id), false, false));
         assert_eq!(send_chunks(&mut shaper, START_TIME).0, [VolumeId(1)]);
         for (server_id, volume_id, expected) in [(2, 1, None), (1, 2, None), (1, 1, Some(VolumeId(2))), (1, 1, None)] {
-            let receipt =
-                ChunkReceipt { sequence: 0, delay_microseconds: u64::MAX, has_guest_traffic: true, path_count: 0 };
+            let receipt = ChunkReceipt {
+                sequence: 0,
+                delay_microseconds: u64::MAX,
+                has_guest_traffic: true,
+                path_count: 0,
+                reference_microseconds: 0,
+            };
             let message =
                 Message::Follower(fence_body(VolumeId(volume_id), FollowerMessage::BaseChunkReceived(receipt)));
             shaper.record_received_message(START_TIME, NodeId::Server(ServerId(server_id)), &message);

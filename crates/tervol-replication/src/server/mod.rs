@@ -8,6 +8,7 @@ pub(crate) mod lane_counter;
 pub(crate) mod link_shaper;
 mod memory;
 pub(crate) mod operator_limit;
+mod path_counter;
 pub(crate) mod repair_budget;
 mod reserve;
 mod shards;
@@ -37,14 +38,18 @@ pub use self::shards::ReplicationLoad;
 /// A guest's message waits for at most one such step of a paced replay.
 const REPLAY_STEP_BYTES: u64 = 256 << 10;
 const MIN_REPLAY_WINDOW_BYTES: u64 = 32 << 10;
+/// A CPU quota that limits a rebuild delays it more often than this.
+const CPU_WAIT_LIFETIME: Duration = Duration::from_millis(100);
 
 /// State that all replicas of a shard share.
 pub struct ServerState {
     environment: ServerEnvironment,
     pub counters: Counters,
     pub peers: PeerMonitor,
-    /// Only the status of rebuilds depends on it.
+    /// A thread of the server nearly always has work.
     pub is_cpu_saturated: bool,
+    /// When the CPU quota last delayed background work.
+    cpu_wait_time: Option<Timestamp>,
     activity: Activity,
     pub(crate) memory: MemoryAccount,
     pub(crate) operator_limit: OperatorLimit,
@@ -87,6 +92,7 @@ impl ServerState {
             counters: Counters::default(),
             peers: PeerMonitor::new(failure_timeout, timeouts.tick_interval, tervol_protocol::PING_INTERVAL),
             is_cpu_saturated: false,
+            cpu_wait_time: None,
             activity: Activity::default(),
             memory: MemoryAccount::default(),
             operator_limit: OperatorLimit::default(),
@@ -165,6 +171,26 @@ impl ServerState {
             self.controller_probe.receive_time = Some(self.now);
         }
         self.link_shaper.record_received_message(self.now, source, message);
+    }
+
+    /// Takes the round trip of an echo, which waits in the queues of a guest's request.
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.link_shaper.reference.record_round_trip(round_trip, self.activity.has_rebuild(self.now));
+    }
+
+    /// Chunks and receipts that are not urgent wait until `retry_time`.
+    pub fn set_cpu_retry_time(&mut self, retry_time: Option<Timestamp>) {
+        self.link_shaper.cpu_ready_time = retry_time.unwrap_or_default();
+        self.cpu_wait_time = retry_time.or(self.cpu_wait_time);
+    }
+
+    /// Only the status of rebuilds depends on it.
+    pub(crate) fn is_cpu_limited(&self) -> bool {
+        self.is_cpu_saturated || self.cpu_wait_time.is_some_and(|time| self.now - time < CPU_WAIT_LIFETIME)
+    }
+
+    pub fn has_rebuild(&self) -> bool {
+        self.activity.has_rebuild(self.now)
     }
 
     pub fn record_controller_disconnect(&mut self) {

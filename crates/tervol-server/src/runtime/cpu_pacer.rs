@@ -1,7 +1,7 @@
 //! Keeps the process below its control group's CPU quota, by delaying background work.
 //!
 //! The kernel stops all threads of a group that has used its quota until the period ends, whatever their priority. So the
-//! process's CPU time enters a virtual queue, and background steps start only while that is short.
+//! process's CPU time enters a virtual queue, and background steps, chunks and receipts start only while that is short.
 
 use std::time::Duration;
 
