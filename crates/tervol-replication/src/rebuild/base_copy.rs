@@ -20,6 +20,8 @@ use crate::{Context, ServerState};
 /// A range holds what its sender sends in this time, which covers the round trip of the next assignment.
 const RANGE_DURATION: Duration = Duration::from_millis(20);
 const MAX_RANGE_REGION_COUNT: u64 = 64;
+/// Bounds the range that a backup gets for its window, before it has shown a rate.
+const MAX_WINDOW_REGION_COUNT: u64 = 4;
 /// A server that sends this many lanes starts only those for which the controller has reserved a slot.
 const MAX_SERVER_LANE_COUNT: u64 = 16;
 /// A sender loses its ranges this long after one that was `STRAGGLER_FACTOR` times as fast has finished.
@@ -80,10 +82,10 @@ impl Sender {
     fn take_range(&mut self, context: &Context, image: &BaseImage, regions: &mut Range<u64>) {
         let elapsed = context.server.now - self.start_time + 5 * RANGE_DURATION;
         let region_count = (self.assigned_count as f64 * RANGE_DURATION.div_duration_f64(elapsed)) as u64;
-        // A backup's next range takes a round trip, in which it can send two regions if they fit its window.
+        // A backup's next range takes a round trip, in which it can send the regions that fit its window.
         let BaseProgress { written_bytes, window_bytes, .. } = self.progress;
-        let fits_window = (1..=window_bytes / 2).contains(&(written_bytes / self.assigned_count.max(1)));
-        let min_count = if self.local_lane.is_none() && fits_window { 2 } else { 1 };
+        let window_count = window_bytes.checked_div(written_bytes / self.assigned_count.max(1)).unwrap_or(0);
+        let min_count = if self.local_lane.is_none() { window_count.clamp(1, MAX_WINDOW_REGION_COUNT) } else { 1 };
         let end_count = self.assigned_count + region_count.clamp(min_count, MAX_RANGE_REGION_COUNT);
         let first_region = regions.start;
         while self.assigned_count < end_count && regions.start < regions.end {
