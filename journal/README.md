@@ -25,6 +25,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Rejoining from the log](rejoin.md)
 - [A second fault during a catch-up or a rebuild](second-faults.md)
 - [Verification after a start](verification-after-start.md)
+- [An absent backup stays a member](kept-members.md)
 - [Which learner, and when to give up on one](repair-policy.md)
 - [Stalls in handovers and failovers](handover-stalls.md)
 - [Resuming after an outage](outages.md)

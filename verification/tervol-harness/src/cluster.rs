@@ -29,6 +29,8 @@ const PRINTED_LOG_LINE_COUNT: usize = 40;
 pub struct ClusterOptions {
     pub server_count: usize,
     pub replacement_delay: Duration,
+    /// `Some(0)` evicts every silent backup, as below cluster version 8.
+    pub max_backlog_bytes: Option<u64>,
     /// The MTU of the loopback device, whose default is 64 KiB.
     pub mtu: Option<u32>,
     /// Further arguments of the first `tervol cluster up`.
@@ -42,6 +44,7 @@ impl Default for ClusterOptions {
         Self {
             server_count: 4,
             replacement_delay: Duration::from_secs(2),
+            max_backlog_bytes: None,
             mtu: None,
             extra_arguments: Vec::new(),
             environment: Vec::new(),
@@ -78,6 +81,7 @@ impl LocalCluster {
         let mut command = cluster.create_cluster_command("up");
         command.args(["--servers", &cluster.options.server_count.to_string()]);
         command.args(["--replacement-delay", &format!("{}ms", cluster.options.replacement_delay.as_millis())]);
+        command.args(cluster.options.max_backlog_bytes.map(|byte_count| format!("--max-backlog-size={byte_count}")));
         run_command(command.args(&cluster.options.extra_arguments))?;
         Ok(cluster)
     }

@@ -118,8 +118,15 @@ impl FailoverPolicy {
                 |backup: &ReplicaLocation| self.suspicions.contains_key(&NodeId::Server(backup.server_id));
             // Of two members that cannot reach each other, neither can serve until a rebuild ends. An election
             // restarts that rebuild, so it helps only if this primary's rebuilds fail.
-            let can_election_help = view.config.members.len() > 2 || self.has_rebuild_failed;
-            if can_election_help && iter_backups().next().is_some() && iter_backups().all(is_suspecting) {
+            // A member that is kept while its server is offline suspects nobody, and counts as if it had been evicted.
+            let is_absent = |backup: &&ReplicaLocation| {
+                !view.get_server(backup).is_online()
+                    && view.find_report().is_some_and(|report| report.replaying_members.contains(&backup.replica_id))
+            };
+            let absent_count = iter_backups().filter(is_absent).count();
+            let can_election_help = view.config.members.len() - absent_count > 2 || self.has_rebuild_failed;
+            let mut present_backups = iter_backups().filter(|backup| !is_absent(backup)).peekable();
+            if can_election_help && present_backups.peek().is_some() && present_backups.all(is_suspecting) {
                 return Some(ElectionCause::SuspectedByBackups);
             }
         }

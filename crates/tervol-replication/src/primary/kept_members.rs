@@ -33,6 +33,7 @@ impl Primary {
             let link = &mut peer.link;
             if (can_keep_backup || link.is_kept()) && link.has_left(&local.log, context.server, retention_bytes) {
                 link.start_absence(context.server);
+                link.endpoint.discard_messages(context);
             }
             link.finish_replay(&local.log, context.server);
             // A replay would take the reserve of a full disk.

@@ -590,7 +590,7 @@ impl Primary {
         let is_guest_paced = self.paced_time.is_some_and(|time| server.now - time < server.timeouts.paced_guest_report);
         let unreachable =
             self.peers.iter().filter(|peer| peer.rebuild.is_none() && peer.find_failure(server).is_some());
-        let kept = self.peers.iter().filter(|peer| peer.link.is_kept());
+        let kept = self.peers.iter().filter(|peer| peer.link.reads_backlog(&local.log));
         let get_rebuild_report = |peer: &Peer| peer.rebuild.as_ref()?.get_report(local, &peer.link, is_guest_paced);
         VolumeReport {
             volume_id: local.header.volume_id,

@@ -46,7 +46,7 @@ impl Default for ReplicationLimits {
             window_bytes: 16 << 20,
             hedged_read_percent: 2,
             rejoin_bytes: 1 << 20,
-            max_backlog_bytes: 0,
+            max_backlog_bytes: u64::MAX,
             backlog_frame_bytes: 1 << 20,
             skips_old_blocks: false,
             catalog_gap_count: MAX_INTERVAL_COUNT / 4,

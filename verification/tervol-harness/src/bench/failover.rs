@@ -15,7 +15,7 @@ use crate::report::{Latencies, Sample};
 use crate::{CheckedVolume, ClusterOptions, Load, LoadOptions, LoadReport, LocalCluster};
 
 const VOLUME_BYTES: u64 = 16 << 20;
-/// Before a fault, and after it. It exceeds the failure timeout, so each fault includes the eviction.
+/// Before a fault, and after it. It exceeds the failure timeout, so each fault includes the pin of the other backup.
 const PHASE_DURATION: Duration = Duration::from_millis(2500);
 const MIN_PAUSE: Duration = Duration::from_millis(10);
 

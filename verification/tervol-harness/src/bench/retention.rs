@@ -51,8 +51,12 @@ pub fn run_experiment(arguments: &RetentionArguments) -> Result<()> {
 }
 
 fn start_filled_cluster(size_bytes: u64, replacement_delay: Duration) -> Result<(LocalCluster, CheckedVolume)> {
-    let cluster =
-        LocalCluster::start(ClusterOptions { server_count: 5, replacement_delay, ..ClusterOptions::default() })?;
+    let cluster = LocalCluster::start(ClusterOptions {
+        server_count: 5,
+        replacement_delay,
+        max_backlog_bytes: Some(0),
+        ..ClusterOptions::default()
+    })?;
     let volume = cluster.create_volume("rebuilt", size_bytes)?;
     volume.fill()?;
     cluster.wait_until_healthy(&volume.name, TIMEOUT)?;

@@ -19,7 +19,12 @@ const STORM_LINK_VOLUME_RATE: u64 = 1;
 
 fn start_cluster() -> Result<LocalCluster> {
     let replacement_delay = Duration::from_secs(1);
-    LocalCluster::start(ClusterOptions { server_count: SERVER_COUNT, replacement_delay, ..ClusterOptions::default() })
+    LocalCluster::start(ClusterOptions {
+        server_count: SERVER_COUNT,
+        replacement_delay,
+        max_backlog_bytes: Some(0),
+        ..ClusterOptions::default()
+    })
 }
 
 /// A first rebuild shows the controller a normal rate. The target of a second one gets 2% of that.

@@ -25,12 +25,21 @@ pub struct FaultOptions {
     pub replacement_delay: Duration,
     /// The default is small, so that the WAL wraps and checkpoints run many times in a short test.
     pub wal_bytes: u64,
+    /// See [`ClusterOptions::max_backlog_bytes`].
+    pub max_backlog_bytes: Option<u64>,
     /// Whether every server and controller has a `FaultyDisk`.
     pub has_faulty_disks: bool,
     pub has_proxy: bool,
     pub mtu: Option<u32>,
     /// Environment variables of every node.
     pub environment: Vec<(String, String)>,
+}
+
+impl FaultOptions {
+    /// The defaults for a test of what follows an eviction.
+    pub fn without_backlog() -> Self {
+        Self { max_backlog_bytes: Some(0), ..Self::default() }
+    }
 }
 
 impl Default for FaultOptions {
@@ -40,6 +49,7 @@ impl Default for FaultOptions {
             gateway_count: 1,
             replacement_delay: Duration::from_secs(2),
             wal_bytes: 16 << 20,
+            max_backlog_bytes: None,
             has_faulty_disks: false,
             has_proxy: false,
             mtu: None,
@@ -76,6 +86,7 @@ impl FaultCluster {
                 "--server-shards=2".into(),
                 "--min-shard-replicas=0".into(),
             ],
+            max_backlog_bytes: options.max_backlog_bytes,
             environment: options.environment.clone(),
         })?;
         let mut cluster = Self { cluster, disks: BTreeMap::new(), proxy: None };

@@ -80,6 +80,7 @@ fn measure_catch_up(arguments: &Arguments, stored_bytes: u64) -> Result<Figures>
     let cluster = LocalCluster::start(ClusterOptions {
         server_count: 3,
         replacement_delay: Duration::from_secs(3600),
+        max_backlog_bytes: Some(0),
         extra_arguments: vec![format!("--wal-size={}", arguments.wal_size.0)],
         ..ClusterOptions::default()
     })?;

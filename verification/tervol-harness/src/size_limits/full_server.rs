@@ -81,14 +81,14 @@ pub fn measure_server(arguments: &Arguments) -> Result<Figures> {
 
     std::thread::sleep(arguments.idle_duration);
 
-    // The server misses a few writes to each volume, and is evicted.
+    // The server misses a few writes to each volume.
     cluster.kill_node(RESTARTED_SERVER)?;
     map_in_parallel(&volumes, |volume| volume.lock().unwrap().rewrite_extents(MISSED_BLOCK_COUNT))?;
     crate::wait_until(TIMEOUT, || {
         let statuses = cluster.list_volume_statuses()?;
         ensure!(
             statuses.iter().all(|status| !status.is_in_sync_on(RESTARTED_SERVER)),
-            "{RESTARTED_SERVER} is still a member"
+            "{RESTARTED_SERVER} is still in sync"
         );
         Ok(())
     })?;

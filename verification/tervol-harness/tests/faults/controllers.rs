@@ -44,7 +44,8 @@ fn has_config(envelope: &Envelope, condition: impl FnOnce(&VolumeConfig) -> bool
 #[test]
 fn kill_leader_at_each_step_of_failover() -> Result<()> {
     let replacement_delay = Duration::from_secs(600);
-    let scenario = Scenario::start(FaultOptions { replacement_delay, has_proxy: true, ..FaultOptions::default() })?;
+    let scenario =
+        Scenario::start(FaultOptions { replacement_delay, has_proxy: true, ..FaultOptions::without_backlog() })?;
     let steps: [Step; 6] = [
         |envelope, _| matches!(find_request(envelope), Some(ControlRequest::SuspectPrimary { .. })),
         |envelope, epoch| has_config(envelope, |config| config.epoch > epoch && config.primary.is_none()),
@@ -62,7 +63,7 @@ fn kill_leader_at_each_step_of_failover() -> Result<()> {
 
 #[test]
 fn kill_leader_at_each_step_of_promotion() -> Result<()> {
-    let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
+    let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::without_backlog() })?;
     let (failed_node, mark) = (&scenario.backups[1], scenario.mark_events()?);
     // In order: the learner is placed, its session is admitted, the promotion is proposed, and it is committed.
     let steps: [Step; 4] = [

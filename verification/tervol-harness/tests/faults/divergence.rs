@@ -50,7 +50,7 @@ async fn alter_block(data_directory: &Path, block: u64) -> Result<()> {
 /// The load continues throughout, in other regions.
 #[test]
 fn show_and_resolve_divergence() -> Result<()> {
-    let cluster = FaultOptions { server_count: 3, ..FaultOptions::default() };
+    let cluster = FaultOptions { server_count: 3, ..FaultOptions::without_backlog() };
     let scenario =
         Scenario::start(Setup { cluster, checked_bytes: 40 * MIB, loaded_bytes: Some(8 * MIB), ..Setup::default() })?;
     let wrong_server = &scenario.backups[0];

@@ -15,6 +15,7 @@ mod disk_full;
 mod divergence;
 mod fencing;
 mod images;
+mod kept_members;
 mod late_messages;
 mod limits;
 mod lost_files;

@@ -21,8 +21,12 @@ struct LoadedCluster {
 
 impl LoadedCluster {
     fn start(server_count: usize) -> Result<Self> {
+        Self::start_with_options(FaultOptions { server_count, ..FaultOptions::default() })
+    }
+
+    fn start_with_options(options: FaultOptions) -> Result<Self> {
         let replacement_delay = Duration::from_secs(600);
-        let scenario = Scenario::start(FaultOptions { server_count, replacement_delay, ..FaultOptions::default() })?;
+        let scenario = Scenario::start(FaultOptions { replacement_delay, ..options })?;
         let create_volume = |index| scenario.create_volume(&format!("extra-{index}"), 32 * MIB);
         let volumes = (0..5).map(create_volume).collect::<Result<Vec<_>>>()?;
         let options =
@@ -139,7 +143,7 @@ fn replace_every_controller() -> Result<()> {
 
 #[test]
 fn restart_every_node_in_turn() -> Result<()> {
-    let cluster = LoadedCluster::start(4)?;
+    let cluster = LoadedCluster::start_with_options(FaultOptions::without_backlog())?;
     let scenario = &cluster.scenario;
     for (index, server) in scenario.list_node_names("server")?.iter().enumerate() {
         cluster.run_server_command("maintenance", server)?;

@@ -41,19 +41,19 @@ fn corrupt_stored_block(scenario: &Scenario, server: &str, block: &[u8]) -> Resu
     Ok(())
 }
 
-/// Three servers, so that the lost ones must take part again.
-fn start_scenario() -> Result<Scenario> {
-    start_with_servers(3)
+fn start_with_servers(server_count: usize) -> Result<Scenario> {
+    start_with_options(FaultOptions { server_count, ..FaultOptions::default() })
 }
 
-fn start_with_servers(server_count: usize) -> Result<Scenario> {
-    let cluster = FaultOptions { server_count, replacement_delay: Duration::from_secs(600), ..FaultOptions::default() };
+fn start_with_options(options: FaultOptions) -> Result<Scenario> {
+    let cluster = FaultOptions { replacement_delay: Duration::from_secs(600), ..options };
     Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })
 }
 
 #[test]
 fn recover_from_evicted_replica_and_retain_returning_ones() -> Result<()> {
-    let mut scenario = start_scenario()?;
+    // Three servers, so that the lost ones must take part again.
+    let mut scenario = start_with_options(FaultOptions { server_count: 3, ..FaultOptions::without_backlog() })?;
     let (survivor, lost_servers) =
         (scenario.backups[0].clone(), [scenario.primary.clone(), scenario.backups[1].clone()]);
     scenario.check_refusal(&["volume", "recover", VOLUME], "in-sync replicas are online")?;

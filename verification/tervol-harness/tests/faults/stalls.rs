@@ -14,7 +14,7 @@ const VOLUME_BYTES: u64 = 128 * MIB;
 /// Stalls a backup, the primary, then all replicas. `set_stalled` gets a server and its next state.
 fn check_stalls(set_stalled: impl Fn(&Scenario, &str, bool) -> Result<()>) -> Result<()> {
     let replacement_delay = Duration::from_secs(60);
-    let cluster = FaultOptions { replacement_delay, has_faulty_disks: true, ..FaultOptions::default() };
+    let cluster = FaultOptions { replacement_delay, has_faulty_disks: true, ..FaultOptions::without_backlog() };
     let scenario = Scenario::start(Setup { cluster, checked_bytes: VOLUME_BYTES, ..Setup::default() })?;
     let (initial_bytes, mark) = (scenario.sum_counter("base_lane_bytes_sent")?, scenario.mark_events()?);
     let (primary, [first_backup, second_backup]) = (&scenario.primary, &scenario.backups);

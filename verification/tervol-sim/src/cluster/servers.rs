@@ -211,6 +211,7 @@ impl Simulation {
         let state = &mut self.servers[server];
         for (disk, content) in state.disks.iter_mut().zip(&snapshot.contents) {
             disk.content = content.clone();
+            disk.content.close_files();
             disk.flipped_offsets.clear();
         }
         state.replacement_time = Some(self.now);

@@ -15,7 +15,7 @@ use crate::scenario::*;
 /// A repair from the evicted replica makes a block readable only while it is in memory.
 #[test]
 fn name_every_block_of_an_unreadable_disk_in_the_recovery_plan() -> Result<()> {
-    let cluster = FaultOptions { server_count: 3, has_faulty_disks: true, ..FaultOptions::default() };
+    let cluster = FaultOptions { server_count: 3, has_faulty_disks: true, ..FaultOptions::without_backlog() };
     let mut scenario = Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })?;
     scenario.stop_load()?.check_no_errors()?;
     scenario.volume.fill()?;
@@ -48,7 +48,7 @@ fn name_every_block_of_an_unreadable_disk_in_the_recovery_plan() -> Result<()> {
 
 #[test]
 fn heal_after_wal_damage_on_the_sole_member() -> Result<()> {
-    let cluster = FaultOptions { server_count: 3, ..FaultOptions::default() };
+    let cluster = FaultOptions { server_count: 3, ..FaultOptions::without_backlog() };
     let mut scenario = Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })?;
     scenario.stop_load()?.check_no_errors()?;
     scenario.volume.connect()?.write_at(scenario.volume.size_bytes + MIB / 2, &BLOCK)?;

@@ -34,7 +34,7 @@ pub fn damage_logged_block(scenario: &Scenario, server: &str) -> Result<()> {
 
 /// Returns an idle volume with two members: the primary and the first backup.
 fn start_scenario() -> Result<Scenario> {
-    let cluster = FaultOptions { server_count: 3, ..FaultOptions::default() };
+    let cluster = FaultOptions { server_count: 3, ..FaultOptions::without_backlog() };
     let mut scenario = Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })?;
     scenario.stop_load()?.check_no_errors()?;
     evict_second_backup(&scenario)?;

@@ -11,6 +11,7 @@ use crate::support::*;
 
 define_tests!(
     elect_pinned_backup_after_loss_of_both_others,
+    elect_pinned_backup_if_primary_reaches_no_server,
     wait_for_absent_member_after_crash_of_both_others,
     elect_with_report_of_gateway_after_crash_of_both_others,
     elect_after_stop_of_both_others,
@@ -32,6 +33,17 @@ fn elect_pinned_backup_after_loss_of_both_others(seed: u64) -> Outcome {
     assert_eq!(simulation.read_block(client, MISSED_BLOCKS.end - 1)?, [expected]);
     simulation.request_server_mode(a, tervol_api::ServerMode::Removed);
     simulation.request_server_mode(c, tervol_api::ServerMode::Removed);
+    simulation.finish().map(drop)
+}
+
+/// The gateway and the controllers still reach A, so only B suspects it.
+fn elect_pinned_backup_if_primary_reaches_no_server(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _], _) = start_absence(build_config(seed))?;
+    for server in (0..simulation.get_config().server_count).filter(|server| *server != a) {
+        simulation.cut_both_directions(Server(a), Server(server));
+    }
+    simulation.write_block(client, 0)?;
+    assert_eq!(simulation.find_primary(0), Some(b));
     simulation.finish().map(drop)
 }
 
