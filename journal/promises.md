@@ -405,6 +405,7 @@ These replace the rows and corrections above where they differ.
 | Subject | Promise | Page |
 |---|---|---|
 | Catch-up reads (P3, R1) | **Weaker:** the read of a replica's blocks continues across elections and interrupted sessions, unless it has not advanced for 24 hours, and clones share the read of their image. Damage that follows the read of a block, also in its later writes, is left to later reads and the scrub | guarantees |
+| Returning members (P1, P3) | **Weaker:** a member that replays its own log is not rebuilt. It counts in commits before it has read its blocks. After a crash of both other members, an election can wait for an absent one | guarantees, failures |
 | Verification | From cluster version 8, nothing reports `in_sync`, `healthy` or `Safe` until the replica's process has read or written all its blocks, and repaired them. No move or drain discards a copy before that. An alert fires 10 minutes behind the minimum rate | failures |
 | Restart (O14), stops | `server restart` waits for the first rack's verification, and stops at any damage. No server is safe to stop while a volume of it replays or is pinned. **Weaker:** the two other replicas may be unverified | operations |
 | Lost racks (R8) | **Weaker:** their replicas are replaced after 30 minutes, unless a volume has one replica left | failures |
