@@ -84,7 +84,7 @@ pub(crate) struct PathModel {
 }
 
 impl PathModel {
-    fn get_max_rate(&self) -> f64 {
+    pub fn get_max_rate(&self) -> f64 {
         self.periods[0].max_rate.max(self.periods[1].max_rate)
     }
 

@@ -22,11 +22,13 @@ const DISTANCE_FACTOR: u32 = 2;
 const STEP_DIVISOR: f64 = 12.0;
 /// A round of timely chunks also adds this, which makes the windows of one link converge.
 const ROUND_INCREMENT_BYTES: f64 = 500.0;
-/// While a smaller share of the recent chunks is late, the window doubles with each round.
+/// While a smaller share of the recent chunks is late or has a held receipt, the window doubles with each round.
 const MAX_DOUBLING_LATE_SHARE: f64 = 0.1;
 /// Those are the chunks of this many rounds, and at least `MIN_RECENT_CHUNK_COUNT`.
 const RECENT_ROUND_COUNT: f64 = 2.0;
 const MIN_RECENT_CHUNK_COUNT: f64 = 16.0;
+/// A receipt that the peer has held for longer shows that its link is the limit, and not the window.
+const MAX_IDLE_LINK_DELAY: Duration = Duration::from_micros(300);
 /// A window below one chunk only lengthens the interval between chunks.
 const MIN_WINDOW_BYTES: f64 = 2048.0;
 const INITIAL_WINDOW_BYTES: f64 = 6144.0;
@@ -49,6 +51,9 @@ const MAX_CHUNK_BYTES: u64 = 1 << 20;
 /// Small chunks cost CPU time. Up to `EFFICIENT_CHUNK_BYTES`, one takes this share of the tolerated queue on its link.
 const CHUNK_QUEUE_SHARE: f64 = 0.6;
 const EFFICIENT_CHUNK_BYTES: u64 = 128 << 10;
+/// Replace both for the highest rate of a path, which a shared link does not sustain.
+const PEAK_QUEUE_SHARE: f64 = 0.5;
+const MAX_PEAK_CHUNK_BYTES: f64 = 32768.0;
 /// Larger chunks are this fraction of their own path's queue.
 const CHUNKS_PER_QUEUE: f64 = 3.0;
 
@@ -115,6 +120,9 @@ impl PathWindow {
     fn compute_min_chunk_bytes(&self) -> u64 {
         let link_rate = self.model.mean_rate * self.path_count.max(1) as f64;
         let byte_count = link_rate * CHUNK_QUEUE_SHARE * self.queue_duration.as_secs_f64();
+        // If the processors limit the mean rate, smaller chunks would lower it further.
+        let peak_bytes = self.model.get_max_rate() * PEAK_QUEUE_SHARE * self.queue_duration.as_secs_f64();
+        let byte_count = byte_count.max(peak_bytes.min(MAX_PEAK_CHUNK_BYTES));
         1 << (byte_count as u64).min(self.max_chunk_bytes).clamp(MIN_CHUNK_BYTES, EFFICIENT_CHUNK_BYTES).ilog2()
     }
 
@@ -186,9 +194,10 @@ impl PathWindow {
         let size_bytes = self.compute_steady_bytes();
         let round_share = (byte_count as f64 / size_bytes).min(1.0);
         let is_timely = round_trip <= self.compute_timely_round_trip();
-        self.record_lateness(round_share, is_timely);
+        let is_held = delay > MAX_IDLE_LINK_DELAY;
+        self.record_lateness(round_share, is_timely, is_held);
         let step_bytes = round_share * size_bytes;
-        self.timely_bytes = match is_timely && is_limiting {
+        self.timely_bytes = match is_timely && is_limiting && !is_held {
             true if self.late_share < MAX_DOUBLING_LATE_SHARE => size_bytes + step_bytes,
             true => size_bytes + step_bytes / STEP_DIVISOR + round_share * ROUND_INCREMENT_BYTES,
             false => size_bytes - step_bytes / STEP_DIVISOR,
@@ -196,9 +205,9 @@ impl PathWindow {
     }
 
     /// `round_share` is the part of a round that the chunk stands for.
-    fn record_lateness(&mut self, round_share: f64, is_timely: bool) {
+    fn record_lateness(&mut self, round_share: f64, is_timely: bool, is_held: bool) {
         let weight = (round_share / RECENT_ROUND_COUNT).min(1.0 / MIN_RECENT_CHUNK_COUNT);
-        self.late_share += weight * (f64::from(!is_timely) - self.late_share);
+        self.late_share += weight * (f64::from(!is_timely || is_held) - self.late_share);
         let change = round_share * if is_timely { -TIMELY_ROUND_WEIGHT } else { 1.0 };
         self.late_round_count = (self.late_round_count + change).clamp(0.0, 2.0 * MIN_LATE_ROUND_COUNT);
     }

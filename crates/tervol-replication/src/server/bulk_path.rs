@@ -12,8 +12,6 @@ use tervol_protocol::{ChunkReceipt, Message, Timestamp, VolumeId};
 pub(super) const WINDOW_TIMEOUT: Duration = Duration::from_millis(100);
 /// An older chunk gives no sample, and a path without a younger one is forgotten.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A receipt that the peer has delayed for longer shows that its link is the limit, and not the window.
-const MAX_IDLE_LINK_DELAY: Duration = Duration::from_micros(300);
 
 pub(crate) struct Chunk {
     pub volume_id: VolumeId,
@@ -120,9 +118,8 @@ impl BulkPath {
         let delay = Duration::from_micros(receipt.delay_microseconds);
         // The receipts of one flight may arrive together, and only the first finds the window full.
         let was_used = self.is_window_full(now) || self.last_use_time >= self.sent_chunks[index].mark.send_time;
-        let is_limiting = was_used && delay <= MAX_IDLE_LINK_DELAY;
         let sent = self.sent_chunks.remove(index).expect("the index was just found");
-        self.window.record_receipt(now, sent.mark, sent.byte_count, delay, is_limiting);
+        self.window.record_receipt(now, sent.mark, sent.byte_count, delay, was_used);
         self.is_peer_without_guests = !receipt.has_guest_traffic;
         self.peer_path_count = receipt.path_count as usize;
         self.peer_reference =
