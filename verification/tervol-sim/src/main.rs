@@ -12,7 +12,7 @@ use indicatif::{ParallelProgressIterator, ProgressBar};
 use rayon::prelude::*;
 use tervol_allocator::{CachingAllocator, enable_thread_cache};
 use tervol_matrix::{Case, CaseSelection, RunResult};
-use tervol_sim::matrix::environment::{Environment, EnvironmentResult, MAX_TIME_RATIO};
+use tervol_sim::matrix::environment::{Environment, EnvironmentResult};
 use tervol_sim::matrix::{self, MatrixOptions, is_simulated};
 use tervol_sim::{RARE_STATES, SimulationConfig, Statistics, run_seed};
 
@@ -48,7 +48,7 @@ enum Command {
     },
     /// Measures guests' latency and the rebuild time after a server fails, on simulated queues.
     Matrix(MatrixArguments),
-    /// Measures the same without any setting, on hardware that each seed draws. Fails if a rebuild takes three times its limit.
+    /// Measures the same without any setting, on hardware that each seed draws. Fails if a rebuild or its copy takes three times its limit.
     Environments {
         #[arg(long, default_value_t = 0)]
         first_seed: u64,
@@ -112,7 +112,7 @@ fn run_environments(seeds: Range<u64>, max_volume_bytes: u64) -> bool {
             Err(violation) => eprintln!("seed={seed}: {violation}"),
         }
     }
-    results.iter().all(|(_, result)| result.as_ref().is_ok_and(|result| result.get_time_ratio() <= MAX_TIME_RATIO))
+    results.iter().all(|(_, result)| result.as_ref().is_ok_and(|result| !result.is_too_slow()))
 }
 
 /// A `thread_count` of zero starts one thread per core.

@@ -15,14 +15,18 @@ use super::phase::{is_rebuilding, is_redundant};
 use crate::config::choose;
 use crate::{CrashKind, DiskLimits, FabricConfig, Interference, Simulation, SimulationConfig, Violation};
 
-/// The largest accepted quotient of a rebuild's time and its limit.
-pub const MAX_TIME_RATIO: f64 = 3.0;
+/// The largest accepted quotient of a time and its limit, for a whole rebuild and for its copy alone.
+const MAX_TIME_RATIO: f64 = 3.0;
 
 /// A replica is copied in this time at the hardware's rate, unless `max_volume_bytes` is less.
 const TRANSFER_SECONDS: f64 = 1.0;
 /// The limit includes the sequential steps of a session: its start, its first and last digests, the barrier and the promotion.
 const SESSION_ROUND_TRIP_COUNT: u32 = 12;
 const SESSION_DURATION: Duration = Duration::from_millis(100);
+/// The copy is timed until this share has arrived, which omits a sender that starts late.
+const COPY_SHARE: f64 = 0.9;
+/// Its limit includes these. A new path needs ten round trips to double its window up to the maximum.
+const COPY_ROUND_TRIP_COUNT: u32 = 5;
 /// Guests send this many requests per byte of the slower of link and disk, which uses about 15% of it for one volume.
 const REQUESTS_PER_BYTE: f64 = 1.5e-5;
 const MAX_REQUESTS_PER_SECOND: f64 = 3000.0;
@@ -47,6 +51,9 @@ pub struct EnvironmentResult {
     /// A rebuild is abandoned after ten times its limit.
     pub rebuild_seconds: f64,
     pub limit_seconds: f64,
+    /// From the arrival of the first chunk until that of `COPY_SHARE` of the data.
+    pub copy_seconds: f64,
+    pub copy_limit_seconds: f64,
     /// Of all writes: without a fault, and during the rebuild. NaN without guests.
     pub p99_ms: [f64; 2],
 }
@@ -118,7 +125,7 @@ impl Environment {
         &self,
         simulation: &mut Simulation,
         guests: &mut Guests,
-        is_over: impl Fn(&Simulation, Duration) -> bool,
+        mut is_over: impl FnMut(&Simulation, Duration) -> bool,
     ) -> Result<(Duration, Vec<crate::OperationId>), Violation> {
         let random = &mut SmallRng::seed_from_u64(self.seed);
         let rate = (self.get_hardware_rate() * REQUESTS_PER_BYTE).min(MAX_REQUESTS_PER_SECOND);
@@ -136,15 +143,22 @@ impl Environment {
         Ok((simulation.get_time() - start_time, writes))
     }
 
-    /// `guest_rates` are the bytes per second that guests cause in a survivor's ingress and in its disk.
-    fn compute_limit(&self, target_bytes: u64, guest_rates: [f64; 2]) -> Duration {
-        let Interference { round_trip_microseconds, jitter_microseconds, pause_percent, .. } = self.interference;
+    /// Returns the limits of the rebuild and of its copy. `guest_rates` are the bytes per second that guests cause in a
+    /// survivor's ingress and in its disk.
+    fn compute_limits(&self, target_bytes: u64, guest_rates: [f64; 2]) -> [Duration; 2] {
+        let Interference { round_trip_microseconds, jitter_microseconds, pause_percent, pause_microseconds, .. } =
+            self.interference;
         let link_rate = self.link_bytes_per_second as f64 - guest_rates[0];
         // In a storm, a target reads back what it has received while it reads as much for other targets.
         let disk_rate = (self.disk_bytes_per_second as f64 - guest_rates[1]) / if self.is_storm { 2.0 } else { 1.0 };
         let round_trip = Duration::from_micros(round_trip_microseconds + jitter_microseconds / 2);
         let session_duration = (SESSION_DURATION + SESSION_ROUND_TRIP_COUNT * round_trip) * 100 / (100 - pause_percent);
-        session_duration + Duration::from_secs_f64(target_bytes as f64 / link_rate.min(disk_rate))
+        let transfer_duration = Duration::from_secs_f64(target_bytes as f64 / link_rate.min(disk_rate));
+        // A round trip meets the pauses of two servers, and of each it waits for half.
+        let pause_duration = Duration::from_micros(pause_microseconds) * 2 * pause_percent / (100 - pause_percent);
+        let copy_duration =
+            COPY_ROUND_TRIP_COUNT * (round_trip + pause_duration) + transfer_duration.mul_f64(COPY_SHARE);
+        [session_duration + transfer_duration, copy_duration]
     }
 
     /// Kills a backup of the busiest volume.
@@ -173,7 +187,7 @@ impl Environment {
         let has_started =
             |simulation: &Simulation, elapsed| is_rebuilding(simulation, failed_server) || elapsed >= REQUEST_TIMEOUT;
         self.run_guests(simulation, guests, has_started)?;
-        let compute_limit = |simulation: &Simulation| {
+        let compute_limits = |simulation: &Simulation| {
             let count_replicas = |server: usize| {
                 let has_replica = |volume| {
                     simulation.list_members(volume).contains(&server)
@@ -184,12 +198,25 @@ impl Environment {
                     .count()
             };
             let replica_count = (0..server_count).map(count_replicas).fold(1, usize::max);
-            self.compute_limit(replica_count as u64 * volume_bytes, guest_rates)
+            self.compute_limits(replica_count as u64 * volume_bytes, guest_rates)
         };
-        let timeout = 10 * compute_limit(simulation);
-        let is_over = |simulation: &Simulation, elapsed| is_redundant(simulation, failed_server) || elapsed >= timeout;
+        let timeout = 10 * compute_limits(simulation)[0];
+        let count_received_bytes = |simulation: &Simulation| -> u64 {
+            let survivors = (0..server_count).filter(|server| *server != failed_server);
+            survivors.map(|server| simulation.get_server_counters(server).base_lane_bytes_received).sum()
+        };
+        let (start_bytes, mut samples) = (count_received_bytes(simulation), Vec::new());
+        let is_over = |simulation: &Simulation, elapsed| {
+            samples.push((elapsed, count_received_bytes(simulation) - start_bytes));
+            is_redundant(simulation, failed_server) || elapsed >= timeout
+        };
         let (duration, rebuild_writes) = self.run_guests(simulation, guests, is_over)?;
-        let limit_seconds = compute_limit(simulation).as_secs_f64();
+        let [limit_seconds, copy_limit_seconds] = compute_limits(simulation).map(|limit| limit.as_secs_f64());
+        let total_bytes = samples.last().map_or(0, |(_, byte_count)| *byte_count);
+        let find_time =
+            |min_bytes| samples.iter().find(|(_, byte_count)| *byte_count >= min_bytes).map(|(time, _)| *time);
+        let copy_times = find_time(1).zip(find_time((COPY_SHARE * total_bytes as f64) as u64));
+        let copy_seconds = copy_times.map_or(duration, |(start_time, end_time)| end_time - start_time).as_secs_f64();
 
         for operation in baseline_writes.iter().chain(&rebuild_writes) {
             simulation.wait_for_success(REQUEST_TIMEOUT, *operation)?;
@@ -198,17 +225,32 @@ impl Environment {
             let latencies = writes.into_iter().filter_map(|operation| simulation.find_latency(operation));
             compute_quantile(latencies.map(|latency| 1e3 * latency.as_secs_f64()), 0.99)
         });
-        Ok(EnvironmentResult { environment: self, rebuild_seconds: duration.as_secs_f64(), limit_seconds, p99_ms })
+        Ok(EnvironmentResult {
+            environment: self,
+            rebuild_seconds: duration.as_secs_f64(),
+            limit_seconds,
+            copy_seconds,
+            copy_limit_seconds,
+            p99_ms,
+        })
     }
 }
 
 impl EnvironmentResult {
     pub const TABLE_HEADER: &str = "\
-| Seed | Volumes | Link, MB/s | Disk, MB/s | Round trip, ms | Jitter, ms | Loss per million | Paused, % | Pause, ms | Limit, s | Time ratio | p99 before, ms | p99 during, ms |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|";
+| Seed | Volumes | Link, MB/s | Disk, MB/s | Round trip, ms | Jitter, ms | Loss per million | Paused, % | Pause, ms | Limit, s | Time ratio | p99 before, ms | p99 during, ms | Copy's limit, s | Copy's time ratio |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
 
-    pub fn get_time_ratio(&self) -> f64 {
+    fn get_time_ratio(&self) -> f64 {
         self.rebuild_seconds / self.limit_seconds
+    }
+
+    fn get_copy_ratio(&self) -> f64 {
+        self.copy_seconds / self.copy_limit_seconds
+    }
+
+    pub fn is_too_slow(&self) -> bool {
+        self.get_time_ratio().max(self.get_copy_ratio()) > MAX_TIME_RATIO
     }
 }
 
@@ -218,7 +260,7 @@ impl fmt::Display for EnvironmentResult {
         let Environment { seed, interference, is_storm, .. } = self.environment;
         write!(
             formatter,
-            "| {seed:4} | {:2} | {:4} | {:4} | {:5.2} | {:5.2} | {:4} | {:2} | {:4.1} | {:5.2} | {:5.2} | {:6.2} | {:6.2} |",
+            "| {seed:4} | {:2} | {:4} | {:4} | {:5.2} | {:5.2} | {:4} | {:2} | {:4.1} | {:5.2} | {:5.2} | {:6.2} | {:6.2} | {:5.3} | {:5.2} |",
             if is_storm { 12 } else { 1 },
             self.environment.link_bytes_per_second / 1_000_000,
             self.environment.disk_bytes_per_second / 1_000_000,
@@ -231,6 +273,8 @@ impl fmt::Display for EnvironmentResult {
             self.get_time_ratio(),
             self.p99_ms[0],
             self.p99_ms[1],
+            self.copy_limit_seconds,
+            self.get_copy_ratio(),
         )
     }
 }
