@@ -5,7 +5,7 @@
 
 use serde_json::Value;
 use tervol_protocol::wire::{decode_message, encode_message, run_with_version};
-use tervol_protocol::{ClusterVersion, Message};
+use tervol_protocol::{ClusterVersion, FollowerMessage, Message, QuotaDelay};
 
 const VERSION: ClusterVersion = ClusterVersion(7);
 const ADVICE: &str = "docs/development/messages.md describes how to change a message";
@@ -71,4 +71,16 @@ fn accept_only_variants_that_have_a_sample() {
         }
     }
     assert!(enum_count > 2 * samples.len(), "enum_count={enum_count}");
+}
+
+#[test]
+fn report_a_quota_delay_as_an_empty_range_until_version_8() {
+    for (oldest_sequence, sequence) in [(Some(5), 5), (None, u64::MAX)] {
+        let delay = QuotaDelay { oldest_sequence };
+        let messages = [VERSION, ClusterVersion::V8].map(|version| delay.create_message(version));
+        let empty_range = FollowerMessage::BaseChunkWritten { sequences: sequence..sequence, is_cpu_saturated: false };
+        assert_eq!(messages, [empty_range, FollowerMessage::QuotaDelay(delay)]);
+        assert_eq!(messages.map(|message| message.find_quota_delay()), [Some(delay); 2]);
+    }
+    assert_eq!(FollowerMessage::BaseChunkWritten { sequences: 5..6, is_cpu_saturated: false }.find_quota_delay(), None);
 }

@@ -326,6 +326,37 @@ mod tests {
     }
 
     #[test]
+    fn hold_chunks_and_receipts_for_the_cpu_quota_unless_they_are_urgent() {
+        let cpu_ready_time = START_TIME + Duration::from_millis(5);
+        for is_urgent in [false, true] {
+            let mut shaper = LinkShaper { cpu_ready_time, ..LinkShaper::new(&LinkLimits::default()) };
+            push_chunk(&mut shaper, VolumeId(1), is_urgent, false);
+            let body = ChunkReceipt {
+                sequence: 0,
+                delay_microseconds: 0,
+                has_guest_traffic: true,
+                path_count: 0,
+                reference_microseconds: 0,
+            };
+            let receipt = fence_body(VolumeId(2), body);
+            shaper.push_receipt(QueuedReceipt {
+                destination: ServerId(1),
+                receipt,
+                chunk_bytes: 1,
+                is_urgent,
+                arrival_time: START_TIME,
+            });
+            let results = [START_TIME, cpu_ready_time].map(|now| {
+                let mut sent_count = 0;
+                let deadline = shaper.send_due_messages(now, |_| sent_count += 1);
+                (sent_count, deadline)
+            });
+            let expected = if is_urgent { [(2, None), (0, None)] } else { [(0, Some(cpu_ready_time)), (2, None)] };
+            assert_eq!(results, expected, "is_urgent={is_urgent}");
+        }
+    }
+
+    #[test]
     fn keep_the_minimum_share_beside_urgent_chunks() {
         let mut shaper = create_shaper();
         (0..3).for_each(|_| push_chunk(&mut shaper, VolumeId(1), false, false));
