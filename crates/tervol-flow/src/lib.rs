@@ -18,15 +18,5 @@ pub use path_model::SendMark;
 pub use path_window::PathWindow;
 pub use reference_latency::ReferenceLatency;
 pub use scheduler::{Class, Scheduler};
-pub use thread_priority::{lower_thread_priority, raise_thread_priority};
+pub use thread_priority::lower_thread_priority;
 pub use throughput_window::ThroughputWindow;
-
-/// EXPERIMENT
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var(concat!("K_", $name)).map_or($default, |text| text.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -1,112 +1,182 @@
-//! The bulk bytes that a sender may have in flight to one peer, and the size of its chunks.
+//! The bulk bytes that a sender may have in flight to one peer, the size of its chunks, and their spacing.
 //!
-//! The window never falls below `FLOOR_SHARE` of what fills the path, whatever delays its chunks. Above that floor, it settles
-//! where a quarter of the chunks are timely, however late the others are. See `journal/rebuild-floor.md`.
+//! The window settles where half of the chunks are *timely*: they return within the round trip that guests have without a
+//! rebuild, plus a tolerated queue. It never falls below `FLOOR_SHARE` of what fills the path, whatever delays its chunks.
+//! See `journal/rebuild-admission.md`.
 
 use std::time::Duration;
 
 use tervol_protocol::Timestamp;
 
+use crate::Pacer;
 use crate::path_model::{PathModel, Phase, SendMark};
+
+/// The tolerated queue is at least this share of the guests' reference round trip.
+const QUEUE_SHARE: f64 = 0.2;
+/// Without a queue, most round trips are below the least one plus this multiple of the jitter.
+const JITTER_FACTOR: u32 = 2;
+/// A least round trip above this multiple of the guests' own is distance. A shorter one may include the queue of other paths.
+const DISTANCE_FACTOR: u32 = 2;
+
+/// A timely chunk adds its size over this to the window, and a late one removes as much.
+const STEP_DIVISOR: f64 = 12.0;
+/// A round of timely chunks also adds this, which makes the windows of one link converge.
+const ROUND_INCREMENT_BYTES: f64 = 500.0;
+/// While a smaller share of the recent chunks is late or has a held receipt, the window doubles with each round.
+const MAX_DOUBLING_LATE_SHARE: f64 = 0.1;
+/// Those are the chunks of this many rounds, and at least `MIN_RECENT_CHUNK_COUNT`.
+const RECENT_ROUND_COUNT: f64 = 2.0;
+const MIN_RECENT_CHUNK_COUNT: f64 = 16.0;
+/// A receipt that the peer has held for longer shows that its link is the limit, and not the window.
+const MAX_IDLE_LINK_DELAY: Duration = Duration::from_micros(300);
+/// A window below one chunk only lengthens the interval between chunks.
+const MIN_WINDOW_BYTES: f64 = 2048.0;
+const INITIAL_WINDOW_BYTES: f64 = 6144.0;
 
 /// The paths of one link divide it. It is below 1, so the jitter that their floors cause cannot sustain itself.
 const FLOOR_SHARE: f64 = 0.8;
 /// Replaces `FLOOR_SHARE` during a probe, and is not divided.
 const PROBE_SHARE: f64 = 2.0;
-const MIN_CHUNK_BYTES: u64 = 4 << 10;
-/// Smaller chunks cost more CPU time than they save in queues, unless they take longer than `SMALL_CHUNK_DURATION`.
-const EFFICIENT_CHUNK_BYTES: u64 = 32 << 10;
-const SMALL_CHUNK_DURATION: Duration = Duration::from_micros(350);
-const MAX_CHUNK_BYTES: u64 = 1 << 20;
-/// A chunk's own transmission counts as a queue, so it must be a fraction of the tolerated one.
-const CHUNKS_PER_QUEUE: f64 = 3.0;
-/// A timely chunk adds its size over the first to the window. Any other removes its size over the second.
-const GROWTH_DIVISOR: u64 = 4;
-const SHRINK_DIVISOR: u64 = 12;
+/// Probes start after this many late rounds. A timely one cancels `TIMELY_ROUND_WEIGHT` of them.
+const MIN_LATE_ROUND_COUNT: f64 = 32.0;
+const TIMELY_ROUND_WEIGHT: f64 = 7.0;
 
-#[derive(Clone, Copy, Debug, Default)]
+/// Chunks leave at up to this multiple of the window per round trip, so receipts that arrive together cause no burst.
+const PACING_GAIN: f64 = 1.5;
+/// Covers a part of the lateness of a shard's wake-up.
+const PACING_BURST_DURATION: Duration = Duration::from_micros(300);
+
+const MIN_CHUNK_BYTES: u64 = 4 << 10;
+const MAX_CHUNK_BYTES: u64 = 1 << 20;
+/// Small chunks cost CPU time. Up to `EFFICIENT_CHUNK_BYTES`, one takes this share of the tolerated queue on its link.
+const CHUNK_QUEUE_SHARE: f64 = 0.6;
+const EFFICIENT_CHUNK_BYTES: u64 = 128 << 10;
+/// Replace both for the highest rate of a path, which a shared link does not sustain.
+const PEAK_QUEUE_SHARE: f64 = 0.5;
+const MAX_PEAK_CHUNK_BYTES: f64 = 32768.0;
+/// Larger chunks are this fraction of their own path's queue.
+const CHUNKS_PER_QUEUE: f64 = 3.0;
+
+#[derive(Clone, Copy, Debug)]
 pub struct PathWindow {
     model: PathModel,
+    pacer: Pacer,
     /// The size that the timely chunks have set.
-    timely_bytes: u64,
-    /// A chunk is timely if its round trip exceeds the least one by at most this, or by an eighth.
-    queue_duration: Duration,
-    /// The part of the path's jitter that the guests also have without a rebuild.
-    pub max_jitter: Duration,
-    late_round_count: f64,
+    timely_bytes: f64,
     late_share: f64,
-    has_started: bool,
-    pub reference: Duration,
-    pub oracle: Option<Duration>,
-    mean_round_trip: Duration,
+    late_round_count: f64,
+    queue_duration: Duration,
+    /// The guests' round trip without a rebuild. `None` if it is unknown, or if the path does not yield to them.
+    reference: Option<Duration>,
     /// The paths in the sender's link or in the peer's, whichever has more.
     pub path_count: usize,
+    /// Chunks exceed it only if it is less than a block.
+    pub max_chunk_bytes: u64,
+}
+
+impl Default for PathWindow {
+    fn default() -> Self {
+        Self {
+            model: PathModel::default(),
+            pacer: Pacer::new(PACING_BURST_DURATION),
+            timely_bytes: INITIAL_WINDOW_BYTES,
+            late_share: 0.0,
+            late_round_count: 0.0,
+            queue_duration: Duration::ZERO,
+            reference: None,
+            path_count: 0,
+            max_chunk_bytes: u64::MAX,
+        }
+    }
 }
 
 impl PathWindow {
     pub const MAX_SIZE_BYTES: u64 = 8 << 20;
 
     /// Sets the tolerated queue. A shorter one shrinks the window at once.
-    pub fn set_queue_duration(&mut self, queue_duration: Duration) {
+    pub fn set_tolerance(&mut self, min_queue_duration: Duration, reference: Option<Duration>) {
+        let queue_duration = min_queue_duration.max(reference.unwrap_or_default().mul_f64(QUEUE_SHARE));
         let previous = std::mem::replace(&mut self.queue_duration, queue_duration);
         if queue_duration < previous {
-            self.timely_bytes = (self.timely_bytes as f64 * queue_duration.div_duration_f64(previous)) as u64;
+            let round_trip = self.model.get_round_trip();
+            self.timely_bytes *= (round_trip + queue_duration).div_duration_f64(round_trip + previous);
         }
+        self.reference = reference;
     }
 
-    fn get_min_chunk_bytes(&self) -> u64 {
-        let duration = self.queue_duration.mul_f64(crate::knob!("CQ", 0.7));
-        let byte_count = (self.model.compute_delivered_bytes(duration) * (self.path_count.max(1) as f64).powf(crate::knob!("CN", 1.0))) as u64;
-        1 << byte_count.clamp(MIN_CHUNK_BYTES, crate::knob!("EFF", EFFICIENT_CHUNK_BYTES as f64) as u64).ilog2()
+    fn compute_timely_round_trip(&self) -> Duration {
+        let min_round_trip = self.model.get_min_round_trip();
+        let unloaded = self.reference.map_or(min_round_trip, |reference| {
+            // The path's jitter includes that of its own queue, so it counts only as far as the guests have it too.
+            let jitter = self.model.find_jitter().map_or(reference, |jitter| reference.min(JITTER_FACTOR * jitter));
+            match min_round_trip > DISTANCE_FACTOR * (reference + self.queue_duration) {
+                true => min_round_trip + jitter,
+                false => reference.min(min_round_trip + jitter),
+            }
+        });
+        unloaded + self.queue_duration.max(min_round_trip / 8)
     }
 
-    fn compute_share_bytes(&self, share: f64) -> u64 {
-        (share * self.model.compute_delivered_bytes(self.model.get_round_trip())) as u64
+    fn compute_min_chunk_bytes(&self) -> u64 {
+        let link_rate = self.model.mean_rate * self.path_count.max(1) as f64;
+        let byte_count = link_rate * CHUNK_QUEUE_SHARE * self.queue_duration.as_secs_f64();
+        // If the processors limit the mean rate, smaller chunks would lower it further.
+        let peak_bytes = self.model.get_max_rate() * PEAK_QUEUE_SHARE * self.queue_duration.as_secs_f64();
+        let byte_count = byte_count.max(peak_bytes.min(MAX_PEAK_CHUNK_BYTES));
+        1 << (byte_count as u64).min(self.max_chunk_bytes).clamp(MIN_CHUNK_BYTES, EFFICIENT_CHUNK_BYTES).ilog2()
     }
 
-    fn compute_steady_bytes(&self) -> u64 {
-        // Only whole chunks are in flight, so half of one rounds the floor.
-        let chunk_bytes = self.get_min_chunk_bytes();
-        let floor_bytes = self.compute_share_bytes(crate::knob!("FLOOR", FLOOR_SHARE) / (self.path_count.max(1) as f64).powf(crate::knob!("FLOORDIV", 1.0))) + chunk_bytes / 2;
-        floor_bytes.max(self.timely_bytes).clamp(chunk_bytes, Self::MAX_SIZE_BYTES)
+    fn compute_steady_bytes(&self) -> f64 {
+        let floor_bytes = FLOOR_SHARE * self.model.compute_full_bytes() / self.path_count.max(1) as f64;
+        self.timely_bytes.max(floor_bytes).clamp(MIN_WINDOW_BYTES, Self::MAX_SIZE_BYTES as f64)
     }
 
-    fn get_virtual_bytes(&self) -> u64 {
-        let floor_bytes = self.compute_share_bytes(crate::knob!("FLOOR", FLOOR_SHARE) / (self.path_count.max(1) as f64));
-        self.timely_bytes.max(floor_bytes).max(2048)
-    }
-
-    pub fn get_interval(&self, byte_count: u64) -> Duration {
-        let size = if self.model.phase == Phase::Probe { self.get_size_bytes() } else { self.get_virtual_bytes() };
-        self.mean_round_trip.mul_f64(byte_count as f64 / size as f64)
-    }
-
-    pub fn get_size_bytes(&self) -> u64 {
+    fn compute_target_bytes(&self) -> f64 {
         match self.model.phase {
             Phase::Probe => {
-                let probe_bytes = self.compute_share_bytes(PROBE_SHARE / (self.path_count.max(1) as f64).powf(crate::knob!("PROBEDIV", 0.0))).max(2 * self.get_min_chunk_bytes());
-                probe_bytes.clamp(self.compute_steady_bytes(), Self::MAX_SIZE_BYTES)
+                let probe_bytes =
+                    PROBE_SHARE * self.model.compute_full_bytes().max(self.compute_min_chunk_bytes() as f64);
+                probe_bytes.max(self.compute_steady_bytes())
             }
-            Phase::Steady => (crate::knob!("WGAIN", 1.0) * self.compute_steady_bytes() as f64) as u64,
-            Phase::Drain => self.get_min_chunk_bytes(),
+            Phase::Steady => self.compute_steady_bytes(),
+            Phase::Drain => self.compute_steady_bytes().min(self.compute_min_chunk_bytes() as f64),
         }
     }
 
-    /// Returns a power of two, which exceeds `max_bytes` only if that is less than a block.
-    pub fn compute_chunk_bytes(&self, max_bytes: u64) -> u64 {
+    /// Returns the limit on the bytes in flight, which is at least one chunk.
+    pub fn get_size_bytes(&self) -> u64 {
+        // Only whole chunks are in flight, so half of one rounds the size.
+        let chunk_bytes = self.compute_min_chunk_bytes();
+        (self.compute_target_bytes() as u64 + chunk_bytes / 2).clamp(chunk_bytes, Self::MAX_SIZE_BYTES)
+    }
+
+    /// Returns a power of two.
+    pub fn compute_chunk_bytes(&self) -> u64 {
         let round_trip = self.model.get_round_trip() + self.queue_duration;
-        let size_bytes = self.get_size_bytes().min(self.compute_steady_bytes());
-        let queue_bytes = size_bytes as f64 * self.queue_duration.div_duration_f64(round_trip);
-        let byte_count = self.get_min_chunk_bytes().max((queue_bytes / crate::knob!("CPQ", CHUNKS_PER_QUEUE)) as u64).min(max_bytes);
-        1 << byte_count.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES).ilog2()
+        let size_bytes = self.compute_target_bytes().min(self.compute_steady_bytes());
+        let queue_bytes = size_bytes * self.queue_duration.div_duration_f64(round_trip);
+        let byte_count = self.compute_min_chunk_bytes().max((queue_bytes / CHUNKS_PER_QUEUE) as u64);
+        1 << byte_count.min(self.max_chunk_bytes).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES).ilog2()
+    }
+
+    /// Returns when the next chunk may leave, if it fits the window.
+    pub fn get_ready_time(&self) -> Timestamp {
+        self.pacer.get_ready_time()
     }
 
     /// `is_idle` tells that no other chunk is in flight.
-    pub fn record_send(&mut self, now: Timestamp, is_idle: bool) -> SendMark {
+    pub fn record_send(&mut self, now: Timestamp, byte_count: u64, is_idle: bool) -> SendMark {
+        // A pause of the peer must not delay the chunks that follow it.
+        let round_trip =
+            self.model.mean_round_trip.min(self.compute_timely_round_trip().max(self.model.get_round_trip()));
+        if self.reference.is_some() && !round_trip.is_zero() {
+            let rate = PACING_GAIN * self.compute_target_bytes() / round_trip.as_secs_f64();
+            self.pacer.charge_cost(now, byte_count, rate);
+        }
         self.model.record_send(now, is_idle)
     }
 
-    /// The peer has held the receipt for `delay`. `is_limiting` tells that a larger window would have let another chunk leave.
+    /// The peer has held the receipt for `delay`. `is_limiting` tells that the sender has used the window.
     pub fn record_receipt(
         &mut self,
         now: Timestamp,
@@ -116,31 +186,30 @@ impl PathWindow {
         is_limiting: bool,
     ) {
         let round_trip = (now - mark.send_time).saturating_sub(delay);
-        let may_probe = self.late_round_count >= crate::knob!("LATEROUNDS", 16.0);
-        self.model.record_receipt(now, mark, byte_count, round_trip, may_probe);
-        if self.model.phase == Phase::Drain {
+        self.model.needs_probes = self.late_round_count >= MIN_LATE_ROUND_COUNT;
+        self.model.record_receipt(now, mark, byte_count, round_trip);
+        if self.model.phase != Phase::Steady {
             return;
         }
-        let (size_bytes, min_round_trip) = (self.compute_steady_bytes(), self.model.get_min_round_trip());
-        let reference = self.reference.mul_f64(crate::knob!("RS", 1.0));
-        let jitter = self.model.find_jitter().map_or(self.max_jitter, |jitter| jitter.mul_f64(crate::knob!("JK", 2.0)).min(self.max_jitter));
-        let is_far = self.reference.is_zero() || min_round_trip > (self.reference + self.queue_duration).mul_f64(crate::knob!("FAR", 2.0));
-        let unloaded = if is_far { min_round_trip + jitter } else { reference.min(min_round_trip + jitter) };
-        self.mean_round_trip = self.mean_round_trip * 7 / 8 + round_trip / 8;
-        let size_bytes = if crate::knob!("PACE", 0.0) > 0.0 { self.get_virtual_bytes() } else { size_bytes };
-        let is_timely = round_trip <= unloaded + self.queue_duration.max(min_round_trip / 8);
-        let round_count = (byte_count as f64 / size_bytes as f64).min(1.0);
-        let change = if is_timely { -crate::knob!("LATEK", 7.0) } else { 1.0 } * round_count;
-        self.late_round_count = (self.late_round_count + change).clamp(0.0, 2.0 * crate::knob!("LATEROUNDS", 16.0));
-        self.late_share += (f64::from(u8::from(!is_timely)) - self.late_share) * (round_count / crate::knob!("SSR", 2.0)).min(1.0 / 8.0);
-        self.has_started |= self.late_share > crate::knob!("SSEND", 0.2);
-        if self.model.phase == Phase::Steady {
-            let divisor = if self.has_started { crate::knob!("GROW", GROWTH_DIVISOR as f64) as u64 } else { 1 };
-            self.timely_bytes = match is_timely && is_limiting {
-                true => size_bytes + byte_count.min(size_bytes) / divisor + (crate::knob!("AI", 0.0) * round_count) as u64,
-                false => size_bytes.saturating_sub(byte_count.min(size_bytes) / crate::knob!("SHRINK", SHRINK_DIVISOR as f64) as u64),
-            };
-        }
+        let size_bytes = self.compute_steady_bytes();
+        let round_share = (byte_count as f64 / size_bytes).min(1.0);
+        let is_timely = round_trip <= self.compute_timely_round_trip();
+        let is_held = delay > MAX_IDLE_LINK_DELAY;
+        self.record_lateness(round_share, is_timely, is_held);
+        let step_bytes = round_share * size_bytes;
+        self.timely_bytes = match is_timely && is_limiting && !is_held {
+            true if self.late_share < MAX_DOUBLING_LATE_SHARE => size_bytes + step_bytes,
+            true => size_bytes + step_bytes / STEP_DIVISOR + round_share * ROUND_INCREMENT_BYTES,
+            false => size_bytes - step_bytes / STEP_DIVISOR,
+        };
+    }
+
+    /// `round_share` is the part of a round that the chunk stands for.
+    fn record_lateness(&mut self, round_share: f64, is_timely: bool, is_held: bool) {
+        let weight = (round_share / RECENT_ROUND_COUNT).min(1.0 / MIN_RECENT_CHUNK_COUNT);
+        self.late_share += weight * (f64::from(!is_timely || is_held) - self.late_share);
+        let change = round_share * if is_timely { -TIMELY_ROUND_WEIGHT } else { 1.0 };
+        self.late_round_count = (self.late_round_count + change).clamp(0.0, 2.0 * MIN_LATE_ROUND_COUNT);
     }
 }
 
@@ -160,7 +229,7 @@ mod tests {
     ) -> (f64, u64) {
         let half_time = seconds * 500_000;
         let mut window = PathWindow { path_count, ..PathWindow::default() };
-        window.set_queue_duration(Duration::from_micros(500));
+        window.set_tolerance(Duration::from_micros(500), None);
         let mut paths = vec![(window, 0, 0); path_count];
         let mut receipts =
             BTreeMap::from_iter((0..path_count).map(|index| ((index as u64 * 100_000, 0), (index, None))));
@@ -173,13 +242,13 @@ mod tests {
                 window.record_receipt(timestamp, mark, byte_count, Duration::ZERO, true);
                 *in_flight_bytes -= byte_count;
             }
-            let byte_count = window.compute_chunk_bytes(u64::MAX);
+            let byte_count = window.compute_chunk_bytes();
             while *in_flight_bytes + byte_count <= window.get_size_bytes() {
                 if now >= half_time {
                     sent_bytes += byte_count;
                     wait_sum += byte_count * (now.max(idle_time) - now);
                 }
-                let mark = window.record_send(timestamp, *in_flight_bytes == 0);
+                let mark = window.record_send(timestamp, byte_count, *in_flight_bytes == 0);
                 *in_flight_bytes += byte_count;
                 idle_time = now.max(idle_time) + byte_count / bytes_per_microsecond;
                 *receipt_time = get_receipt_time(idle_time).max(*receipt_time);

@@ -14,29 +14,11 @@ pub fn lower_thread_priority() {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         // Its wake-ups preempt no other thread.
-        sched_policy: if crate::knob!("IDLE", 0.0) > 0.0 { libc::SCHED_IDLE } else { libc::SCHED_BATCH } as u32,
+        sched_policy: libc::SCHED_BATCH as u32,
         sched_flags: 0,
-        sched_nice: nice + crate::knob!("NICE", NICE_INCREMENT as f64) as i32,
+        sched_nice: nice + NICE_INCREMENT,
         sched_priority: 0,
         sched_runtime: TIME_SLICE.as_nanos() as u64,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel reads `attributes.size` bytes.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-}
-
-pub fn raise_thread_priority() {
-    if crate::knob!("SLICE", 0.0) == 0.0 {
-        return;
-    }
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
-        sched_flags: crate::knob!("RESET", 1.0) as u64,
-        sched_nice: crate::knob!("SHARDNICE", 0.0) as i32,
-        sched_priority: 0,
-        sched_runtime: (1000.0 * crate::knob!("SLICE", 0.0)) as u64,
         sched_deadline: 0,
         sched_period: 0,
     };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::prelude::*;
-use tervol_flow::{PathWindow, ReferenceLatency, SendMark, knob};
+use tervol_flow::{PathWindow, ReferenceLatency, SendMark};
 use tervol_protocol::Timestamp;
 
 const SERVER_COUNT: usize = 5;
@@ -15,6 +15,7 @@ const SMALL_MESSAGE_BYTES: u64 = 150;
 /// Of each message, for the threads of its two servers.
 const PROCESSING_DELAY: u64 = 80;
 const WAL_DELAY: u64 = 300;
+const MAX_WAKEUP_DELAY: u64 = 400;
 const JITTER_INTERVAL: u64 = 2000;
 const PAUSE_DURATION: u64 = 4000;
 
@@ -63,9 +64,12 @@ struct Message {
 enum Event {
     StartWrite,
     StartEchoes,
-    StartPath(usize),
+    WakePath(usize),
     /// The first packet reaches the ingress queue. The last one does at `end_time`.
-    Enqueue { message: Message, end_time: u64 },
+    Enqueue {
+        message: Message,
+        end_time: u64,
+    },
     Deliver(Message),
 }
 
@@ -74,7 +78,6 @@ struct Path {
     destination: usize,
     window: PathWindow,
     in_flight_bytes: u64,
-    next_time: u64,
     has_timer: bool,
 }
 
@@ -94,11 +97,12 @@ struct Storm {
     /// Without the rebuild, and with it.
     latencies: [Vec<u64>; 2],
     received_bytes: u64,
-    chunk_count: u64,
 }
 
 fn hash_values(values: [u64; 3]) -> u64 {
-    values.iter().fold(0, |hash: u64, value| ((hash ^ value) + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29) >> 1)
+    values
+        .iter()
+        .fold(0, |hash: u64, value| ((hash ^ value) + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29) >> 1)
 }
 
 impl Storm {
@@ -137,28 +141,22 @@ impl Storm {
     fn send_chunks(&mut self, path_index: usize) {
         let now = self.get_timestamp();
         loop {
-            let Path { source, destination, ref mut window, ref mut in_flight_bytes, ref mut next_time, ref mut has_timer } = self.paths[path_index];
+            let Path { source, destination, ref mut window, ref mut in_flight_bytes, ref mut has_timer } =
+                self.paths[path_index];
             let reference = [source, destination].map(|server| self.references[server].find_round_trip());
-            let reference = reference.into_iter().flatten().min().unwrap_or_default();
-            window.oracle = Some(Duration::from_micros(self.environment.round_trip + 2 * PROCESSING_DELAY + 90)).filter(|_| knob!("ORACLE", 0.0) > 0.0);
-            window.reference = reference;
-            window.max_jitter = reference.mul_f64(knob!("JSHARE", 1.0));
-            window.set_queue_duration(Duration::from_micros(knob!("QMIN", 500.0) as u64).max(reference.mul_f64(knob!("QSHARE", 0.2))));
-            let byte_count = window.compute_chunk_bytes(u64::MAX);
+            window.set_tolerance(Duration::from_micros(500), reference.into_iter().flatten().min());
+            let byte_count = window.compute_chunk_bytes();
             if *in_flight_bytes > 0 && *in_flight_bytes + byte_count > window.get_size_bytes() {
                 return;
             }
-            if knob!("PACE", 0.0) > 0.0 {
-                if self.now < *next_time {
-                    let time = *next_time + self.random.random_range(0..400);
-                    if !std::mem::replace(has_timer, true) {
-                        self.schedule_event(time, Event::StartPath(path_index));
-                    }
-                    return;
+            if window.get_ready_time() > now {
+                let time = window.get_ready_time().0.as_micros() as u64 + self.random.random_range(1..MAX_WAKEUP_DELAY);
+                if !std::mem::replace(has_timer, true) {
+                    self.schedule_event(time, Event::WakePath(path_index));
                 }
-                *next_time = (*next_time).max(self.now - knob!("CREDIT", 300.0) as u64) + (window.get_interval(byte_count).as_micros() as f64 / knob!("PACE", 0.0)) as u64;
+                return;
             }
-            let mark = window.record_send(now, *in_flight_bytes == 0);
+            let mark = window.record_send(now, byte_count, *in_flight_bytes == 0);
             *in_flight_bytes += byte_count;
             self.send_message(source, destination, byte_count, Body::Chunk { path_index, mark });
         }
@@ -191,7 +189,6 @@ impl Storm {
                 self.paths[path_index].window.record_receipt(now, mark, chunk_bytes, Duration::ZERO, true);
                 self.paths[path_index].in_flight_bytes -= chunk_bytes;
                 self.received_bytes += chunk_bytes;
-                self.chunk_count += 1;
                 return self.send_chunks(path_index);
             }
         };
@@ -216,7 +213,10 @@ impl Storm {
                 self.send_message(server, peer, SMALL_MESSAGE_BYTES, Body::Echo { start_time });
                 self.schedule_event(self.now + 2000, Event::StartEchoes);
             }
-            Event::StartPath(path_index) => { self.paths[path_index].has_timer = false; self.send_chunks(path_index) }
+            Event::WakePath(path_index) => {
+                self.paths[path_index].has_timer = false;
+                self.send_chunks(path_index)
+            }
             Event::Enqueue { message, end_time } => self.enqueue_message(message, end_time),
             Event::Deliver(message) => self.deliver_message(message),
         }
@@ -224,13 +224,19 @@ impl Storm {
 }
 
 /// Returns the rebuild's share of the capacity that guests leave, and the p99 ratio of their writes.
-fn run_storm(environment: Environment) -> (f64, f64, u64) {
+fn run_storm(environment: Environment) -> (f64, f64) {
     let mut window = PathWindow::default();
     window.path_count = (SERVER_COUNT - 1) * environment.shard_count;
     let pairs = (0..SERVER_COUNT).flat_map(|source| (0..SERVER_COUNT).map(move |destination| (source, destination)));
     let pairs = pairs.filter(|(source, destination)| source != destination);
     let create_paths = |(source, destination)| {
-        (0..environment.shard_count).map(move |_| Path { source, destination, window, in_flight_bytes: 0, next_time: 0, has_timer: false })
+        (0..environment.shard_count).map(move |_| Path {
+            source,
+            destination,
+            window,
+            in_flight_bytes: 0,
+            has_timer: false,
+        })
     };
     let mut storm = Storm {
         environment,
@@ -245,13 +251,12 @@ fn run_storm(environment: Environment) -> (f64, f64, u64) {
         paths: pairs.flat_map(create_paths).collect(),
         latencies: Default::default(),
         received_bytes: 0,
-        chunk_count: 0,
     };
     storm.schedule_event(0, Event::StartWrite);
     storm.schedule_event(0, Event::StartEchoes);
     for path_index in 0..storm.paths.len() {
         let time = REBUILD_START_TIME + storm.random.random_range(0..100_000);
-        storm.schedule_event(time, Event::StartPath(path_index));
+        storm.schedule_event(time, Event::WakePath(path_index));
     }
     while storm.now < REBUILD_START_TIME + REBUILD_DURATION {
         let ((time, _), event) = storm.events.pop_first().unwrap();
@@ -264,28 +269,41 @@ fn run_storm(environment: Environment) -> (f64, f64, u64) {
     });
     // 4,200 writes per second, of 6.3 kB, cross two ingress queues each.
     let spare_rate = environment.uplink_rate.unwrap_or(environment.link_rate * SERVER_COUNT as u64) - 53;
-    (storm.received_bytes as f64 / (spare_rate * REBUILD_DURATION) as f64, p99 / old_p99, storm.received_bytes / storm.chunk_count >> 10)
+    (storm.received_bytes as f64 / (spare_rate * REBUILD_DURATION) as f64, p99 / old_p99)
+}
+
+fn check_storm(environment: Environment, min_share: f64, max_p99_ratio: f64) {
+    let (share, p99_ratio) = run_storm(environment);
+    assert!(share >= min_share && p99_ratio <= max_p99_ratio, "share={share} p99_ratio={p99_ratio} {environment:?}");
 }
 
 #[test]
-fn print_all() {
-    let zones = Environment { round_trip: 2000, jitter: 2000, ..LOCAL };
-    let steal = Environment { round_trip: 1000, jitter: 4000, pause_percent: 25, link_rate: 150, ..LOCAL };
-    let late = Environment { jitter: 4000, round_trip: 200, jitter_start_time: REBUILD_START_TIME, link_rate: 200, ..LOCAL };
-    let cases = [
-        ("local", LOCAL),
-        ("loc3", Environment { shard_count: 3, ..LOCAL }),
-        ("zones", zones),
-        ("zon3", Environment { shard_count: 3, ..zones }),
-        ("uplink", Environment { uplink_rate: Some(350), link_rate: 3000, ..LOCAL }),
-        ("steal", steal),
-        ("blind", late),
-        ("bl3", Environment { shard_count: 3, ..late }),
-        ("later", Environment { jitter_start_time: REBUILD_START_TIME + 1_000_000, ..late }),
-    ];
-    let rows = cases[..knob!("N", 6.0) as usize].iter().copied().map(|(name, environment)| {
-        let (share, ratio, chunk) = run_storm(environment);
-        format!("{name} {share:.2}/{ratio:.2}/{chunk:<2}")
-    });
-    println!("R {}", Vec::from_iter(rows).join(" "));
+fn use_two_thirds_of_local_links() {
+    check_storm(LOCAL, 0.67, 1.5);
+    check_storm(Environment { shard_count: 3, ..LOCAL }, 0.67, 2.0);
+}
+
+#[test]
+fn tolerate_the_jitter_that_guests_have_without_a_rebuild() {
+    for shard_count in [1, 3] {
+        check_storm(Environment { round_trip: 2000, jitter: 2000, shard_count, ..LOCAL }, 0.67, 1.5);
+    }
+    check_storm(Environment { link_rate: 150, round_trip: 1000, jitter: 4000, pause_percent: 25, ..LOCAL }, 0.67, 1.5);
+}
+
+/// Without a rebuild, these links are so fast that the tolerated queue alone nearly doubles the p99.
+#[test]
+fn keep_no_standing_queue_in_a_shared_uplink() {
+    check_storm(Environment { link_rate: 3000, uplink_rate: Some(350), ..LOCAL }, 0.9, 2.6);
+}
+
+/// The jitter alone triples the p99.
+#[test]
+fn keep_a_third_of_the_links_under_jitter_that_starts_with_the_rebuild() {
+    for (delay, shard_count) in [(0, 1), (0, 3), (1_000_000, 1)] {
+        let jitter_start_time = REBUILD_START_TIME + delay;
+        let environment =
+            Environment { link_rate: 200, round_trip: 200, jitter: 4000, jitter_start_time, shard_count, ..LOCAL };
+        check_storm(environment, 1.0 / 3.0, 10.0);
+    }
 }
