@@ -43,7 +43,7 @@ Only the chosen options were built. The others were rejected by argument.
 | Commit it before the superseding connection is admitted | **Chosen.** While the controllers are down, a TLS client reconnects only after the gateway has noticed the end of its earlier connection, which takes up to 30 s |
 | Leave the socket unbound | A local client would supersede a TLS client, which returns after a restart. Binding it costs one commit at a token's first connection |
 | Delete the gateway's file at once | The controllers cannot store a binding before cluster version 8, and a client that 0.3.1 has superseded could be the first to reconnect |
-| Keep that file's format for tokens without a binding | **Chosen.** `earlier_tokens.rs` only binds the first name, and keeps the refusals of 0.3.1. The finalization gives every token a binding, so the next release can delete it |
+| Keep that file's format for tokens without a binding | **Chosen.** `earlier_tokens.rs` binds the first name, records each superseded connection that is still open, and keeps the refusals of 0.3.1. Its first version lacked the second part, so a restart before the finalization readmitted a client that 0.3.1 refuses. The finalization gives every token a binding, so the next release can delete it |
 | A field in `VolumeUpdate::Attach` for one connection | An idempotency token is hashed with its update, so a retry across the upgrade would issue a second token. Hence a new variant |
 | Remove the former behavior of `volume attach` | Nothing could lift a fence before the finalization, or reserve a volume for a fixed libvirt definition. Hence `--allow-plain-name` |
 | Delete `+force` | Only its takeover duplicated `volume attach --force`. A tool that reuses one process across rollbacks still needs the rest |
@@ -53,4 +53,4 @@ Only the chosen options were built. The others were rejected by argument.
 
 - `ClientLedger` has the rules for local processes, and the simulator runs it across restarts of a gateway. The runtime only stores it and proves exits.
 - `ExportRequest::is_forced` remains for the simulator's scenarios. The controllers need it as long as a gateway of release 0.3.1 may have `force_attach`.
-- Before the finalization, a restart of an upgraded gateway forgets that a connection has superseded one of the same name.
+- Before the finalization, a failed save still readmits a superseded client with its successor's name, as in release 0.3.1.

@@ -38,7 +38,8 @@ impl TokenAccess {
     /// A writer of `record` has been admitted, and has ended the right of `superseded_ids`.
     pub fn record_admission(&mut self, record: &WriterRecord, superseded_ids: &[ClientId], is_multi_writer: bool) {
         self.is_spent |= is_single_connection(record);
-        if record.find_binding().is_some() && !is_multi_writer {
+        // A token without a binding gets one at the finalization, while these connections may still be open.
+        if !is_multi_writer {
             self.superseded_ids.extend(superseded_ids);
         }
     }

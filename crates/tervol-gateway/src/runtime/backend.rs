@@ -34,7 +34,7 @@ pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
     pub ledger_file: Arc<LedgerFile>,
     /// `None` without a TLS listener.
-    earlier_tokens: Option<Arc<EarlierTokens>>,
+    pub earlier_tokens: Option<Arc<EarlierTokens>>,
     is_user_isolated: bool,
     peer: ClientPeer,
     /// The processes between a forked worker and its `parent_id`.
@@ -226,9 +226,17 @@ impl VolumeBackend {
         if let Some(token) = name.find_token() {
             export.shared.lock_state().wake_fenced_clients();
             let issued = export.shared.lock_state().core.find_issued_token(export.client_id);
-            let lacks_binding = self.is_over_tls() && issued.is_some_and(|issued| issued.binding.is_none());
-            if let Some(earlier_tokens) = self.earlier_tokens.as_ref().filter(|_| lacks_binding) {
-                earlier_tokens.record_client(&name.volume, token, self.peer).await;
+            if let (Some(earlier_tokens), ClientPeer::Tls(connection)) = (&self.earlier_tokens, self.peer)
+                && issued.is_some_and(|issued| issued.binding.is_none())
+            {
+                let client_id = export.client_id;
+                let is_multi_writer = export
+                    .shared
+                    .lock_state()
+                    .core
+                    .find_client_config(client_id)
+                    .is_some_and(|config| config.is_multi_writer);
+                earlier_tokens.record_client(client_id, connection, &name.volume, token, is_multi_writer).await;
             }
         } else if !self.is_over_tls() {
             self.record_local_client(&export, name).await?;
@@ -354,6 +362,7 @@ impl Backend for VolumeBackend {
 struct ClientGuard {
     shared: Arc<SharedCore>,
     ledger_file: Arc<LedgerFile>,
+    earlier_tokens: Option<Arc<EarlierTokens>>,
     client_id: ClientId,
 }
 
@@ -361,6 +370,7 @@ impl ClientGuard {
     fn mark_connection_lost(&self) {
         self.shared.lock_state().core.mark_connection_lost(self.client_id);
         self.ledger_file.lock_ledger().mark_connection_lost(self.client_id);
+        self.earlier_tokens.iter().for_each(|tokens| tokens.mark_connection_lost(self.client_id));
     }
 }
 
@@ -377,8 +387,8 @@ pub(super) struct VolumeExport {
 impl VolumeExport {
     /// Returns an empty, read-only export.
     fn new(backend: &VolumeBackend, shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
-        let guard =
-            Arc::new(ClientGuard { shared: shared.clone(), ledger_file: backend.ledger_file.clone(), client_id });
+        let (ledger_file, earlier_tokens) = (backend.ledger_file.clone(), backend.earlier_tokens.clone());
+        let guard = Arc::new(ClientGuard { shared: shared.clone(), ledger_file, earlier_tokens, client_id });
         Self {
             guard,
             shared: shared.clone(),
@@ -520,6 +530,10 @@ impl Drop for ClientGuard {
             // The clients of a gateway that stops may reconnect to its next process.
             if !state.is_stopping {
                 self.ledger_file.remove_client(self.client_id);
+                if let Some(tokens) = self.earlier_tokens.clone().filter(|tokens| tokens.remove_client(self.client_id))
+                {
+                    self.shared.runtime.spawn_blocking(move || tokens.save_entries());
+                }
             }
         });
     }

@@ -37,6 +37,13 @@ fn crash_gateway(scenario: &mut Scenario) {
     scenario.cluster.last_attach_id = 0;
 }
 
+fn finalize_upgrade(scenario: &mut Scenario) {
+    scenario.cluster.config.revision.0 += 1;
+    scenario.cluster.config.writer.token.as_mut().unwrap().binding = Some(TokenBinding::default());
+    scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
+    scenario.exchange_messages();
+}
+
 fn close_connection(scenario: &mut Scenario, client_id: ClientId) {
     scenario.gateway.release_client(client_id);
     scenario.run_for(FAILURE_TIMEOUT);
@@ -156,12 +163,21 @@ fn bind_connected_client_at_finalization() {
     let (mut scenario, name) = start_with_token(false);
     scenario.cluster.config.writer.token.as_mut().unwrap().binding = None;
     open_export(&mut scenario, &name, build_tls_peer(1, 1)).unwrap();
-    scenario.cluster.config.revision.0 += 1;
-    scenario.cluster.config.writer.token.as_mut().unwrap().binding = Some(TokenBinding::default());
-    scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
-    scenario.exchange_messages();
+    finalize_upgrade(&mut scenario);
     crash_gateway(&mut scenario);
     assert_eq!(open_export(&mut scenario, &name, build_tls_peer(2, 1)), build_bound_error());
+}
+
+#[test]
+fn spend_token_at_finalization_beside_superseded_connection() {
+    let (mut scenario, name) = start_with_token(false);
+    scenario.cluster.config.writer.token.as_mut().unwrap().binding = None;
+    for sequence in [1, 2] {
+        open_export(&mut scenario, &name, build_tls_peer(1, sequence)).unwrap();
+    }
+    finalize_upgrade(&mut scenario);
+    crash_gateway(&mut scenario);
+    assert_eq!(open_export(&mut scenario, &name, build_tls_peer(1, 1)), build_spent_error());
 }
 
 /// The gateway has no file, so no failed save can change a result.

@@ -358,6 +358,48 @@ fn refuse_superseded_client_with_same_credentials_after_failed_save() -> Result<
     Ok(())
 }
 
+/// Before finalization, only the gateway's file knows that a connection has superseded an open one.
+#[test]
+fn refuse_superseded_client_with_same_credentials_before_finalization() -> Result<()> {
+    let version_override = VersionOverride::create(Some(7))?;
+    let environment = version_override.build_environment();
+    let cluster = LocalCluster::start(ClusterOptions { environment, ..Default::default() })?;
+    cluster.set_config_value("gateway-1", "reload_closes_tls", true)?;
+    cluster.create_volume("db", MIB)?;
+    let supersede_client = || -> Result<ChildGuard> {
+        let first_client = wait_until(TIMEOUT, || start_qemu_writer(&cluster, "--tls --qemu"))?;
+        rustix::process::kill_process(rustix::process::Pid::from_child(&first_client), Signal::STOP)?;
+        // The open superseded connection does not refuse its successor's reconnections.
+        (0..2).try_for_each(|_| write_as_client(&cluster, "nbd-client").map(drop))?;
+        Ok(first_client)
+    };
+    let reload_gateway = || {
+        let log_path = cluster.get_cluster_directory().join("logs/gateway-1.log");
+        let count_reloads = || fs::read_to_string(&log_path).map(|log| log.matches("restart completed").count());
+        let previous_count = count_reloads()?;
+        cluster.signal_node("gateway-1", Signal::USR2)?;
+        wait_until(TIMEOUT, || (count_reloads()? > previous_count).then_some(()).context("no reload has completed"))
+    };
+    let crash_gateway = || cluster.restart_node("gateway-1");
+
+    // A superseded connection that its client has ended refuses nobody.
+    drop(supersede_client()?);
+    wait_until_detached(&cluster, "db")?;
+    reload_gateway()?;
+    wait_until(TIMEOUT, || write_as_client(&cluster, "nbd-client"))?;
+
+    let stop_gateway = || cluster.stop_all_nodes().and_then(|()| cluster.start_all_nodes());
+    for end_connection in [&crash_gateway as &dyn Fn() -> Result<()>, &reload_gateway, &stop_gateway] {
+        let _first_client = supersede_client()?;
+        end_connection()?;
+        wait_for_refusal(&cluster, "nbd-client", "get a new token")?;
+        crash_gateway()?;
+        wait_for_refusal(&cluster, "nbd-client", "get a new token")?;
+    }
+    cluster.close();
+    Ok(())
+}
+
 #[test]
 fn keep_client_of_token_through_finalization() -> Result<()> {
     const REFUSAL: &str = "another client has used this token";
