@@ -146,7 +146,13 @@ fn connect_beside_second_gateway(cluster: &LocalCluster) -> Result<(NbdClient, S
 fn keep_holder_when_pinned_export_is_refused() -> Result<()> {
     let cluster = start_with_gateways(2)?;
     let (mut writer, uri) = connect_beside_second_gateway(&cluster)?;
-    assert!(NbdClient::connect(&uri.replace("/db?", "/db:1.1?")).is_err());
+    let connect_with_other_ids = || NbdClient::connect(&uri.replace("/db?", "/db:1.1?")).map(drop).map_err(Into::into);
+    assert_error(connect_with_other_ids(), "has other IDs");
+    // The controllers would now grant an attachment to `gateway-2`, so it must request none.
+    run_line(&cluster, "volume handoff db --to gateway-2")?;
+    assert_error(connect_with_other_ids(), "has other IDs");
+    let events = run_line(&cluster, "events --volume db")?;
+    assert!(events.contains("is_standby=false") && !events.contains("is_standby=true"), "{events}");
     assert_eq!(show_volume(&cluster, "db")?["attachment"]["gateway"], "gateway-1");
     writer.write_at(0, &[1; 4096])?;
     cluster.close();
@@ -159,8 +165,13 @@ fn refuse_late_destination_of_cancelled_handoff() -> Result<()> {
     let (mut writer, uri) = connect_beside_second_gateway(&cluster)?;
     run_line(&cluster, "volume handoff db --to gateway-2")?;
     run_line(&cluster, "volume handoff db --cancel")?;
-    assert!(NbdClient::connect(&uri).is_err(), "the destination has taken the volume");
+    let connect_destination = || NbdClient::connect(&uri).map(drop).map_err(Into::into);
+    assert_error(connect_destination(), "was fenced");
     writer.write_at(0, &[1; 4096])?;
+    // Only the fence keeps the destination from a volume without a holder.
+    drop(writer);
+    wait_until_detached(&cluster, "db")?;
+    assert_error(connect_destination(), "was fenced");
     cluster.close();
     Ok(())
 }
