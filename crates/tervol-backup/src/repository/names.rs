@@ -257,14 +257,14 @@ impl Repository {
         require_one_backup(name, backups)
     }
 
-    /// Like `get_backup`, but prefers none. With `is_forced`, the user may mean an incomplete backup that has lost its entry.
-    /// So a plain `name` then selects a complete backup only after a scan has excluded that.
+    /// Like `get_backup`, but prefers none. A plain `name` may mean a backup that has lost its entry, so it causes a scan where
+    /// `can_scan_catalogs` allows that. Elsewhere it selects no complete backup with `is_forced`, which suggests an incomplete one.
     pub(super) fn get_backup_for_removal(&self, name: &str, is_forced: bool) -> Result<Backup> {
-        let is_plain_name_forced = is_forced && !name.contains(ID_SEPARATOR);
-        let is_scanned = is_plain_name_forced && self.can_scan_catalogs()?;
+        let is_plain_name = !name.contains(ID_SEPARATOR);
+        let is_scanned = is_plain_name && self.can_scan_catalogs()?;
         let backup = require_one_backup(name, self.list_named_backups(name, is_scanned)?)?;
         ensure!(
-            !is_plain_name_forced || is_scanned || !backup.is_complete,
+            !(is_plain_name && is_forced) || is_scanned || !backup.is_complete,
             "the index of names leads to the complete backup {}, but may lack an incomplete one called {name:?}: pass \
              that qualified name to remove it, or --scan-catalogs, which reads every catalog",
             backup.format_qualified_name()

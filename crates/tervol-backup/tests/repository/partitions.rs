@@ -265,6 +265,19 @@ fn keep_a_complete_backup_whose_duplicate_has_no_entry_in_a_large_repository() -
 }
 
 #[test]
+fn keep_a_complete_backup_whose_duplicate_has_no_entry_in_an_unforced_prune() -> Result<()> {
+    let fixture = Fixture::create()?;
+    fixture.repository.start_backup(Some("monday"), 0, &[VolumeBackup { volume_id: 1, ..Default::default() }], &[])?;
+    fs::remove_file(&fixture.list_backup_entries()[0])?;
+    let complete = fixture.create_group_backup("monday", &[2], &build_content(0..1))?;
+    let request = PruneRequest { backup_names: vec!["monday".into()], ..Default::default() };
+    let message = fixture.repository.prune_backups(&request, &ProgressBar::hidden()).unwrap_err().to_string();
+    assert!(message.contains(&format!("monday@{}", complete.id)), "{message}");
+    assert_eq!(fixture.repository.get_complete_backup("monday")?, complete);
+    Ok(())
+}
+
+#[test]
 fn list_no_backup_before_its_name_entry_exists() -> Result<()> {
     let fixture = Fixture::create()?;
     fixture.create_group_backup("monday", &[1], &Content::new())?;
