@@ -22,7 +22,7 @@ pub(crate) struct EventLog {
     /// The administrative events that precede `recent_events`.
     #[n(1)]
     pub(super) archived_events: VecDeque<Event>,
-    /// The events with `is_fault` that precede `recent_events`. They are not in `archived_events`.
+    /// The events with `is_fault` that precede `recent_events`. An administrative one is in both queues.
     #[cbor(n(2), default, skip_if = "VecDeque::is_empty")]
     pub(super) fault_events: VecDeque<Event>,
     /// The volumes that have lost a member or a vote, and have not been settled since. Empty before cluster version 8.
@@ -72,10 +72,13 @@ impl EventLog {
     }
 
     pub(super) fn push_event(&mut self, event: Event) -> &mut Event {
-        match push_bounded(&mut self.recent_events, event) {
-            Some(event) if event.is_fault => _ = push_bounded(&mut self.fault_events, event),
-            Some(event) if event.is_administrative => _ = push_bounded(&mut self.archived_events, event),
-            _ => {}
+        if let Some(event) = push_bounded(&mut self.recent_events, event) {
+            if event.is_fault {
+                push_bounded(&mut self.fault_events, event.clone());
+            }
+            if event.is_administrative {
+                push_bounded(&mut self.archived_events, event);
+            }
         }
         self.recent_events.back_mut().expect("an event was just pushed")
     }
@@ -84,7 +87,7 @@ impl EventLog {
         self.recent_events.iter_mut().rev().take_while(move |event| event.sequence >= first_sequence)
     }
 
-    /// Returns the remaining events that were logged at `revision`, except those in `fault_events`.
+    /// Returns the remaining events that were logged at `revision`, except those that only `fault_events` has.
     pub(super) fn iter_events_at(&self, revision: Revision) -> impl Iterator<Item = &Event> {
         [&self.archived_events, &self.recent_events].into_iter().flat_map(move |events| {
             let first_index = events.partition_point(|event| event.revision < revision);
@@ -98,6 +101,7 @@ impl EventLog {
         let mut earlier_events = Vec::from_iter(self.archived_events.iter().chain(&self.fault_events));
         // The stable sort merges the two runs in linear time.
         earlier_events.sort_by_key(|event| event.sequence);
+        earlier_events.dedup_by_key(|event| event.sequence);
         let matches = (earlier_events.into_iter().chain(&self.recent_events))
             .filter(|event| event.sequence > query.after)
             .filter(|event| query.before.is_none_or(|before| event.sequence < before))
@@ -113,5 +117,34 @@ impl EventLog {
         let mut events: Vec<_> = matches.rev().take(limit).cloned().collect();
         events.reverse();
         Ok(events)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_administrative_fault_once_while_either_queue_has_it() {
+        for (is_fault, is_administrative) in [(true, false), (false, true), (false, false)] {
+            let mut log = EventLog::default();
+            for sequence in 1..=2 * EVENT_CAPACITY as u64 + 2 {
+                log.push_event(Event {
+                    sequence,
+                    revision: Revision(sequence),
+                    unix_milliseconds: 0,
+                    volume: None,
+                    kind: EventKind::ForcedRecovery,
+                    server: None,
+                    detail: String::new(),
+                    proof: None,
+                    actor: None,
+                    is_administrative: is_administrative || sequence == 1,
+                    is_fault: is_fault || sequence == 1,
+                });
+            }
+            let events = log.list_events(&EventQuery { is_forward: true, limit: 2, ..Default::default() }).unwrap();
+            assert!(events[0].sequence == 1 && events[1].sequence > 1, "is_fault={is_fault} events={events:?}");
+        }
     }
 }
