@@ -78,6 +78,14 @@ mod tests {
         assert_eq!(count_unreported(&[('a', "abn"), ('a', "abn"), ('b', "abn")]), 1);
     }
 
+    /// A known issue. `r` and `s` are removed, and have stopped before the addition of `n`.
+    #[test]
+    #[should_panic(expected = "server n counts as reported")]
+    fn await_server_that_the_larger_roster_of_removed_servers_lacks() {
+        let reports = [('r', "abrs"), ('s', "abs"), ('a', "abn"), ('b', "abn")];
+        assert_eq!(count_unreported(&reports), 1, "server n counts as reported");
+    }
+
     #[test]
     fn complete_roster_beside_a_removed_server() {
         assert_eq!(count_unreported(&[('r', "abr"), ('a', "abn"), ('b', "abn"), ('n', "abn")]), 0);
