@@ -157,8 +157,6 @@ pub enum EventKind {
     #[serde(rename = "disputes_changed")]
     #[strum(serialize = "disputes_changed")]
     HeldRegionsChanged,
-    #[n(120)]
-    Unfenced,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display, Encode, Decode)]

@@ -336,7 +336,8 @@ impl Transaction<'_> {
             }
             VolumeUpdate::Unfence { gateway } => {
                 record.readmit_plain_names(GatewayId::from_name(gateway));
-                (EventKind::Unfenced, format!("gateway={gateway}"))
+                // Release 0.3.1 cannot parse a list of events that has a new kind.
+                (EventKind::Attached, format!("lifted the fence of gateway={gateway}"))
             }
             VolumeUpdate::CompleteHandoff => {
                 self.complete_handoff(&mut record);

@@ -113,6 +113,8 @@ fn lift_fence_only_with_unfence() -> Result<()> {
         assert!(status["token"].is_null() && status["reserved_gateway"].is_null(), "status={status}");
     }
     write_block(&volume.uri, 2)?;
+    let events = run_line(&cluster, "events --kind attached")?;
+    assert!(events.contains("lifted the fence of gateway=gateway-1"), "{events}");
     cluster.close();
     Ok(())
 }
