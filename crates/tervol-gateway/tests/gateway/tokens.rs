@@ -105,6 +105,17 @@ fn admit_no_first_connection_that_no_controller_records() {
     }
 }
 
+/// The controllers may yet commit the update of the connection that has timed out.
+#[test]
+fn refuse_other_client_after_timeout_of_first_connection() {
+    let (mut scenario, name) = start_with_token(false);
+    open_export(&mut scenario, "db+read-only", build_peer(1, None)).unwrap();
+    scenario.unreachable_nodes.push(NodeId::Controller);
+    assert_eq!(open_export(&mut scenario, &name, build_tls_peer(1, 1)), build_timeout_error());
+    scenario.unreachable_nodes.clear();
+    assert_eq!(open_export(&mut scenario, &name, build_tls_peer(2, 2)), build_bound_error());
+}
+
 #[test]
 fn order_tls_connections_by_their_acceptance() {
     let (mut scenario, name) = start_with_token(false);
