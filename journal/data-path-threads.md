@@ -68,7 +68,8 @@ The unbuffered interface of rustls 0.23, which was in use, copies each byte twic
 hands out the keys and derives later ones. This kernel has no TLS module, so `tls/record.rs` seals and opens the records, as [an earlier layer](transport-simplification.md) did. That one was
 removed after a benchmark of the transport alone, whose data stays in the caches.
 
-A layer of our own must gain 15% by itself. Row 2 differs from 5d5b333d for 4 KiB reads only in it, and reads 1.16 and 1.38 times as fast. Large reads gained nothing without polling.
+A layer of our own must gain 15% by itself. Row 2 differs from 5d5b333d for 4 KiB reads only in it, and reads 1.16 and 1.38 times as fast. Later runs with transfer threads, which add nothing for reads, gave 1.13, 1.18 and 1.11, so the margin is thin.
+Large reads gained nothing without polling.
 Its wire format is unchanged. A test exchanges data with unmodified rustls while both ends update their keys, and the fault tests' proxy is rustls. The fuzz target `tls_records` compares it with a model.
 
 Copies of a small write on the primary, counted in the code: one from the record to the payload, a half for frames that span records, one for the WAL, and for each backup one into the next record.
@@ -89,3 +90,23 @@ Each shard has its own limits on background work, so three of them presumably le
 Raising it only from four cores on would have passed the storms, but only because the rig has no such server.
 
 A wrong guess: the run with two shards was meant to have four. Further WALs may take only 2% of the free space, and the benchmark's disks are small.
+
+## The storms
+The worst group's write p99 during the rebuild, and the rebuild's rate, with the default shard count:
+
+| | Before, ms | After, ms | Before, MB/s | After, MB/s |
+|---|---|---|---|---|
+| `storm-fast` | 3.75, 3.25 | 4.12, 3.57 | 1,099, 1,088 | 1,276, 1,329 |
+| `storm-cpu`, one run | 7.08 | 5.33 | 594 | 724 |
+
+The second run of `storm-fast` before the changes was invalid, because its two reference phases differed by 16%. The ranges overlap, but each pair is 10% worse. A storm's guests are too light to saturate a shard, so
+the likely cause is the record layer: a copied GB takes 15% less CPU time, and the rebuild uses that for a higher rate. That was not isolated.
+
+## What stands in the way
+[The manual](../docs/performance.md#a-databases-volume) has the final runs.
+
+- **The mix at depth 128** reaches 67,000, beside the lean model's 63,000 on one thread. In the primary's shard, checksums are 10% of the samples, copies 7%, table lookups 5% and the kernel 25%. The rest is flat.
+- **The p99 at 50,000/s** ranged from 2.3 to 20 ms over all runs with transfer threads. The worst had the shortest warmup, 0.6 s. Whether they timed the move itself, or a shard that left saturation and entered it again, is unknown.
+- **CPU time per saturated write** is 0.7 of that before without transfer threads, and 1.46 with them. The rule cannot tell that the disk is the limit, because each checkpoint round starts with writes at the WAL's speed.
+- **A rebuild beside 50,000 requests/s** overloads the volume. The primary's shard then also reads the rebuild's chunks. It was not profiled.
+- Not measured: QEMU's client, NBD over TLS, pgbench, real disks, and Ceph beside this build.
