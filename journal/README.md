@@ -37,6 +37,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [The cost of a small request](small-requests.md)
 - [Erasing the WAL after a purge](wal-erasure.md)
 - [Which servers share a host](hosts.md)
+- [Pools and zones](pools-and-zones.md)
 - [Dead space](dead-space.md)
 - [Slowing only the writer that outruns background work](write-pacing.md)
 - [Fragments: read them in disk order, or move them](fragmented-regions.md)

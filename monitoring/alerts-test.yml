@@ -159,6 +159,32 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, server: b}
             exp_annotations: {summary: 'Server b is filling up, and moving replicas has not relieved it', runbook: 'docs/runbook.md#tervolserverfilling'}
+  - name: TervolPoolFilling fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_pool_free_bytes{pool="b", instance="a"}', values: '19x70'}
+      - {series: 'tervol_controller_pool_used_bytes{pool="b", instance="a"}', values: '81x70'}
+      - {series: 'tervol_controller_pool_free_bytes{pool="c", instance="a"}', values: '2100x70'}
+      - {series: 'tervol_controller_pool_used_bytes{pool="c", instance="a"}', values: '7900x70'}
+    alert_rule_test:
+      - {alertname: TervolPoolFilling, eval_time: 0m}
+      - alertname: TervolPoolFilling
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: b}
+            exp_annotations: {summary: 'Pool b is more than 80% full', runbook: 'docs/runbook.md#tervolpoolfilling'}
+  - name: TervolSharedZone fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_pool_shared_zone_volumes{pool="b", instance="a"}', values: '1x70'}
+      - {series: 'tervol_controller_pool_shared_zone_volumes{pool="c", instance="a"}', values: '0x70'}
+    alert_rule_test:
+      - {alertname: TervolSharedZone, eval_time: 0m}
+      - alertname: TervolSharedZone
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: b}
+            exp_annotations: {summary: 'Volumes of pool b have two replicas in one zone', runbook: 'docs/runbook.md#tervolsharedzone'}
   - name: TervolVolumeOutOfSpace fires
     interval: 1m
     input_series:

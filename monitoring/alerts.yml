@@ -111,6 +111,22 @@ groups:
         annotations:
           summary: 'Server {{ $labels.server }} is filling up, and moving replicas has not relieved it'
           runbook: docs/runbook.md#tervolserverfilling
+      - alert: TervolPoolFilling
+        expr: max by (pool) (tervol_controller_pool_free_bytes / (tervol_controller_pool_free_bytes + tervol_controller_pool_used_bytes)) < 0.2
+        for: 15m
+        keep_firing_for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Pool {{ $labels.pool }} is more than 80% full'
+          runbook: docs/runbook.md#tervolpoolfilling
+      - alert: TervolSharedZone
+        expr: max by (pool) (tervol_controller_pool_shared_zone_volumes) > 0
+        for: 1h
+        keep_firing_for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Volumes of pool {{ $labels.pool }} have two replicas in one zone'
+          runbook: docs/runbook.md#tervolsharedzone
       - alert: TervolVolumeOutOfSpace
         expr: max by (volume) (tervol_controller_out_of_space_by_volume) > 0
         for: 30s

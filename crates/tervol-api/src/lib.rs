@@ -11,6 +11,7 @@ mod import;
 mod label;
 mod name;
 mod page;
+mod pool;
 mod rebuild;
 mod recovery;
 #[cfg(feature = "axum")]
@@ -36,6 +37,7 @@ pub use self::import::*;
 pub use self::label::*;
 pub use self::name::*;
 pub use self::page::*;
+pub use self::pool::*;
 pub use self::rebuild::*;
 pub use self::recovery::*;
 pub use self::retention::*;

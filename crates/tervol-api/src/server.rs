@@ -96,6 +96,12 @@ pub struct ServerStatus {
     #[serde(default)]
     pub own_host: Option<String>,
     pub rack: String,
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub zone: tervol_protocol::ZoneName,
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub pool: tervol_protocol::PoolName,
     pub is_online: bool,
     /// Counts the starts of the server on its disk.
     #[serde(default)]

@@ -27,6 +27,9 @@ pub struct SpaceSummary {
     pub out_of_space_volume_count: usize,
     /// At most 200 online servers whose level is not `normal`, the fullest first.
     pub fullest_servers: Vec<super::ServerStatus>,
+    /// The pools that have a server or an arriving volume: `default`, and then the others by name.
+    #[serde(default)]
+    pub pools: Vec<super::PoolStatus>,
 }
 
 /// `None`, or `null` in JSON, means unlimited.

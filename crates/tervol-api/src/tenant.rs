@@ -1,7 +1,10 @@
 //! Tenants and their quotas. The tenant `NAME` owns the volumes `NAME.*`.
 
+use std::collections::BTreeMap;
+
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use tervol_protocol::PoolName;
 use utoipa::ToSchema;
 
 use crate::ApiError;
@@ -9,7 +12,7 @@ use crate::ApiError;
 const MAX_TENANT_NAME_LENGTH: usize = 32;
 
 /// `None` is unlimited. Deleted volumes and the hidden snapshots of rollbacks count until they are purged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, Encode, Decode)]
 #[serde(deny_unknown_fields)]
 pub struct TenantQuota {
     #[n(0)]
@@ -18,6 +21,12 @@ pub struct TenantQuota {
     pub max_volume_count: Option<u64>,
     #[n(2)]
     pub max_snapshot_count: Option<u64>,
+    /// Like `max_provisioned_bytes`, for the volumes in each of these pools. In a request, an omitted pool keeps its limit,
+    /// and `null` removes it. Needs cluster version 8.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Option<u64>>)]
+    #[cbor(n(3), default, skip_if = "BTreeMap::is_empty")]
+    pub max_provisioned_bytes_by_pool: BTreeMap<PoolName, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::AddAssign)]
@@ -33,6 +42,10 @@ pub struct TenantStatus {
     pub name: String,
     pub quota: TenantQuota,
     pub usage: TenantUsage,
+    /// A volume that moves counts in both pools.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub provisioned_bytes_by_pool: BTreeMap<PoolName, u64>,
 }
 
 /// Returns the name of the tenant that owns the volume, if such a tenant exists.

@@ -58,6 +58,12 @@ pub struct VolumeStatus {
     pub creation_unix_milliseconds: Option<u64>,
     #[serde(default)]
     pub labels: std::collections::BTreeMap<String, String>,
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub pool: tervol_protocol::PoolName,
+    /// The servers of the replicas that have yet to move to `pool`.
+    #[serde(default)]
+    pub servers_outside_pool: Vec<String>,
     /// The provisioned size.
     pub size_bytes: u64,
     /// The target of a resize that has not finished.
@@ -229,6 +235,10 @@ pub struct CreateVolumeRequest {
     /// Creates the volume incomplete, as `PUT /v1/volumes/{name}/imports/{import_token}` makes it.
     #[serde(default)]
     pub import_token: Option<u64>,
+    /// Any pool but `default` needs cluster version 8.
+    #[serde(default, skip_serializing_if = "tervol_protocol::PoolName::is_default")]
+    #[schema(value_type = String)]
+    pub pool: tervol_protocol::PoolName,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -365,6 +375,9 @@ pub struct VolumeQuery {
     pub snapshot: Option<String>,
     /// The volumes that have the label `KEY`, or `KEY=VALUE`.
     pub label: Option<String>,
+    /// The volumes of this pool.
+    #[param(value_type = Option<String>)]
+    pub pool: Option<tervol_protocol::PoolName>,
     /// The volumes whose names are greater than this one.
     pub after: String,
     /// 100 by default, and at most 1,000.
@@ -373,6 +386,15 @@ pub struct VolumeQuery {
 
 impl Default for VolumeQuery {
     fn default() -> Self {
-        Self { server: None, health: None, search: None, snapshot: None, label: None, after: String::new(), limit: 100 }
+        Self {
+            server: None,
+            health: None,
+            search: None,
+            snapshot: None,
+            label: None,
+            after: String::new(),
+            limit: 100,
+            pool: Default::default(),
+        }
     }
 }

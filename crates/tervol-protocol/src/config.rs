@@ -114,6 +114,9 @@ pub struct VolumeConfig {
     /// The users' text, on which no decision depends. Empty before cluster version 8.
     #[cbor(n(43), default, skip_if = "crate::encoding::is_default")]
     pub labels: Labels,
+    /// Where new replicas are placed, and where the others move. The default before cluster version 8.
+    #[cbor(n(44), default, skip_if = "crate::encoding::is_default")]
+    pub pool: crate::PoolName,
 }
 
 pub type Labels = std::collections::BTreeMap<String, String>;
@@ -279,6 +282,7 @@ impl VolumeConfig {
             resolution: None,
             creation_unix_milliseconds: None,
             labels: Labels::new(),
+            pool: Default::default(),
         }
     }
 

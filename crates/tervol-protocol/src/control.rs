@@ -370,6 +370,14 @@ pub enum ControlCommand {
         #[n(3)]
         host: String,
     },
+    /// Refuses `Register` because of its `pool` or `zone`. A server of an earlier release has neither, so it never gets this.
+    #[n(26)]
+    PlacementRefused {
+        #[n(0)]
+        boot_id: BootId,
+        #[n(1)]
+        reason: String,
+    },
     /// From recovered controllers, in place of `Assignments`. The server seals all its replicas, and from then on ignores
     /// the controllers of earlier generations.
     #[n(16)]
@@ -477,6 +485,11 @@ pub struct Registration {
     /// their host names. The leader removes it below cluster version 8.
     #[cbor(n(13), skip_if = "crate::encoding::is_default")]
     pub kernel_boot_id: Option<u64>,
+    /// This and `zone` are the default below cluster version 8, and change only while the server has no replica.
+    #[cbor(n(14), default, skip_if = "crate::encoding::is_default")]
+    pub pool: crate::PoolName,
+    #[cbor(n(15), default, skip_if = "crate::encoding::is_default")]
+    pub zone: crate::ZoneName,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -407,6 +407,9 @@ impl Node for ShardCore {
                         false => ServerError::NameInUse { name, address, host },
                     });
                 }
+                ControlCommand::PlacementRefused { boot_id, reason } if boot_id == options.boot_id => {
+                    self.fatal_error = Some(ServerError::PlacementRefused { reason });
+                }
                 command => running.handle_command(options, command),
             },
             (NodeId::Server(_), Message::Echo { send_time, padding }) => running.set.effects.outputs.push_back(

@@ -20,6 +20,8 @@ pub enum ServerError {
          after ten failure timeouts"
     )]
     CopiedDirectory { name: String, address: String, host: String },
+    #[error("the controllers refuse the pool or zone of this server: {reason}")]
+    PlacementRefused { reason: String },
     #[error(
         "shards={shards:?} both have replicas with shard_key={key}, so the data directory mixes files of different \
          times: restore all of its files from one copy, or empty it"

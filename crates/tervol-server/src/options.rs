@@ -17,6 +17,8 @@ pub struct ServerOptions {
     /// See [`tervol_protocol::Registration::kernel_boot_id`].
     pub kernel_boot_id: Option<u64>,
     pub rack: String,
+    pub zone: tervol_protocol::ZoneName,
+    pub pool: tervol_protocol::PoolName,
     /// Random, and different at every start.
     pub boot_id: BootId,
     /// Random; used only if the data directory is empty.

@@ -28,6 +28,8 @@ pub(crate) fn send_registration(set: &mut ReplicaSet, options: &ServerOptions, h
         host: options.host.clone(),
         kernel_boot_id: options.kernel_boot_id,
         rack: options.rack.clone(),
+        zone: options.zone.clone(),
+        pool: options.pool.clone(),
         disk_id: history.disk_id,
         boot_generation: history.boot_generation,
         recent_boot_ids: history.recent_boot_ids.clone(),

@@ -12,6 +12,7 @@ mod image;
 mod label;
 mod limits;
 mod mapping;
+mod pool;
 mod rebuild;
 mod recovery;
 mod restart;
@@ -78,6 +79,9 @@ pub enum AdminCommand {
     /// Let teams manage their own volumes, within quotas
     #[command(subcommand)]
     Tenant(tenant::TenantCommand),
+    /// Show the classes of servers
+    #[command(subcommand)]
+    Pool(pool::PoolCommand),
     /// Control over-commit
     #[command(subcommand)]
     Space(space::SpaceCommand),
@@ -96,6 +100,7 @@ impl AdminCommand {
             Self::Retention(command) => command.run_command(client).await,
             Self::Recovery(command) => command.run_command(client).await,
             Self::Upgrade(command) => command.run_command(client).await,
+            Self::Pool(command) => command.run_command(client).await,
             Self::Tenant(command) => command.run_command(client).await,
             Self::Space(command) => command.run_command(client).await,
             Self::Rebalance => server::rebalance_cluster(client).await,

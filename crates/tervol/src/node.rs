@@ -111,6 +111,8 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         name: credentials.get_identity().name.clone(),
         address: validate_address(config.advertised_address.unwrap_or(config.listen_address))?,
         rack: config.rack.unwrap_or_else(|| host.clone()),
+        zone: config.zone.unwrap_or_default(),
+        pool: config.pool.unwrap_or_default(),
         host,
         kernel_boot_id,
         boot_id: BootId(rand::random()),

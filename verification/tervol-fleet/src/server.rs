@@ -90,6 +90,8 @@ impl SimulatedServer {
             shards: Default::default(),
             capacity_bytes: CAPACITY_BYTES,
             free_bytes: CAPACITY_BYTES / 2,
+            pool: Default::default(),
+            zone: Default::default(),
         };
         let server_id = compute_server_id(index);
         Self {

@@ -139,6 +139,7 @@ pub fn run_model(arguments: &YearArguments) -> Result<()> {
             size_bytes: (VOLUME_BYTES / u64::from(arguments.segments)).next_multiple_of(REGION_BYTES),
             idempotency_token: None,
             import_token: None,
+            pool: Default::default(),
         };
         model.core.submit_admin_request(model.now, AdminRequest::CreateVolume(request))?;
         model.settle_cluster();

@@ -60,6 +60,11 @@ impl ApiClient {
         self.put_volume_resource(name, "/labels", changes).await
     }
 
+    /// Returns once the move has started. It has ended when `VolumeStatus::servers_outside_pool` is empty.
+    pub async fn set_pool(&self, name: &str, pool: &tervol_protocol::PoolName) -> UpdateResult {
+        self.put_volume_resource(name, "/pool", crate::SetPoolRequest { pool: pool.clone() }).await
+    }
+
     pub async fn set_protection(&self, name: &str, is_protected: bool) -> UpdateResult {
         self.put_volume_resource(name, "/protection", ProtectionRequest { is_protected }).await
     }

@@ -1,6 +1,7 @@
 //! Volumes and their verification.
 
 use reqwest::{Method, RequestBuilder};
+use tervol_protocol::PoolName;
 
 use super::{ApiClient, ClientError, format_volume_path};
 use crate::{
@@ -11,23 +12,34 @@ use crate::{
 impl ApiClient {
     /// Returns when the volume has a primary.
     pub async fn create_volume(&self, name: &str, size_bytes: u64) -> Result<VolumeStatus, ClientError> {
-        self.post_volume(name, size_bytes, None).await
+        self.create_volume_in_pool(name, size_bytes, &PoolName::default()).await
     }
 
-    /// Like `create_volume`, but the volume is incomplete until [`Self::finish_import`].
+    pub async fn create_volume_in_pool(
+        &self,
+        name: &str,
+        size_bytes: u64,
+        pool: &PoolName,
+    ) -> Result<VolumeStatus, ClientError> {
+        self.post_volume(name, size_bytes, pool, None).await
+    }
+
+    /// Like `create_volume_in_pool`, but the volume is incomplete until [`Self::finish_import`].
     pub async fn create_incomplete_volume(
         &self,
         name: &str,
         size_bytes: u64,
+        pool: &PoolName,
         import_token: u64,
     ) -> Result<VolumeStatus, ClientError> {
-        self.post_volume(name, size_bytes, Some(import_token)).await
+        self.post_volume(name, size_bytes, pool, Some(import_token)).await
     }
 
     async fn post_volume(
         &self,
         name: &str,
         size_bytes: u64,
+        pool: &PoolName,
         import_token: Option<u64>,
     ) -> Result<VolumeStatus, ClientError> {
         let body = CreateVolumeRequest {
@@ -35,6 +47,7 @@ impl ApiClient {
             size_bytes,
             idempotency_token: Some(rand::random()),
             import_token,
+            pool: pool.clone(),
         };
         self.send_request(Method::POST, "volumes", |request| request.json(&body)).await
     }

@@ -14,6 +14,7 @@ mod delivery;
 mod election;
 mod ended_access;
 mod failover;
+mod failure_domains;
 mod gateways;
 mod handover;
 mod hosts;
@@ -27,8 +28,8 @@ mod outbox;
 mod path_test;
 mod performance;
 mod placement;
+mod pools;
 mod progress;
-mod racks;
 mod rebalance;
 mod recovery;
 mod registration;
@@ -207,6 +208,7 @@ impl Leader {
         self.witnesses.record_command(command);
         self.servers.record_config_changes(now, state, &applied.changes);
         applied.changes.iter().for_each(|change| self.servers.images.update_volume(now, state, change.volume_id));
+        applied.changes.iter().for_each(|change| self.servers.pools.record_change(state, change));
         self.volumes.mark_volumes_dirty(images::find_next_spreading_clone(state, &self.servers, command));
         if applied.is_resumed {
             self.gate.remove_lock();
@@ -286,8 +288,10 @@ impl Leader {
             self.mark_server_dirty(state, server_id);
         }
         self.apply_slowness_changes(state);
-        if let Some((settled_racks, volume_ids)) = racks::SettledRacks::count_racks(self.observe_cluster(now, state)) {
-            self.servers.settled_racks = settled_racks;
+        if let Some((settled_domains, volume_ids)) =
+            failure_domains::SettledDomains::count_domains(self.observe_cluster(now, state))
+        {
+            self.servers.settled_domains = settled_domains;
             self.volumes.mark_volumes_dirty(volume_ids);
         }
         self.servers.monitor.send_due_pings(now, &mut self.outbox);

@@ -49,7 +49,7 @@ impl PerformanceTable {
         Self { slow_servers: SlowServers::restore_flags(now, state), ..Self::default() }
     }
 
-    /// Compares `report` with those of the servers that hold the other replicas of its busiest volumes.
+    /// Compares `report` with those of the servers in its pool that hold the other replicas of its busiest volumes.
     /// `proof_read_rate` is a high estimate of the bytes per second that the server's learners read, which `report` omits.
     pub fn record_report(
         &mut self,
@@ -73,8 +73,8 @@ impl PerformanceTable {
         let volumes = report.busiest_volumes.iter().filter(|volume| volume.link_rate >= min_rate);
         let iter_records = || volumes.clone().filter_map(|volume| state.get_volumes().get(&volume.volume_id));
         let locations = iter_records().flat_map(|record| record.config.iter_locations());
-        let peer_ids: BTreeSet<_> =
-            locations.map(|location| location.server_id).filter(|id| *id != server_id).collect();
+        let is_peer = |id: &ServerId| *id != server_id && state.is_in_pool(*id, state.get_server_pool(server_id));
+        let peer_ids: BTreeSet<_> = locations.map(|location| location.server_id).filter(is_peer).collect();
         let peers: Vec<_> = peer_ids.iter().filter_map(|peer_id| self.find_measurements(*peer_id)).collect();
         if peers.is_empty() {
             return;

@@ -1,9 +1,13 @@
 //! The one rule for where a replica may go. Creation, cloning, repair, draining and balancing all use it.
+//!
+//! The pool is a filter. Zone, rack and host are ordered failure domains: replicas avoid sharing the first two, and never
+//! share a host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tervol_protocol::ServerId;
+use tervol_protocol::{PoolName, ServerId};
 
+use super::failure_domains::{DomainPeers, count_domain_peers};
 use super::hosts;
 use super::images::{Image, ImagePenalty};
 use super::ledger::Demand;
@@ -17,6 +21,7 @@ const SAMPLE_SIZE: usize = 32;
 const SESSION_COST_BYTES: u64 = 16 << 20;
 
 pub(super) struct PlacementRequest<'a> {
+    pub pool: &'a PoolName,
     pub size_bytes: u64,
     /// Returns the space that the replica needs on a server.
     pub compute_demand: &'a dyn Fn(ServerId) -> Demand,
@@ -26,7 +31,7 @@ pub(super) struct PlacementRequest<'a> {
     pub is_replacement: bool,
     /// Servers that have any replica of the volume.
     pub occupied_servers: &'a [ServerId],
-    /// Servers whose replicas are expected to stay. The new one needs another host and prefers another rack.
+    /// Servers whose replicas are expected to stay. The new one needs another host and prefers another zone and rack.
     pub retained_servers: &'a [ServerId],
     /// A server whose disk has failed a proof of this volume. It is chosen only if no other qualifies.
     pub avoided_server: Option<ServerId>,
@@ -36,8 +41,9 @@ pub(super) struct PlacementRequest<'a> {
 
 impl<'a> PlacementRequest<'a> {
     /// For a replica that starts without data of its own, beside those on `chosen_servers`.
-    pub fn for_new_volume(size_bytes: u64, chosen_servers: &'a [ServerId], seed: u64) -> Self {
+    pub fn for_new_volume(pool: &'a PoolName, size_bytes: u64, chosen_servers: &'a [ServerId], seed: u64) -> Self {
         Self {
+            pool,
             size_bytes,
             compute_demand: &|_| Demand::default(),
             image: None,
@@ -67,6 +73,8 @@ struct Cost {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Penalties {
     pub is_avoided: bool,
+    /// A slow server only delays writes, whereas the loss of a shared zone stops them.
+    pub zone_peer_count: usize,
     pub is_flagged: bool,
     pub rack_peer_count: usize,
     pub has_room_claim: bool,
@@ -77,9 +85,17 @@ pub(super) struct Penalties {
     pub image: ImagePenalty,
 }
 
+impl Penalties {
+    pub fn get_domain_peers(&self) -> DomainPeers {
+        DomainPeers { zone_peer_count: self.zone_peer_count, rack_peer_count: self.rack_peer_count }
+    }
+}
+
 /// Each text follows a number of servers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, derive_more::Display)]
 pub(super) enum Rejection {
+    #[display("are in another pool")]
+    OtherPool,
     #[display("already hold a replica")]
     Occupied,
     #[display("are not in the active mode")]
@@ -108,12 +124,21 @@ impl Rejections {
         *server_count += 1;
     }
 
-    pub fn describe_causes(&self, state: &ClusterState) -> String {
+    pub fn describe_causes(&self, state: &ClusterState, pool: &PoolName) -> String {
         let causes = self.0.iter().map(|(rejection, &(server_count, server_id))| {
             let ellipsis = if server_count > 1 { ", ..." } else { "" };
             format!(", {server_count} {rejection} ({}{ellipsis})", state.get_server_name(server_id))
         });
-        format!("of {} registered servers{}", state.get_servers().len(), causes.collect::<String>())
+        let server_count = state.get_servers().values().filter(|record| record.registration.pool == *pool).count();
+        if server_count == state.get_servers().len() && pool.is_default() {
+            return format!("of {server_count} registered servers{}", causes.collect::<String>());
+        }
+        if server_count == 0 {
+            let records = state.get_servers().values().filter(|record| super::status::is_listed(record));
+            let pools = Vec::from_iter(BTreeSet::from_iter(records.map(|record| &record.registration.pool)));
+            return format!("no server is in pool {pool:?}: the pools are {pools:?}");
+        }
+        format!("of {server_count} registered servers in pool {pool:?}{}", causes.collect::<String>())
     }
 }
 
@@ -129,32 +154,53 @@ pub(super) fn choose_server(
 ) -> Result<ServerId, String> {
     let image_servers = request.image.iter().flat_map(|image| image.list_servers());
     let mut best = image_servers.filter_map(|server_id| compute_cost(state, servers, request, server_id).ok()).min();
-    let mut sample_count = 0;
     let mut rejections = Rejections::default();
     // Server IDs are hashes, so consecutive ones are a random sample.
     // The shift makes the mix nonlinear. Otherwise a volume's samples lie at fixed distances, and a server has few peers.
     let mixed_seed = mix_bits(request.seed.wrapping_add(mix_bits(request.occupied_servers.len() as u64)));
     let first_id = ServerId(mix_bits(mixed_seed ^ (mixed_seed >> 32)));
-    for (&server_id, _) in state.get_servers().range(first_id..).chain(state.get_servers().range(..first_id)) {
-        let cost = match compute_cost(state, servers, request, server_id) {
-            Ok(cost) => cost,
-            Err(rejection) => {
-                // The count of offline servers must agree with the status, whatever else excludes them.
-                let is_online = servers.get_observation(server_id).is_online();
-                let is_listed = super::status::is_listed(&state.get_servers()[&server_id]);
-                rejections
-                    .record_rejection(server_id, if is_online || !is_listed { rejection } else { Rejection::Offline });
-                continue;
-            }
-        };
-        best = Some(best.map_or(cost, |best| cost.min(best)));
-        sample_count +=
-            usize::from(cost.penalties <= Penalties { image: ImagePenalty::NeedsCopy, ..Penalties::default() });
-        if sample_count == SAMPLE_SIZE {
+    for (zone_peer_count, zones) in group_zones(state, servers, request) {
+        let min_penalties = Penalties { zone_peer_count, ..Penalties::default() };
+        if best.is_some_and(|best| best.penalties < min_penalties) {
             break;
         }
+        for server_ids in &zones {
+            let mut sample_count = 0;
+            for &server_id in server_ids.range(first_id..).chain(server_ids.range(..first_id)) {
+                let cost = match compute_cost(state, servers, request, server_id) {
+                    Ok(cost) => cost,
+                    Err(rejection) => {
+                        // The count of offline servers must agree with the status, whatever else excludes them.
+                        let is_offline = !servers.get_observation(server_id).is_online()
+                            && super::status::is_listed(&state.get_servers()[&server_id]);
+                        rejections.record_rejection(server_id, if is_offline { Rejection::Offline } else { rejection });
+                        continue;
+                    }
+                };
+                best = Some(best.map_or(cost, |best| cost.min(best)));
+                sample_count +=
+                    usize::from(cost.penalties <= Penalties { image: ImagePenalty::NeedsCopy, ..min_penalties });
+                if sample_count == SAMPLE_SIZE.div_ceil(zones.len()) {
+                    break;
+                }
+            }
+        }
     }
-    best.map(|best| best.server_id).ok_or_else(|| rejections.describe_causes(state))
+    best.map(|best| best.server_id).ok_or_else(|| rejections.describe_causes(state, request.pool))
+}
+
+/// Returns the servers of each zone of the pool, by the number of `retained_servers` in that zone.
+fn group_zones<'a>(
+    state: &ClusterState,
+    servers: &'a ServerTable,
+    request: &PlacementRequest,
+) -> BTreeMap<usize, Vec<&'a BTreeSet<ServerId>>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (zone, server_ids) in servers.pools.find_pool(request.pool).into_iter().flat_map(|pool| &pool.zones) {
+        let peer_ids = request.retained_servers.iter().filter(|id| state.get_servers()[id].registration.zone == *zone);
+        groups.entry(peer_ids.count()).or_default().push(server_ids);
+    }
+    groups
 }
 
 fn compute_cost(
@@ -179,11 +225,18 @@ fn compute_cost(
     let hash = mix_bits(server_id.0 ^ request.seed);
     // Loads are rarely equal. Without this, consecutive volumes would get the same three servers in each round, and two
     // of them would be the only sources after the third has failed.
-    let jitter_bytes =
-        if request.is_replacement { 0 } else { mix_bits(hash ^ hash >> 32) % servers.get_free_bytes_per_replica() };
+    let jitter_bytes = if request.is_replacement {
+        0
+    } else {
+        mix_bits(hash ^ hash >> 32) % servers.get_free_bytes_per_replica(record)
+    };
     Ok(Cost {
         penalties,
-        share_excess: if is_creation { servers.creation_shares.compute_excess(server_id) } else { 0 },
+        share_excess: if is_creation {
+            servers.pools.get_pool(request.pool).creation_shares.compute_excess(server_id)
+        } else {
+            0
+        },
         queued_count,
         guest_contention,
         load: compute_load(compute_weight(servers, record, server) + jitter_bytes, server),
@@ -217,6 +270,7 @@ pub(super) fn check_server(
     let is_overcommitted = is_overcommitted(state, servers, server_id, added_bytes);
     let is_same_host = |peer_id: &ServerId| hosts::is_same_host(state, servers, *peer_id, server_id);
     let rules = [
+        (record.registration.pool != *request.pool, Rejection::OtherPool),
         (request.occupied_servers.contains(&server_id), Rejection::Occupied),
         (record.mode != ServerMode::Active, Rejection::Inactive),
         (!server.is_online(), Rejection::Offline),
@@ -229,9 +283,12 @@ pub(super) fn check_server(
     if let Some((_, rejection)) = rules.into_iter().find(|(is_violated, _)| *is_violated) {
         return Err(rejection);
     }
+    let DomainPeers { zone_peer_count, rack_peer_count } =
+        count_domain_peers(state, request.retained_servers, server_id);
     Ok(Penalties {
         is_avoided: request.avoided_server == Some(server_id),
-        rack_peer_count: count_rack_peers(state, request.retained_servers, server_id),
+        zone_peer_count,
+        rack_peer_count,
         has_room_claim: servers.room_claims.get_claimed_bytes(server_id) > 0,
         space_level: server.space.project_level(demand.copy_bytes, 0),
         is_overcommitted,
@@ -239,11 +296,6 @@ pub(super) fn check_server(
         is_slow: request.is_replacement && servers.performance.is_slow(server_id),
         image: request.image.map(|image| image.compute_penalty(server_id, pending_count as usize)).unwrap_or_default(),
     })
-}
-
-pub(super) fn count_rack_peers(state: &ClusterState, peer_ids: &[ServerId], server_id: ServerId) -> usize {
-    let rack = &state.get_servers()[&server_id].registration.rack;
-    peer_ids.iter().filter(|peer_id| state.get_servers()[peer_id].registration.rack == *rack).count()
 }
 
 /// Returns whether provisioning `added_bytes` beyond the pending resizes would exceed `max_provisioned_percent`.
@@ -264,13 +316,13 @@ pub(super) fn is_overcommitted(
     })
 }
 
-/// Returns the server's data once the running copies have ended, and all replicas have grown equally until the cluster
-/// is full. Replica counts thus dominate in an empty cluster, and bytes in a full one.
+/// Returns the server's data once the running copies have ended, and all replicas have grown equally until the pool
+/// is full. Replica counts thus dominate in an empty pool, and bytes in a full one.
 pub(super) fn compute_weight(servers: &ServerTable, record: &ServerRecord, server: &ServerObservation) -> u64 {
     let space = &server.space;
     let replica_count = record.load.volumes.len() as u64 + server.get_reserved_count(Resource::Replica);
     let data_bytes = space.get_report().usage.get_referenced_bytes() + space.get_reserved_bytes();
-    data_bytes.saturating_sub(space.count_departed_bytes()) + replica_count * servers.get_free_bytes_per_replica()
+    data_bytes.saturating_sub(space.count_departed_bytes()) + replica_count * servers.get_free_bytes_per_replica(record)
 }
 
 /// Returns `weight` as a fraction of the server's capacity, times 2^48.

@@ -51,6 +51,10 @@ impl Leader {
                     ControlCommand::NameInUse { boot_id, is_same_disk, address, host },
                 );
             }
+            if let Some(reason) = state.find_placement_refusal(&registration) {
+                let refusal = ControlCommand::PlacementRefused { boot_id: registration.boot_id, reason };
+                return self.outbox.send(NodeId::Server(server_id), refusal);
+            }
             let previous_wal_positions =
                 self.servers.find_observation(server_id).map(|server| server.wal_positions.clone()).unwrap_or_default();
             registration.kernel_boot_id.take_if(|_| state.get_cluster_version() < ClusterVersion::V8);

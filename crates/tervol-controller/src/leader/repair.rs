@@ -388,6 +388,7 @@ pub(super) fn find_replacement_server(
     let mut occupied_servers: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
     occupied_servers.extend(excluded_servers);
     let request = PlacementRequest {
+        pool: &view.config.pool,
         size_bytes: view.config.size_bytes,
         compute_demand: &|server_id| compute_demand(view, server_id),
         image: Image::find_inheritable(view.state, view.servers, view.record),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tervol_protocol::{REPLICA_COUNT, ReplicaSpace, ServerId, Sharing, SnapshotAction, Timestamp};
+use tervol_protocol::{PoolName, REPLICA_COUNT, ReplicaSpace, ServerId, Sharing, SnapshotAction, Timestamp};
 
 use super::StatusReader;
 use super::admin::Step;
@@ -50,6 +50,7 @@ impl Backlog {
 
 /// A new volume for which too few servers qualify.
 pub(super) struct BlockedCreation {
+    pub pool: PoolName,
     pub size_bytes: u64,
     /// For a clone, the only servers that qualify. Two of them suffice.
     pub image_holder_ids: Option<Vec<ServerId>>,
@@ -194,8 +195,8 @@ pub(super) fn choose_purge_step(state: &ClusterState, item: &RetainedItem, cause
     Step::Propose(Command::Purge { retention_id: item.retention.id, cause }, Vec::new())
 }
 
-/// Returns whether a server refuses new replicas for lack of space that a purge is about to free.
-pub(super) fn is_purge_pending(state: &ClusterState, servers: &ServerTable) -> bool {
+/// Returns whether a server of `pool` refuses new replicas for lack of space that a purge is about to free.
+pub(super) fn is_purge_pending(state: &ClusterState, servers: &ServerTable, pool: &PoolName) -> bool {
     let is_freeing = |&server_id: &ServerId| {
         let server = servers.get_observation(server_id);
         let space = &server.space;
@@ -206,7 +207,7 @@ pub(super) fn is_purge_pending(state: &ClusterState, servers: &ServerTable) -> b
             && (iter_purged_replicas(state, space).next().is_some()
                 || is_purge_due && !list_server_items(state, server_id).is_empty())
     };
-    state.get_servers().keys().any(is_freeing)
+    state.get_servers().keys().filter(|server_id| state.is_in_pool(**server_id, pool)).any(is_freeing)
 }
 
 /// Counts the server's replicas that are about to drop a snapshot or an image, whose space its report does not show yet. This
@@ -367,7 +368,7 @@ fn list_filling_items<'a>(
 /// Returns one server, and the oldest items whose purge lets it take the volume's missing replica, or complete its learner.
 fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<(ServerId, Vec<RetainedItem<'a>>)> {
     let occupied_ids: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
-    let request = PlacementRequest::for_new_volume(0, &occupied_ids, 0);
+    let request = PlacementRequest::for_new_volume(&view.config.pool, 0, &occupied_ids, 0);
     let list_items = |&server_id: &ServerId| {
         let server = view.servers.get_observation(server_id);
         let (space, volume_id) = (&server.space, view.config.volume_id);
@@ -403,6 +404,7 @@ fn find_creation_items<'a>(
     let is_eligible = |&(server_id, record): &(&ServerId, &ServerRecord)| {
         let server = servers.get_observation(*server_id);
         record.mode == ServerMode::Active
+            && record.registration.pool == creation.pool
             && server.is_online()
             && holder_ids.is_none_or(|ids| ids.contains(server_id))
             && !server.space.get_report().is_out_of_resources

@@ -76,7 +76,7 @@ fn choose_server_to_clear(view: &VolumeView, server_ids: impl Iterator<Item = Se
     let request = PlacementRequest {
         is_replacement: true,
         retained_servers: &retained_servers,
-        ..PlacementRequest::for_new_volume(view.config.size_bytes, &occupied_servers, 0)
+        ..PlacementRequest::for_new_volume(&view.config.pool, view.config.size_bytes, &occupied_servers, 0)
     };
     let compute_cost = |server_id| {
         let penalties = check_server(view.state, view.servers, &request, server_id).ok()?;
@@ -86,6 +86,7 @@ fn choose_server_to_clear(view: &VolumeView, server_ids: impl Iterator<Item = Se
             space.project_level(demand.copy_bytes, report.usage.get_referenced_bytes()) < SpaceLevel::Low;
         let free_bytes = report.free_bytes.saturating_sub(space.get_reserved_bytes());
         (is_large_enough && !space.has_free_space(demand)).then_some((
+            penalties.zone_peer_count,
             penalties.is_flagged,
             penalties.rack_peer_count,
             Reverse(free_bytes),

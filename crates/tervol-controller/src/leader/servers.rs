@@ -165,13 +165,9 @@ pub(super) struct ServerTable {
     observations: IndexMap<ServerId, ServerObservation, FxBuildHasher>,
     pub performance: PerformanceTable,
     pub images: ImageIndex,
-    pub creation_shares: super::creation_shares::CreationShares,
-    /// Of the online servers in the active mode, at the last sweep.
-    usable_capacity_bytes: u64,
+    pub pools: super::pools::PoolTable,
     pub room_claims: super::room_claims::RoomClaims,
-    pub settled_racks: super::racks::SettledRacks,
-    /// The value at the last sweep.
-    free_bytes_per_replica: u64,
+    pub settled_domains: super::failure_domains::SettledDomains,
     /// The last sweep that found a mass outage.
     pub mass_outage_at: Option<Timestamp>,
     /// Waits for the servers that a peer suspects.
@@ -199,11 +195,9 @@ impl ServerTable {
             observations,
             performance: PerformanceTable::new(now, state),
             images: ImageIndex::new(now, state),
-            creation_shares: Default::default(),
-            usable_capacity_bytes: 0,
+            pools: super::pools::PoolTable::new(state),
             room_claims: Default::default(),
-            settled_racks: Default::default(),
-            free_bytes_per_replica: 0,
+            settled_domains: Default::default(),
             mass_outage_at: None,
             monitor: PeerMonitor::new(timeouts.failure, Duration::ZERO, PING_INTERVAL)
                 .with_min_late_silence(FULL_LINK_ROUND_TRIP),
@@ -224,16 +218,9 @@ impl ServerTable {
         &mut self.observations[&server_id].verification
     }
 
-    /// At least one region, so that empty replicas have a weight too.
-    pub fn get_free_bytes_per_replica(&self) -> u64 {
-        self.free_bytes_per_replica.max(tervol_protocol::REGION_BYTES)
-    }
-
-    fn compute_free_bytes_per_replica(&self) -> u64 {
-        let iter_reports = || self.iter_observations().map(|server| server.space.get_report());
-        let replica_count: usize = iter_reports().map(|report| report.replicas.len()).sum();
-        iter_reports().map(|report| report.free_bytes).sum::<u64>()
-            / replica_count.max(self.observations.len()).max(1) as u64
+    /// Returns the value for the pool of the server.
+    pub fn get_free_bytes_per_replica(&self, server: &crate::ServerRecord) -> u64 {
+        self.pools.get_pool(&server.registration.pool).get_free_bytes_per_replica()
     }
 
     /// Returns the command that logs the server's space level, if that has changed and an event is due.
@@ -315,6 +302,7 @@ impl ServerTable {
     pub fn record_registration(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId) {
         let registration = &state.get_servers()[&server_id].registration;
         self.performance.slow_servers.clear_server(server_id);
+        self.pools.record_registration(server_id, registration);
         // The server may have disconnected while its registration was being committed.
         let is_connected = self.challenges.remove(&server_id).is_some();
         if !self.observations.contains_key(&server_id) {
@@ -508,10 +496,8 @@ impl ServerTable {
             self.grace_deadline = self.grace_deadline.max(now + silence_timeout);
         }
         self.next_sweep_at = now + self.timeouts.sweep_interval;
-        self.free_bytes_per_replica = self.compute_free_bytes_per_replica();
-        self.usable_capacity_bytes = (state.get_servers().values().zip(self.iter_observations()))
-            .filter(|(record, server)| record.mode == ServerMode::Active && server.is_online())
-            .fold(0, |sum, (_, server)| sum.saturating_add(server.space.get_report().capacity_bytes));
+        self.pools.update_totals(state, self.observations.values());
+        self.pools.index_next_volumes(state);
         self.performance.expire_reports(now, self.observations.len());
         super::hosts::update_hosts(state, self.observations.values_mut());
         if now < self.grace_deadline {
@@ -552,7 +538,7 @@ impl ServerTable {
                 used_count += 1;
                 if server.is_unreachable || is_silent {
                     lost_count += 1;
-                    lost_racks.insert(&record.registration.rack);
+                    lost_racks.insert((&record.registration.zone, &record.registration.rack));
                 }
             }
         }
@@ -631,12 +617,9 @@ impl ServerTable {
         &mut self.observations[&server_id].repair_count
     }
 
-    pub fn record_creation(&mut self, server_ids: &[ServerId]) {
-        let get_capacity_bytes =
-            |server_id: &ServerId| self.observations[server_id].space.get_report().capacity_bytes.max(1);
-        let shares =
-            server_ids.iter().map(|id| (*id, get_capacity_bytes(id) as f64 / self.usable_capacity_bytes as f64));
-        self.creation_shares.record_creation(shares);
+    pub fn record_creation(&mut self, pool: &tervol_protocol::PoolName, server_ids: &[ServerId]) {
+        let capacities = server_ids.iter().map(|id| (*id, self.observations[id].space.get_report().capacity_bytes));
+        self.pools.get_pool_mut(pool).record_creation(capacities);
     }
 
     pub fn reserve(&mut self, reservations: &[Reservation]) {

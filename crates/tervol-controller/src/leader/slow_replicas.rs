@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tervol_protocol::{ControlCommand, ReplicaLocation, ServerId, Timestamp};
 
+use super::failure_domains::count_domain_peers;
 use super::handover::iter_candidates;
 use super::repair::find_replacement_server;
 use super::view::VolumeView;
@@ -76,9 +77,12 @@ fn is_replaceable(view: &VolumeView, follower: &ReplicaLocation) -> bool {
     let retained_servers: Vec<_> =
         view.iter_voters().filter(|voter| *voter != follower).map(|voter| voter.server_id).collect();
     let is_prompt = |server_id| !view.servers.performance.slow_servers.is_suspected(server_id);
+    let count_zone_peers = |server_id| count_domain_peers(view.state, &retained_servers, server_id).zone_peer_count;
+    let is_suitable =
+        |server_id| is_prompt(server_id) && count_zone_peers(server_id) <= count_zone_peers(follower.server_id);
     let mut learners = view.config.learners.iter().map(|learner| &learner.location);
     count_prompt_members(view) >= 2
         && (count_prompt_members(view) > 2
             || learners.any(|learner| view.get_server(learner).is_online() && is_prompt(learner.server_id))
-            || find_replacement_server(view, &retained_servers, &[], None).is_ok_and(is_prompt))
+            || find_replacement_server(view, &retained_servers, &[], None).is_ok_and(is_suitable))
 }

@@ -238,7 +238,9 @@ fn choose_clone_step(cluster: ClusterView, goals: &[(String, CloneGoal)], token:
     let (mut commands, mut reservations, mut is_waiting) = (Vec::new(), Vec::new(), false);
     let (mut blocked_commands, mut blocked_creation) = (Vec::new(), None);
     for (name, goal) in goals {
-        match super::admin::choose_creation_step(cluster, name, token, || place_clone(cluster, goal, name, token))? {
+        match super::admin::choose_creation_step(cluster, name, &goal.pool, token, || {
+            place_clone(cluster, goal, name, token)
+        })? {
             Step::Propose(Command::CloneVolume(command), member_reservations) => {
                 commands.push(command);
                 reservations.extend(member_reservations);

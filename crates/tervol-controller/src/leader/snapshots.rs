@@ -1,7 +1,7 @@
 //! The steps of snapshot and clone requests, and the listings of snapshots.
 
 use tervol_protocol::{
-    CloneOrigin, ControlCommand, GatewayId, NodeId, REPLICA_COUNT, ReplicaSpace, Revision, ServerId, Sharing,
+    CloneOrigin, ControlCommand, GatewayId, NodeId, PoolName, REPLICA_COUNT, ReplicaSpace, Revision, ServerId, Sharing,
     SnapshotId, SnapshotListing, SnapshotSummary, Timestamp, VolumeId,
 };
 
@@ -97,6 +97,8 @@ impl SnapshotGoal {
 pub(super) struct CloneGoal {
     pub source_name: String,
     pub snapshot_name: String,
+    /// That of the source at the time of the request.
+    pub pool: PoolName,
     /// The origin at the time of the request. An error matters only if no earlier attempt has created the clone.
     origin: Result<CloneOrigin, ApiError>,
     request_time: Timestamp,
@@ -108,10 +110,11 @@ impl CloneGoal {
             .state
             .find_volume(&source_name)
             .ok_or_else(|| ApiError::UnknownVolume { name: source_name.clone() });
+        let pool = source.as_ref().map(|source| source.config.pool.clone()).unwrap_or_default();
         let origin = source.and_then(|source| {
             Ok(CloneOrigin { volume_id: source.config.volume_id, snapshot_id: source.get_snapshot(&snapshot_name)?.id })
         });
-        Self { source_name, snapshot_name, origin, request_time: cluster.now }
+        Self { source_name, snapshot_name, pool, origin, request_time: cluster.now }
     }
 }
 
@@ -123,7 +126,7 @@ fn choose_clone_servers(source: &VolumeView, image: Image, seed: u64) -> Result<
     let check_candidate = |chosen_ids: &[ServerId], server_id| {
         let request = PlacementRequest {
             image: Some(image),
-            ..PlacementRequest::for_new_volume(config.size_bytes, chosen_ids, 0)
+            ..PlacementRequest::for_new_volume(&config.pool, config.size_bytes, chosen_ids, 0)
         };
         check_server(source.state, source.servers, &request, server_id)
     };
@@ -153,14 +156,18 @@ fn choose_clone_servers(source: &VolumeView, image: Image, seed: u64) -> Result<
     Ok((chosen_ids, member_count))
 }
 
-/// Returns the servers that can start a clone's member from `image`, and those whose replica of `source` is not in sync.
+/// Returns the servers of the pool that can start a clone's member from `image`, and those whose replica of `source` is not in sync.
 fn list_image_servers(source: &VolumeView, image: Image) -> (Vec<ServerId>, Vec<ServerId>) {
     let config = source.config;
     let is_in_sync = |replica_id| config.find_member(replica_id).is_some_and(|member| source.is_in_sync(member));
     let absent_locations = config.iter_locations().filter(|location| !is_in_sync(location.replica_id));
     let absent_ids: Vec<_> = absent_locations.map(|location| location.server_id).collect();
     let mut holder_ids = image.list_servers();
-    holder_ids.retain(|server_id| !absent_ids.contains(server_id) && image.is_held_by(*server_id));
+    holder_ids.retain(|server_id| {
+        !absent_ids.contains(server_id)
+            && image.is_held_by(*server_id)
+            && source.state.is_in_pool(*server_id, &config.pool)
+    });
     (holder_ids, absent_ids)
 }
 
@@ -265,11 +272,21 @@ pub(super) fn place_clone(cluster: ClusterView, goal: &CloneGoal, name: &str, to
         Ok((servers, _)) if is_spreading_awaited(&view, image, &servers, goal.request_time) => return Ok(Step::Wait),
         Ok(placement) => placement,
         Err(_) if view.count_in_sync() < 2 => return Ok(Step::Wait),
+        Err(_) if cluster.state.iter_servers_outside_pool(view.config).next().is_some() => {
+            let reason = format!(
+                "source={} is moving to pool {:?}, and a clone needs two of its replicas there",
+                goal.source_name, view.config.pool
+            );
+            return Err(ApiError::PlacementImpossible { name: name.into(), reason });
+        }
         Err(rejections) => {
-            let reason =
-                format!("a clone needs two of its source's servers, but {}", rejections.describe_causes(cluster.state));
+            let pool = view.config.pool.clone();
+            let reason = format!(
+                "a clone needs two of its source's servers, but {}",
+                rejections.describe_causes(cluster.state, &pool)
+            );
             let (size_bytes, image_holder_ids) = (view.config.size_bytes, Some(list_image_servers(&view, image).0));
-            let creation = BlockedCreation { size_bytes, image_holder_ids };
+            let creation = BlockedCreation { pool, size_bytes, image_holder_ids };
             return creation.choose_step(cluster, build_command(Vec::new(), 0), name, reason);
         }
     };

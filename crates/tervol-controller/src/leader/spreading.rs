@@ -6,8 +6,9 @@ use tervol_api::SpaceLevel;
 use tervol_protocol::{REPLICA_COUNT, ReplicaLocation, ServerId, Timestamp};
 
 use super::claims::compute_demand;
+use super::failure_domains::count_domain_peers;
 use super::images::{Image, ImagePenalty};
-use super::placement::{PlacementRequest, check_server, choose_server, count_rack_peers};
+use super::placement::{PlacementRequest, check_server, choose_server};
 use super::servers::Resource;
 use super::view::VolumeView;
 
@@ -70,16 +71,21 @@ fn choose_target(
         compute_demand: &|server_id| compute_demand(view, server_id),
         image: Some(image),
         retained_servers: &retained_servers,
-        ..PlacementRequest::for_new_volume(view.config.size_bytes, occupied_servers, view.config.revision.0)
+        ..PlacementRequest::for_new_volume(
+            &view.config.pool,
+            view.config.size_bytes,
+            occupied_servers,
+            view.config.revision.0,
+        )
     };
     let server_id = choose_server(view.state, view.servers, &request).ok()?;
     let penalties = check_server(view.state, view.servers, &request, server_id).ok()?;
-    let rack_peer_count =
-        replaced_member.map_or(0, |member| count_rack_peers(view.state, &retained_servers, member.server_id));
+    let current_peers =
+        replaced_member.map(|member| count_domain_peers(view.state, &retained_servers, member.server_id));
     (penalties.space_level == SpaceLevel::Normal
         && !penalties.is_flagged
-        && penalties.rack_peer_count <= rack_peer_count)
-        .then_some(server_id)
+        && penalties.get_domain_peers() <= current_peers.unwrap_or_default())
+    .then_some(server_id)
 }
 
 /// Returns whether a clone of `source` should wait for further servers, instead of starting on `server_ids`. Moving it

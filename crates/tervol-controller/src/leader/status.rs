@@ -234,6 +234,8 @@ impl<'a> StatusReader<'a> {
             host: super::hosts::get_host_name(record, server).to_owned(),
             own_host: server.host_alias.is_some().then(|| record.registration.host.clone()),
             rack: record.registration.rack.clone(),
+            zone: record.registration.zone.clone(),
+            pool: record.registration.pool.clone(),
             is_online: server.is_online(),
             boot_generation: record.registration.boot_generation,
             is_disk_full: server.space.is_full(),
@@ -357,6 +359,8 @@ impl<'a> StatusReader<'a> {
                 .filter(|size_bytes| *size_bytes > self.state.get_confirmed_size_bytes(config)),
             creation_unix_milliseconds: config.creation_unix_milliseconds,
             labels: config.labels.clone(),
+            pool: config.pool.clone(),
+            servers_outside_pool: self.state.list_server_names(self.state.iter_servers_outside_pool(config)),
             used_bytes: self.find_used_bytes(record),
             usage: view.find_space().map(|space| space.usage),
             full_servers: (config.iter_locations())

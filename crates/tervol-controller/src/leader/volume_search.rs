@@ -10,8 +10,11 @@ use tervol_api::{ApiError, Health, LabelSelector, VolumePage, VolumeQuery};
 impl StatusReader<'_> {
     /// Returns one page, and the number of matches on all pages.
     pub fn search_volumes(&self, query: &VolumeQuery) -> Result<(VolumePage, usize), ApiError> {
-        let has_condition =
-            query.search.is_some() || query.health.is_some() || query.snapshot.is_some() || query.label.is_some();
+        let has_condition = query.search.is_some()
+            || query.health.is_some()
+            || query.snapshot.is_some()
+            || query.label.is_some()
+            || query.pool.is_some();
         let mut records: Vec<&VolumeRecord> = match &query.server {
             None if let Some(tenant) = self.tenant => self.state.iter_tenant_volumes(tenant).collect(),
             None if !has_condition => {
@@ -34,6 +37,7 @@ impl StatusReader<'_> {
         if let Some(selector) = query.label.as_deref().map(LabelSelector::parse_text).transpose()? {
             records.retain(|record| selector.matches_labels(&record.config.labels));
         }
+        records.retain(|record| query.pool.as_ref().is_none_or(|pool| record.config.pool == *pool));
         if let Some(expected) = query.health {
             let healths = self.collect_indexed_healths();
             records.retain(|record| *healths.get(&record.config.volume_id).unwrap_or(&Health::Healthy) == expected);

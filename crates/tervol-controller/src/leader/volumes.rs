@@ -338,8 +338,8 @@ impl VolumeReconciler {
         command: Command,
         reservations: Vec<Reservation>,
     ) -> PendingCommand {
-        if let Command::CreateVolume { servers, .. } = &command {
-            context.servers.record_creation(servers);
+        if let Command::CreateVolume { servers, pool, .. } = &command {
+            context.servers.record_creation(pool, servers);
         }
         context.outbox.propose_after_witnesses(context.state, command.clone());
         self.build_pending(context, command, reservations)

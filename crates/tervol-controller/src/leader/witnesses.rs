@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{ControlCommand, NodeId, REPLICA_COUNT, Revision, ServerId, Timestamp};
+use tervol_protocol::{ControlCommand, NodeId, REPLICA_COUNT, Revision, ServerId, Timestamp, ZoneName};
 
 use super::context::LeaderContext;
 use super::view::ClusterView;
@@ -78,7 +78,26 @@ fn compute_min_set_size(state: &ClusterState) -> usize {
     }
 }
 
-/// Spreads the witnesses over hosts and racks. Ties go to the lowest ID, which is a hash, so the choice rarely changes.
+/// A server's rank on its host, its rank among those of that rank in its rack or zone, its ID and its zone.
+type Candidate<'a> = (usize, usize, ServerId, &'a ZoneName);
+
+/// With three zones or more, removes candidates until those outside any one zone are a write quorum.
+fn trim_largest_zone(candidates: &mut Vec<Candidate>) {
+    let mut zone_counts = BTreeMap::<_, usize>::new();
+    candidates.iter().for_each(|(.., zone)| *zone_counts.entry(*zone).or_default() += 1);
+    let has_enough_zones = zone_counts.len() >= REPLICA_COUNT;
+    let largest = zone_counts.into_iter().max_by_key(|(_, count)| *count).filter(|_| has_enough_zones);
+    let Some((largest_zone, largest_count)) = largest else { return };
+    let outside_count = candidates.len() - largest_count;
+    candidates.sort_unstable();
+    while compute_write_quorum(candidates.len()) > outside_count
+        && let Some(index) = candidates.iter().rposition(|(.., zone)| *zone == largest_zone)
+    {
+        candidates.remove(index);
+    }
+}
+
+/// Spreads the witnesses over hosts, zones and racks. Ties go to the lowest ID, which is a hash, so the choice rarely changes.
 fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
     let (mut host_counts, mut rack_counts) = (FxHashMap::default(), FxHashMap::default());
     let mut candidates = Vec::new();
@@ -103,14 +122,21 @@ fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> B
             .entry(super::hosts::get_host_name(record, server))
             .and_modify(|count| *count += 1)
             .or_insert(0);
-        let rack_index =
-            *rack_counts.entry((&record.registration.rack, host_index)).and_modify(|count| *count += 1).or_insert(0);
-        candidates.push((host_index, rack_index, *server_id));
+        let tervol_protocol::Registration { zone, rack, .. } = &record.registration;
+        let rack_index = *rack_counts.entry((zone, rack, host_index)).and_modify(|count| *count += 1).or_insert(0);
+        candidates.push((host_index, rack_index, *server_id, zone));
     }
     if candidates.len() > MAX_WITNESS_COUNT {
+        // The zones take turns, each with its servers in the order of their racks.
+        candidates.sort_unstable();
+        let mut zone_counts = FxHashMap::default();
+        for (host_index, index, _, zone) in &mut candidates {
+            *index = *zone_counts.entry((*zone, *host_index)).and_modify(|count| *count += 1).or_insert(0);
+        }
         candidates.select_nth_unstable(MAX_WITNESS_COUNT);
         candidates.truncate(MAX_WITNESS_COUNT);
     }
+    trim_largest_zone(&mut candidates);
     // The server that has entered maintenance last is the last one to be safe to stop.
     let is_in_maintenance = |id: &ServerId| cluster.state.get_servers()[id].mode == ServerMode::Maintenance;
     lost_ids.sort_by_key(|id| Reverse(is_in_maintenance(id).then(|| cluster.state.get_servers()[id].mode_revision)));
@@ -126,7 +152,7 @@ fn choose_witnesses(cluster: ClusterView, current_ids: &BTreeSet<ServerId>) -> B
         lost_ids.remove(index);
     }
     draining_ids.truncate(REPLICA_COUNT.saturating_sub(candidates.len() + lost_ids.len()));
-    candidates.into_iter().map(|(_, _, server_id)| server_id).chain(lost_ids).chain(draining_ids).collect()
+    candidates.into_iter().map(|(_, _, server_id, _)| server_id).chain(lost_ids).chain(draining_ids).collect()
 }
 
 impl WitnessTracker {

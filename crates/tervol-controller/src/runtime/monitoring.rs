@@ -14,7 +14,7 @@ use super::context::Context;
 use super::http_api::add_runtime_status;
 use crate::ElectionKind;
 use crate::web::{History, SAMPLE_INTERVAL};
-use tervol_api::{EventKind, TenantUsage};
+use tervol_api::{EventKind, PoolStatus, TenantUsage};
 
 #[derive(Default)]
 struct Counters {
@@ -29,7 +29,7 @@ struct Gauges {
     leader: Option<LeaderGauges>,
 }
 
-/// Labels name only tenants and the bounded lists of a status, so the number of series does not grow with the cluster.
+/// Labels name only tenants, pools and the bounded lists of a status, so the number of series does not grow with the cluster.
 struct LeaderGauges {
     is_waiting_for_servers: bool,
     unreachable_controllers: usize,
@@ -63,6 +63,12 @@ struct LeaderGauges {
     slow_by_server: BTreeMap<String, usize>,
     slow_servers_by_cause: EnumMap<DelayCause, usize>,
     out_of_space_by_volume: BTreeMap<String, usize>,
+    pool_capacity_bytes: BTreeMap<String, u64>,
+    pool_used_bytes: BTreeMap<String, u64>,
+    pool_free_bytes: BTreeMap<String, u64>,
+    pool_provisioned_bytes: BTreeMap<String, u64>,
+    pool_arriving_volumes: BTreeMap<String, u64>,
+    pool_shared_zone_volumes: BTreeMap<String, u64>,
     tenant_used_bytes: BTreeMap<String, u64>,
     tenant_provisioned_bytes: BTreeMap<String, u64>,
     tenant_volumes: BTreeMap<String, u64>,
@@ -124,6 +130,13 @@ fn add_leader_metrics(metrics: &mut MetricSet, gauges: LeaderGauges) {
         slow_servers_by_cause: add_labeled_gauge("cause", "Servers that are flagged as slow, by cause"),
         out_of_space_by_volume:
             add_labeled_gauge("volume", "1 for each volume whose writes fail for lack of space; the empty name counts the unlisted ones"),
+        pool_capacity_bytes: add_labeled_gauge("pool", "Size of the file systems of a pool's servers"),
+        pool_used_bytes: add_labeled_gauge("pool", "Size of the replicas' files on a pool's servers"),
+        pool_free_bytes: add_labeled_gauge("pool", "Free space of a pool's online servers"),
+        pool_provisioned_bytes: add_labeled_gauge("pool", "Total size of the volumes on a pool's servers, counted once per replica"),
+        pool_arriving_volumes: add_labeled_gauge("pool", "Volumes of a pool that still have a replica in another one"),
+        pool_shared_zone_volumes:
+            add_labeled_gauge("pool", "Volumes with two members in one zone, although their pool has three zones"),
         tenant_used_bytes: add_labeled_gauge("tenant", "Data of one replica of each volume of a tenant, with snapshots"),
         tenant_provisioned_bytes: add_labeled_gauge("tenant", "Total size of the volumes of a tenant"),
         tenant_volumes: add_labeled_gauge("tenant", "Volumes of a tenant, with the deleted ones that are retained"),
@@ -176,6 +189,9 @@ pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
         let collect_by_tenant = |get_value: fn(TenantUsage) -> u64| {
             tenants.iter().map(|tenant| (tenant.name.clone(), get_value(tenant.usage))).collect()
         };
+        let collect_by_pool = |get_value: fn(&PoolStatus) -> u64| {
+            space.pools.iter().map(|pool| (pool.name.to_string(), get_value(pool))).collect()
+        };
         let slow_servers = reader.list_flagged_servers();
         let count_slow_servers = |cause| slow_servers.iter().filter(|server| server.slow_cause == Some(cause)).count();
         LeaderGauges {
@@ -189,6 +205,12 @@ pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
             filling_disks_by_server: build_named_counts(iter_server_names(false), space.filling_server_count),
             full_disks_by_server: build_named_counts(iter_server_names(true), space.full_server_count),
             out_of_space_by_volume: build_named_counts(volume_names, space.out_of_space_volume_count),
+            pool_capacity_bytes: collect_by_pool(|pool| pool.capacity_bytes),
+            pool_used_bytes: collect_by_pool(|pool| pool.used_bytes),
+            pool_free_bytes: collect_by_pool(|pool| pool.free_bytes),
+            pool_provisioned_bytes: collect_by_pool(|pool| pool.provisioned_bytes),
+            pool_arriving_volumes: collect_by_pool(|pool| pool.arriving_volume_count as u64),
+            pool_shared_zone_volumes: collect_by_pool(|pool| pool.shared_zone_volume_count as u64),
             tenant_used_bytes: reader.sum_used_bytes_by_tenant(),
             tenant_provisioned_bytes: collect_by_tenant(|usage| usage.provisioned_bytes),
             tenant_volumes: collect_by_tenant(|usage| usage.volume_count),

@@ -86,6 +86,7 @@ impl ClusterState {
         let snapshot = source.registry.snapshots.iter().find(|snapshot| snapshot.id == origin.snapshot_id)?;
         let is_valid = (2..=servers.len()).contains(member_count)
             && servers.len() <= REPLICA_COUNT
+            && servers.iter().all(|server_id| self.is_in_pool(*server_id, &source.config.pool))
             && self.can_create_volume(name, snapshot.size_bytes, servers, *revision);
         is_valid.then_some((source, snapshot))
     }

@@ -53,6 +53,9 @@ pub enum Command {
         revision: Revision,
         #[n(5)]
         import_token: Option<u64>,
+        /// Any pool but the default needs cluster version 8.
+        #[cbor(n(6), default, skip_if = "tervol_protocol::PoolName::is_default")]
+        pool: tervol_protocol::PoolName,
     },
     /// Retains nothing.
     #[n(4)]
@@ -657,6 +660,13 @@ pub enum MoveCause {
     #[display("another replica is in the same rack")]
     #[n(20)]
     SharedRack,
+    /// Needs cluster version 8, like `OtherPool`.
+    #[display("another replica is in the same zone")]
+    #[n(21)]
+    SharedZone,
+    #[display("the volume belongs to another pool")]
+    #[n(22)]
+    OtherPool,
 }
 
 /// What balancing moves. Each scope includes the earlier ones.

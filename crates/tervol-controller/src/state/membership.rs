@@ -155,7 +155,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn place_learner(&mut self, mut record: VolumeRecord, server_id: ServerId) -> Option<()> {
-        if record.find_replica(server_id).is_some() || !self.state.servers.contains_key(&server_id) {
+        if record.find_replica(server_id).is_some() || !self.state.is_in_pool(server_id, &record.config.pool) {
             return None;
         }
         let location = self.allocate_replica(server_id);
@@ -176,11 +176,12 @@ impl Transaction<'_> {
     ) -> Option<()> {
         let is_resumed = !record.config.learners.is_empty();
         let is_target_valid = match &record.config.learners[..] {
-            [] => record.find_replica(server_id).is_none() && self.state.servers.contains_key(&server_id),
+            [] => record.find_replica(server_id).is_none(),
             [learner] => learner.location.server_id == server_id,
             _ => false,
         };
-        if !record.has_settled_members() || !record.has_vote(replica_id) || !is_target_valid {
+        let is_in_pool = self.state.is_in_pool(server_id, &record.config.pool);
+        if !record.has_settled_members() || !record.has_vote(replica_id) || !is_target_valid || !is_in_pool {
             return None;
         }
         record.config.retiring_member = Some(replica_id);

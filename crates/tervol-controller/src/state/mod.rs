@@ -17,6 +17,7 @@ mod late_retry;
 mod membership;
 #[cfg(feature = "conversion")]
 mod migration;
+mod pools;
 mod reconstruction;
 mod record;
 mod recovery;

@@ -100,6 +100,8 @@ impl Transaction<'_> {
         if recorded_boot_id != previous_boot_id || recorded_boot_id == Some(registration.boot_id) {
             return None;
         }
+        // A replica may have been placed since the leader's check.
+        self.state.find_placement_refusal(registration).is_none().then_some(())?;
         let mut disk_state = recorded
             .filter(|_| !mutation::is_enabled(Mutation::SkipOldDiskCheck))
             .map_or(DiskState::Current, |recorded| classify_disk(recorded, previous_wal_positions, registration));

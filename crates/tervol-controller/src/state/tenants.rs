@@ -1,15 +1,30 @@
 //! Tenants, and the quotas that every command must keep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_api::{ApiError, EventKind, TenantQuota, TenantStatus, TenantUsage, find_tenant_name};
-use tervol_protocol::SnapshotAction;
+use tervol_protocol::{PoolName, SnapshotAction};
 
 use super::{
     ClusterState, Command, ImportStep, SnapshotCommand, SnapshotCommandKind, Transaction, VolumeRecord, VolumeUpdate,
 };
 
 const ONE_SNAPSHOT: TenantUsage = TenantUsage { provisioned_bytes: 0, volume_count: 0, snapshot_count: 1 };
+
+/// What a command adds to the owner of the volume `name`.
+struct Addition<'a> {
+    name: &'a str,
+    usage: TenantUsage,
+    /// Each of `pools` gets `pool_bytes`.
+    pools: BTreeSet<&'a PoolName>,
+    pool_bytes: u64,
+}
+
+impl<'a> Addition<'a> {
+    fn new(name: &'a str, usage: TenantUsage, pools: BTreeSet<&'a PoolName>) -> Self {
+        Self { name, usage, pools, pool_bytes: usage.provisioned_bytes }
+    }
+}
 
 fn adds_snapshot(command: &SnapshotCommand) -> bool {
     matches!(command.kind, SnapshotCommandKind::Create | SnapshotCommandKind::ReversibleRollback)
@@ -49,7 +64,7 @@ impl VolumeRecord {
 
 impl ClusterState {
     pub(crate) fn find_tenant_quota(&self, tenant: &str) -> Option<TenantQuota> {
-        self.tenants.get(tenant).copied()
+        self.tenants.get(tenant).cloned()
     }
 
     pub(crate) fn iter_tenant_names(&self) -> impl Iterator<Item = &str> {
@@ -73,42 +88,58 @@ impl ClusterState {
     /// Returns the tenant `name`, or without it all tenants.
     pub fn describe_tenants(&self, name: Option<&str>) -> Vec<TenantStatus> {
         let mut tenants = BTreeMap::new();
-        for (name, &quota) in self.tenants.iter().filter(|(other, _)| name.is_none_or(|name| name == *other)) {
-            let mut usage = TenantUsage::default();
-            self.iter_tenant_volumes(name).for_each(|record| usage += record.compute_usage(self));
-            tenants.insert(Some(name.as_str()), TenantStatus { name: name.clone(), quota, usage });
+        let add_volume = |tenant: &mut TenantStatus, record: &VolumeRecord| {
+            let usage = record.compute_usage(self);
+            tenant.usage += usage;
+            for pool in self.collect_occupied_pools(&record.config) {
+                *tenant.provisioned_bytes_by_pool.entry(pool.clone()).or_default() += usage.provisioned_bytes;
+            }
+        };
+        for (name, quota) in self.tenants.iter().filter(|(other, _)| name.is_none_or(|name| name == *other)) {
+            let mut tenant = TenantStatus {
+                name: name.clone(),
+                quota: quota.clone(),
+                usage: TenantUsage::default(),
+                provisioned_bytes_by_pool: BTreeMap::new(),
+            };
+            self.iter_tenant_volumes(name).for_each(|record| add_volume(&mut tenant, record));
+            tenants.insert(Some(name.as_str()), tenant);
         }
         for item in self.iter_retained_items(0).filter(|item| item.snapshot.is_none()) {
             if let Some(tenant) = tenants.get_mut(&find_tenant_name(item.record.config.name.get_base_name())) {
-                tenant.usage += item.record.compute_usage(self);
+                add_volume(tenant, item.record);
             }
         }
         tenants.into_values().collect()
     }
 
-    /// Returns what `command` would add, by volume name.
-    fn list_additions<'a>(&'a self, command: &'a Command) -> Vec<Option<(&'a str, TenantUsage)>> {
-        let add_volume = |name: &'a String, provisioned_bytes| {
-            Some((name.as_str(), TenantUsage { provisioned_bytes, volume_count: 1, snapshot_count: 0 }))
+    fn list_additions<'a>(&'a self, command: &'a Command) -> Vec<Option<Addition<'a>>> {
+        let add_volume = |name: &'a String, provisioned_bytes, pool: &'a PoolName| {
+            let usage = TenantUsage { provisioned_bytes, volume_count: 1, snapshot_count: 0 };
+            Some(Addition::new(name, usage, [pool].into()))
         };
         let add_clone = |clone: &'a super::CloneCommand| {
-            let snapshots = &self.volumes.get(&clone.origin.volume_id)?.registry.snapshots;
-            add_volume(
-                &clone.name,
-                snapshots.iter().find(|snapshot| snapshot.id == clone.origin.snapshot_id)?.size_bytes,
-            )
+            let source = self.volumes.get(&clone.origin.volume_id)?;
+            let snapshot = source.registry.snapshots.iter().find(|snapshot| snapshot.id == clone.origin.snapshot_id)?;
+            add_volume(&clone.name, snapshot.size_bytes, &source.config.pool)
         };
         let add_snapshot = |volume_id, command| {
             let record = self.volumes.get(volume_id).filter(|record| !record.has_reserved_snapshot())?;
-            adds_snapshot(command).then(|| (record.config.name.get_base_name(), ONE_SNAPSHOT))
+            adds_snapshot(command)
+                .then(|| Addition::new(record.config.name.get_base_name(), ONE_SNAPSHOT, BTreeSet::new()))
         };
-        let apply_update = |record: &'a VolumeRecord, update: &VolumeUpdate| {
+        let apply_update = |record: &'a VolumeRecord, update: &'a VolumeUpdate| {
+            let name = record.config.name.get_base_name();
             let add_growth = |size_bytes: u64, snapshot_count| TenantUsage {
                 provisioned_bytes: size_bytes.saturating_sub(record.config.get_target_size_bytes()),
                 volume_count: 0,
                 snapshot_count,
             };
             let usage = match update {
+                VolumeUpdate::SetPool(pool) if !self.collect_occupied_pools(&record.config).contains(pool) => {
+                    let pool_bytes = record.config.get_target_size_bytes();
+                    return Some(Addition { name, usage: TenantUsage::default(), pools: [pool].into(), pool_bytes });
+                }
                 VolumeUpdate::Resize { size_bytes } => add_growth(*size_bytes, 0),
                 VolumeUpdate::Import(import) => match &import.step {
                     // An import needs room for its own snapshot, and for the hidden one of its rollback.
@@ -125,21 +156,19 @@ impl ClusterState {
                 },
                 _ => return None,
             };
-            Some((record.config.name.get_base_name(), usage))
+            Some(Addition::new(name, usage, self.collect_occupied_pools(&record.config)))
         };
         match command {
-            Command::CreateVolume { name, size_bytes, .. } => vec![add_volume(name, *size_bytes)],
+            Command::CreateVolume { name, size_bytes, pool, .. } => vec![add_volume(name, *size_bytes, pool)],
             Command::CloneVolume(clone) => vec![add_clone(clone)],
             Command::CloneGroup(clones) => clones.iter().map(add_clone).collect(),
             Command::RestoreVolume { retention_id, name } => {
                 let record = self.find_retained_item(*retention_id).map(|item| item.record);
                 let is_counted =
                     |record: &VolumeRecord| find_tenant_name(name).is_some_and(|tenant| record.is_owned_by(tenant));
-                vec![
-                    record
-                        .filter(|record| !is_counted(record))
-                        .map(|record| (name.as_str(), record.compute_usage(self))),
-                ]
+                vec![record.filter(|record| !is_counted(record)).map(|record| {
+                    Addition::new(name, record.compute_usage(self), self.collect_occupied_pools(&record.config))
+                })]
             }
             Command::StartSnapshotOperation { volume_id, command, .. } => vec![add_snapshot(volume_id, command)],
             Command::StartGroupOperation(members) => {
@@ -173,28 +202,33 @@ impl ClusterState {
 
     /// Refuses a command that raises a tenant's use of a resource above its quota, whoever has requested it.
     pub(crate) fn validate_quotas(&self, command: &Command) -> Result<(), ApiError> {
-        let mut additions = BTreeMap::<_, TenantUsage>::new();
-        for (name, usage) in self.list_additions(command).into_iter().flatten() {
+        let mut additions = BTreeMap::<_, (TenantUsage, BTreeMap<_, u64>)>::new();
+        for Addition { name, usage, pools, pool_bytes } in self.list_additions(command).into_iter().flatten() {
             if let Some(tenant) = find_tenant_name(name).filter(|tenant| self.tenants.contains_key(*tenant)) {
-                *additions.entry(tenant).or_default() += usage;
+                let (added, added_pool_bytes) = additions.entry(tenant).or_default();
+                *added += usage;
+                pools.into_iter().for_each(|pool| *added_pool_bytes.entry(pool).or_default() += pool_bytes);
             }
         }
-        for (tenant, added) in additions {
-            let TenantStatus { quota, usage, .. } = self.describe_tenants(Some(tenant)).remove(0);
+        for (tenant, (added, added_pool_bytes)) in additions {
+            let TenantStatus { quota, usage, provisioned_bytes_by_pool, .. } =
+                self.describe_tenants(Some(tenant)).remove(0);
             let snapshot_count = usage.snapshot_count.saturating_sub(self.count_undo_allowance(tenant, command));
-            for (resource, used, added, limit) in [
+            let pool_resources = added_pool_bytes.into_iter().map(|(pool, added_bytes)| {
+                let used_bytes = provisioned_bytes_by_pool.get(pool).copied().unwrap_or(0);
+                let max_bytes = quota.max_provisioned_bytes_by_pool.get(pool).copied();
+                (format!("provisioned_bytes_by_pool.{pool}"), used_bytes, added_bytes, max_bytes)
+            });
+            let resources = [
                 ("provisioned_bytes", usage.provisioned_bytes, added.provisioned_bytes, quota.max_provisioned_bytes),
                 ("volume_count", usage.volume_count, added.volume_count, quota.max_volume_count),
                 ("snapshot_count", snapshot_count, added.snapshot_count, quota.max_snapshot_count),
-            ] {
+            ]
+            .map(|(resource, used, added, limit)| (resource.to_owned(), used, added, limit));
+            for (resource, used, added, limit) in resources.into_iter().chain(pool_resources) {
                 let requested = used.saturating_add(added);
                 if let Some(limit) = limit.filter(|limit| added > 0 && requested > *limit) {
-                    return Err(ApiError::QuotaExceeded {
-                        tenant: tenant.into(),
-                        resource: resource.into(),
-                        requested,
-                        limit,
-                    });
+                    return Err(ApiError::QuotaExceeded { tenant: tenant.into(), resource, requested, limit });
                 }
             }
         }
@@ -204,11 +238,11 @@ impl ClusterState {
 
 impl Transaction<'_> {
     pub(super) fn set_tenant(&mut self, name: &str, quota: Option<TenantQuota>) -> Option<()> {
-        let previous_quota = match quota {
+        let previous_quota = match quota.clone() {
             Some(quota) => self.state.tenants.insert(name.into(), quota),
             None => self.state.tenants.remove(name),
         };
-        let change = quota.map_or("was removed".into(), super::attribution::describe_limits);
+        let change = quota.as_ref().map_or("was removed".into(), super::attribution::describe_limits);
         (previous_quota != quota)
             .then(|| _ = self.log_event(EventKind::TenantChanged, None, None, format!("tenant={name} {change}")))
     }

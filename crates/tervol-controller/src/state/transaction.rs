@@ -31,7 +31,7 @@ impl Transaction<'_> {
     pub(super) fn execute(&mut self, command: &Command) -> Option<()> {
         self.state.validate_quotas(command).ok()?;
         match command {
-            Command::SetTenant { name, quota } => self.set_tenant(name, *quota),
+            Command::SetTenant { name, quota } => self.set_tenant(name, quota.clone()),
             Command::Attributed { .. } => self.execute_with_actor(command),
             Command::ExecuteOnce { token, command } => self.execute_once(*token, command),
             Command::RecordToken { token } => self.record_token(*token),
@@ -70,7 +70,8 @@ impl Transaction<'_> {
                 self.record_wal_positions(positions);
                 self.record_partial_wal_revisions(revisions)
             }
-            Command::CreateVolume { name, size_bytes, token, servers, revision, import_token } => {
+            Command::CreateVolume { name, size_bytes, token, servers, revision, import_token, pool } => {
+                servers.iter().all(|server_id| self.state.is_in_pool(*server_id, pool)).then_some(())?;
                 self.create_volume(name, *size_bytes, *token, servers, *revision, *import_token)
             }
             Command::AddGrant { gateway_id, gateway, pattern } => self.add_grant(*gateway_id, gateway, pattern),

@@ -95,6 +95,9 @@ pub enum VolumeUpdate {
     /// Needs cluster version 8.
     #[n(30)]
     SetLabels(#[n(0)] tervol_api::LabelChanges),
+    /// The leader then moves the replicas. Needs cluster version 8.
+    #[n(40)]
+    SetPool(#[n(0)] tervol_protocol::PoolName),
     /// `Attach` with `is_token_only`, for a token that admits one connection. Needs cluster version 8.
     #[n(23)]
     AttachSingleConnection {
@@ -247,7 +250,7 @@ impl VolumeRecord {
             VolumeUpdate::SetRebuildPriority(_) | VolumeUpdate::SetProtection(_) | VolumeUpdate::Import(_) => {}
             VolumeUpdate::DiscardReplicas(_) => {}
             VolumeUpdate::SetLabels(ref changes) => drop(tervol_api::apply_label_changes(&config.labels, changes)?),
-            VolumeUpdate::Flatten => {
+            VolumeUpdate::Flatten | VolumeUpdate::SetPool(_) => {
                 if self.find_pending_origin().is_some() {
                     return Err(ApiError::MalformedRequest {
                         reason: format!("the clone name={name} is still being created"),
@@ -402,6 +405,10 @@ impl Transaction<'_> {
             VolumeUpdate::SetLabels(changes) => {
                 record.config.labels = tervol_api::apply_label_changes(&record.config.labels, changes).ok()?;
                 (EventKind::LimitsChanged, format!("labels={:?}", record.config.labels))
+            }
+            VolumeUpdate::SetPool(pool) => {
+                let previous_pool = std::mem::replace(&mut record.config.pool, pool.clone());
+                (EventKind::LimitsChanged, format!("pool={pool} previous_pool={previous_pool}"))
             }
             VolumeUpdate::SetProtection(is_enabled) => {
                 record.is_protected = *is_enabled;

@@ -92,7 +92,7 @@ impl Transaction<'_> {
         self.publish_volume(VolumeRecord { import_token, ..record })
     }
 
-    /// Takes the name and the IDs of a new volume. The caller must publish the record.
+    /// Takes the name and the IDs of a new volume, in the pool that all `servers` share. The caller must publish the record.
     pub(super) fn build_volume(
         &mut self,
         name: &str,
@@ -111,6 +111,7 @@ impl Transaction<'_> {
         let config = VolumeConfig {
             creation_unix_milliseconds: (self.state.cluster_version >= ClusterVersion::V8)
                 .then_some(self.state.unix_milliseconds),
+            pool: self.state.get_server_pool(servers[0]).clone(),
             ..VolumeConfig::new(self.state.get_cluster_id(), volume_id, name.to_owned(), size_bytes, members)
         };
         let mut record = VolumeRecord::new(config, creation_token, self.state.revision);

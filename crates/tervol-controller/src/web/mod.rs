@@ -83,6 +83,7 @@ impl Page {
                 search: query.search.clone(),
                 after: query.after.clone().unwrap_or_default(),
                 limit: if query.is_overview() || query.view.is_some() { OVERVIEW_ROW_COUNT } else { LIST_ROW_COUNT },
+                pool: Default::default(),
             })?,
         };
         let VolumePage { volumes, next_after } = page;

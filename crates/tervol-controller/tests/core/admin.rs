@@ -36,6 +36,7 @@ fn repeat_creation_only_with_same_token() {
             size_bytes: 4096,
             idempotency_token: Some(token),
             import_token: None,
+            pool: Default::default(),
         })
     };
     let reply = fixture.execute(build_request(1)).unwrap();

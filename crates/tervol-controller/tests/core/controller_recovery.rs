@@ -130,6 +130,20 @@ fn restore_labels_and_creation_time() {
 }
 
 #[test]
+fn restore_pool_from_the_later_of_config_and_newest_replica() {
+    // The replicas have the IDs 10 to 12, and the pool of their servers is `fast`.
+    for (config_revision, expected_pool) in [(None, "fast"), (Some(11), "fast"), (Some(13), "slow")] {
+        let config = renumber_members(Fixture::with_volume(3).0.get_config());
+        let (volume_id, pool) = (config.volume_id, crate::pools::parse_name("slow"));
+        let config =
+            config_revision.map(|revision| VolumeConfig { pool, revision: Revision(revision), ..config }.into());
+        let entry = add_default_members(&InventoryEntry { volume_id, config, ..build_entry(1, 5) }, 10..13);
+        let fixture = recover_fixture(crate::pools::start_pools(3, 0), &vec![entry; 3], Vec::new());
+        assert_eq!(fixture.get_config().pool.as_str(), expected_pool, "config_revision={config_revision:?}");
+    }
+}
+
+#[test]
 fn send_no_config_before_the_first_heartbeat() {
     let (mut fixture, _) = Fixture::with_volume(3);
     let VolumeConfig { volume_id, attachment, .. } = fixture.get_config();

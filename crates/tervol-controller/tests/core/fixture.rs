@@ -60,6 +60,8 @@ pub fn build_registration(index: usize, host: String, rack: String) -> Registrat
         shards: Default::default(),
         capacity_bytes: 1 << 44,
         free_bytes: 1 << 44,
+        pool: Default::default(),
+        zone: Default::default(),
     }
 }
 
@@ -457,5 +459,6 @@ pub fn build_creation(name: &str, size_bytes: u64) -> AdminRequest {
         size_bytes,
         idempotency_token: None,
         import_token: None,
+        pool: Default::default(),
     })
 }

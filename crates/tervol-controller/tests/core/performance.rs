@@ -60,6 +60,33 @@ fn report_slow_servers(fixture: &mut Fixture, second_count: u64, slow_ids: &[Ser
 }
 
 #[test]
+fn compare_no_server_with_those_of_another_pool() {
+    let mut fixture = crate::pools::start_pools(3, 3);
+    crate::pools::create_volume(&mut fixture, "db", "fast").unwrap();
+    crate::pools::set_pool(&mut fixture, "db", "slow").unwrap();
+    let slow_ids = [3, 4, 5].map(crate::pools::get_server_id);
+    report_burst(&mut fixture);
+    report_slow_servers(&mut fixture, 10, &slow_ids);
+    assert!(slow_ids.iter().all(|server_id| !get_details(&fixture, *server_id).status.is_slow));
+}
+
+#[test]
+fn leave_slow_server_only_for_one_in_its_zone() {
+    for (zone_server_count, expected_move_count) in [(1, 0), (2, 1)] {
+        let mut fixture = crate::zones::start_zones([2, 2, zone_server_count]);
+        fixture.create_volume("db").unwrap();
+        let mut server_ids = fixture.get_config().members.into_iter().map(|member| member.location.server_id);
+        let slow_id = server_ids.find(|id| fixture.servers[id].registration.zone.as_str() == "c").unwrap();
+        report_burst(&mut fixture);
+        report_slow_servers(&mut fixture, 120, &[slow_id]);
+        assert_eq!(fixture.count_events(EventKind::MoveStarted), expected_move_count);
+        let is_bypassed =
+            fixture.sent.iter().any(|(_, command)| matches!(command, ControlCommand::BypassFollower { .. }));
+        assert_eq!(is_bypassed, expected_move_count > 0);
+    }
+}
+
+#[test]
 fn move_the_primary_role_first_and_data_later() {
     let (mut fixture, [primary, ..]) = Fixture::with_volume(4);
     fixture.is_seal_automatic = true;

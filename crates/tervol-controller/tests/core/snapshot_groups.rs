@@ -196,6 +196,7 @@ fn complete_all_imports_or_none() {
             size_bytes: VOLUME_BYTES,
             idempotency_token: None,
             import_token: Some(token),
+            pool: Default::default(),
         };
         fixture.execute(AdminRequest::CreateVolume(request)).unwrap();
         FinishedImport {

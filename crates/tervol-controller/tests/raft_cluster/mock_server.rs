@@ -44,6 +44,8 @@ pub async fn run_mock_server(name: &'static str, mut network: Network) {
                         shards: Default::default(),
                         capacity_bytes,
                         free_bytes,
+                        pool: Default::default(),
+                        zone: Default::default(),
                     }))
                 }
                 ControlCommand::Assignments { configs, .. } => {

@@ -109,6 +109,7 @@ async fn refuse_retried_update_of_replaced_volume() {
         client.set_rebuild_priority("db", true).await.map(|_| proxy.take_request()),
         client.set_protection("db", false).await.map(|_| proxy.take_request()),
         client.set_labels("db", &[("team".into(), None)].into()).await.map(|_| proxy.take_request()),
+        client.set_pool("db", &Default::default()).await.map(|_| proxy.take_request()),
         client.flatten_volume("db").await.map(|_| proxy.take_request()),
         client.attach_volume("db", &build_attach_request("h1", true)).await.map(|_| proxy.take_request()),
         client.detach_volume("db", true).await.map(|_| proxy.take_request()),

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use bpfman_csi::v1::*;
 use tervol_api::VolumeStatus;
+use tervol_protocol::PoolName;
 use tonic::{Code, Result, Status};
 
 use super::publication::find_published_node;
@@ -20,6 +21,7 @@ const DEFAULT_SIZE_BYTES: u64 = 1 << 30;
 /// Below 2,048 blocks, `mkfs.ext4` omits the journal.
 const MIN_EXT4_BYTES: u64 = 8 << 20;
 const ENCRYPTION_PARAMETER: &str = "encryption";
+const POOL_PARAMETER: &str = "pool";
 
 #[derive(Clone, Copy)]
 struct Source<'a> {
@@ -28,12 +30,20 @@ struct Source<'a> {
     snapshot_name: Option<&'a str>,
 }
 
-/// Returns whether `parameters` select encryption.
-fn parse_parameters(parameters: &HashMap<String, String>) -> Result<bool> {
-    check_parameter_names(parameters, &[ENCRYPTION_PARAMETER])?;
+/// Those of a StorageClass.
+struct Parameters {
+    is_encrypted: bool,
+    /// Without it, an empty volume is in the default pool, and a clone in that of its source.
+    pool: Option<PoolName>,
+}
+
+fn parse_parameters(parameters: &HashMap<String, String>) -> Result<Parameters> {
+    check_parameter_names(parameters, &[ENCRYPTION_PARAMETER, POOL_PARAMETER])?;
+    let pool = parameters.get(POOL_PARAMETER).map(|name| name.parse::<PoolName>()).transpose();
+    let pool = pool.map_err(|error| Status::invalid_argument(error.to_string()))?;
     match parameters.get(ENCRYPTION_PARAMETER).map(String::as_str) {
-        None | Some("none") => Ok(false),
-        Some("luks") => Ok(true),
+        None | Some("none") => Ok(Parameters { is_encrypted: false, pool }),
+        Some("luks") => Ok(Parameters { is_encrypted: true, pool }),
         Some(value) => {
             Err(Status::invalid_argument(format!("{ENCRYPTION_PARAMETER}={value:?} is neither luks nor none")))
         }
@@ -104,7 +114,7 @@ pub async fn create_volume(service: ControllerService, request: CreateVolumeRequ
         return Err(Status::invalid_argument(reason));
     }
     check_parameter_names(&request.mutable_parameters, &[])?;
-    let is_encrypted = parse_parameters(&request.parameters)?;
+    let Parameters { is_encrypted, pool } = parse_parameters(&request.parameters)?;
     let sizes = parse_capacity_range(request.capacity_range.as_ref())?;
     let source = request.volume_content_source.as_ref().map(|source| parse_source(&service, source)).transpose()?;
     let volume_id = service.prefix.format_volume_id(&request.name, is_encrypted);
@@ -118,6 +128,9 @@ pub async fn create_volume(service: ControllerService, request: CreateVolumeRequ
     let is_new_volume = existing_volume.is_none();
     let volume = match (existing_volume, source) {
         (Some(volume), _) if !has_source(&volume, source) => return Err(report_conflict("another source")),
+        (Some(volume), None) if pool.as_ref().is_some_and(|pool| *pool != volume.pool) => {
+            return Err(report_conflict(&format!("pool={}", volume.pool)));
+        }
         (Some(volume), _)
             if volume.size_bytes > *sizes.end()
                 || !is_unfinished_clone(&volume) && get_target_bytes(&volume) < *sizes.start() =>
@@ -139,14 +152,24 @@ pub async fn create_volume(service: ControllerService, request: CreateVolumeRequ
                 let message = format!("ext4 with a journal needs {min_bytes} bytes, but limit_bytes={limit_bytes}");
                 return Err(Status::out_of_range(message));
             }
-            service.api.create_volume(&volume_id, size_bytes.max(min_bytes)).await.map_err(convert_error)?
+            let pool = pool.clone().unwrap_or_default();
+            service
+                .api
+                .create_volume_in_pool(&volume_id, size_bytes.max(min_bytes), &pool)
+                .await
+                .map_err(convert_error)?
         }
     };
     if let Some(Source { volume_id: source_id, snapshot_name: None }) = source {
         let result = service.api.delete_snapshot(source_id, &format_clone_snapshot_name(&volume_id)).await;
         ignore_not_found(result.map_err(convert_error))?;
     }
-    let result = grow_volume(&service, &volume, &sizes).await;
+    let mut result = grow_volume(&service, &volume, &sizes).await;
+    // A clone starts in the pool of its source, and is usable while it moves. This update must follow the resize: see
+    // `is_unfinished_clone`.
+    if let Some(pool) = pool.filter(|pool| result.is_ok() && *pool != volume.pool) {
+        result = service.api.set_pool(&volume_id, &pool).await.map_err(convert_error).and(result);
+    }
     // No call has returned this clone, so nobody else would delete it.
     // Release 0.3.0 has returned clones without an update, so that of an earlier call stays restorable.
     if (is_new_volume || volume.update_id.is_some() && is_unfinished_clone(&volume)) && is_refused(&result) {
@@ -273,7 +296,11 @@ pub async fn validate_capabilities(
 ) -> Result<ValidateVolumeCapabilitiesResponse> {
     let ValidateVolumeCapabilitiesRequest { volume_id, volume_context, volume_capabilities, parameters, .. } = request;
     let refusal = find_unsupported_capability(&volume_capabilities)?.or(match parse_parameters(&parameters) {
-        Ok(is_encrypted) if parameters.is_empty() || is_encrypted == names::is_encrypted(&volume_id) => None,
+        Ok(Parameters { is_encrypted, .. })
+            if parameters.is_empty() || is_encrypted == names::is_encrypted(&volume_id) =>
+        {
+            None
+        }
         Ok(_) => Some(format!("volume_id={volume_id:?} has another encryption parameter")),
         Err(status) => Some(status.message().into()),
     });

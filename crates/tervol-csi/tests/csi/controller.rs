@@ -291,6 +291,49 @@ async fn leave_room_for_journal_of_ext4() -> Result<()> {
 }
 
 #[tokio::test]
+async fn take_pool_from_storage_class() -> Result<()> {
+    let mut fixture = Fixture::start_with_servers(6).await?;
+    for server in ["server-1", "server-2", "server-3"] {
+        fixture.cluster.set_config_value(server, "pool", "fast")?;
+        fixture.cluster.restart_node(server)?;
+    }
+    let build_request = |name, pool: &str, source_id| {
+        let mut request = build_create_request(name, 2 * MIB, "none", source_id);
+        request.parameters.insert("pool".into(), pool.into());
+        request
+    };
+    let wait_for_volumes = |fixture: &Fixture, pool: &str, expected_names: &[&str]| {
+        tervol_harness::wait_until(TIMEOUT, || {
+            let text = fixture.cluster.run_tervol(&["volume", "list", "--json", "--pool", pool])?;
+            let volumes: Vec<tervol_api::VolumeStatus> = serde_json::from_str(&text)?;
+            let names =
+                volumes.iter().filter(|volume| volume.servers_outside_pool.is_empty()).map(|volume| &volume.name);
+            anyhow::ensure!(names.eq(expected_names), "volumes={text}");
+            Ok(())
+        })
+    };
+    tervol_harness::wait_until(TIMEOUT, || {
+        let text = fixture.cluster.run_tervol(&["pool", "list"])?;
+        anyhow::ensure!(text.matches("3 of 3").count() == 2, "pools={text}");
+        Ok(())
+    })?;
+    fixture.create_volume(build_request("db", "fast", None)).await?;
+    fixture.create_volume(build_create_request("inherited", 2 * MIB, "none", Some("csi.db"))).await?;
+    fixture.create_volume(build_request("moved", "default", Some("csi.db"))).await?;
+    assert_status(fixture.create_volume(build_request("db", "default", None)).await, Code::AlreadyExists, "pool=fast");
+    assert_status(
+        fixture.create_volume(build_request("other", "Fast", None)).await,
+        Code::InvalidArgument,
+        "is invalid",
+    );
+    let request = build_request("other", "absent", Some("csi.db"));
+    assert_status(fixture.create_volume(request).await, Code::ResourceExhausted, "no server is in pool");
+    wait_for_volumes(&fixture, "fast", &["csi.db", "csi.inherited"])?;
+    wait_for_volumes(&fixture, "default", &["csi.moved"])?;
+    fixture.cluster.close()
+}
+
+#[tokio::test]
 async fn leave_nothing_after_refused_clone() -> Result<()> {
     let mut fixture = Fixture::start().await?;
     fixture.create_volume(build_create_request("db", 2 * MIB, "none", None)).await?;

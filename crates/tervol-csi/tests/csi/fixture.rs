@@ -55,7 +55,11 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start() -> Result<Self> {
-        let cluster = FaultCluster::start(&FaultOptions { gateway_count: 2, ..FaultOptions::default() })?;
+        Self::start_with_servers(FaultOptions::default().server_count).await
+    }
+
+    pub async fn start_with_servers(server_count: usize) -> Result<Self> {
+        let cluster = FaultCluster::start(&FaultOptions { server_count, gateway_count: 2, ..FaultOptions::default() })?;
         for arguments in [
             "tenant set csi",
             "credentials issue csi.driver --role tenant --authority cluster/credentials/authority.pem --output driver.pem",

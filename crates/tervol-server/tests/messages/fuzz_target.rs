@@ -22,6 +22,8 @@ fn start_server(disk: &mut MemoryDisk, now: Timestamp) -> (ShardCore, DiskQueue)
         host: String::new(),
         kernel_boot_id: None,
         rack: String::new(),
+        zone: Default::default(),
+        pool: Default::default(),
         boot_id: BOOT_ID,
         new_disk_id: DiskId(1),
         failure_timeout: Duration::from_secs(1),

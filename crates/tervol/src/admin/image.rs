@@ -42,6 +42,8 @@ pub struct ImportCommand {
     /// Copy the file as it is even if it has the header of another format, such as qcow2
     #[arg(long)]
     raw: bool,
+    #[command(flatten)]
+    placement: crate::admin::pool::PoolArgument,
     /// A gateway of the client configuration [default: the first]
     #[arg(long, value_name = "NAME")]
     gateway: Option<String>,
@@ -89,7 +91,7 @@ impl ImportCommand {
         let size_bytes = size.map_or(image_bytes.next_multiple_of(BLOCK_BYTES), |size| size.0);
         ensure!(size_bytes >= image_bytes, "size_bytes={size_bytes} is less than image_bytes={image_bytes} of {input}");
         let import = Import::new(client, name, self.gateway.as_deref())?;
-        import.create_volume(size_bytes).await?;
+        import.create_volume(size_bytes, &self.placement.pool).await?;
         let data_bytes = import.write_content(None, |uri, _, bar| copy_image(uri, bar)).await?;
         print_summary(format!("Imported {input} as {name}"), size_bytes, data_bytes, start_time)
     }

@@ -34,7 +34,7 @@ pub struct RestartCommand {
     #[arg(long)]
     all: bool,
     /// With --all, skips the racks whose names precede this one
-    #[arg(long, conflicts_with_all = ["server", "host", "rack"])]
+    #[arg(long, conflicts_with_all = ["server", "host", "rack", "zone"])]
     from_rack: Option<String>,
     /// The racks whose servers must read all their blocks before the command continues. That can take hours
     #[arg(long, value_enum, default_value = "first-rack")]

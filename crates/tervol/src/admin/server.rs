@@ -12,7 +12,7 @@ use crate::output::{Format, create_spinner, format_bytes, format_table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
-const TABLE_HEADER: &str = "NAME\tSTATE\tMODE\tADDRESS\tHOST\tRACK\tFREE\tREPLICAS\tPRIMARIES";
+const TABLE_HEADER: &str = "NAME\tSTATE\tMODE\tADDRESS\tHOST\tRACK\tFREE\tREPLICAS\tPRIMARIES\tZONE\tPOOL";
 
 #[derive(clap::Subcommand)]
 pub enum ServerCommand {
@@ -88,7 +88,9 @@ fn format_details(details: &ServerDetails) -> String {
 
 fn format_server(server: &ServerStatus) -> String {
     let state = server.describe_state();
-    let ServerStatus { name, mode, address, host, rack, replica_count, primary_count, .. } = server;
+    let ServerStatus { name, mode, address, host, rack, zone, pool, replica_count, primary_count, .. } = server;
     let free_space = format_bytes(server.free_bytes);
-    format!("{name}\t{state}\t{mode}\t{address}\t{host}\t{rack}\t{free_space}\t{replica_count}\t{primary_count}")
+    format!(
+        "{name}\t{state}\t{mode}\t{address}\t{host}\t{rack}\t{free_space}\t{replica_count}\t{primary_count}\t{zone}\t{pool}"
+    )
 }

@@ -1,4 +1,4 @@
-//! Selects one server, or all servers of a host or a rack. A selection that matches no server is an error.
+//! Selects one server, or all servers of a host, a rack or a zone. A selection that matches no server is an error.
 
 use anyhow::{Result, ensure};
 use tervol_api::ServerStatus;
@@ -16,6 +16,9 @@ pub struct ServerSelection {
     /// All servers of this rack
     #[arg(long)]
     rack: Option<String>,
+    /// All servers of this zone
+    #[arg(long)]
+    zone: Option<tervol_protocol::ZoneName>,
 }
 
 impl ServerSelection {
@@ -28,8 +31,10 @@ impl ServerSelection {
         let has_host = |server: &ServerStatus| {
             self.host.as_ref().is_some_and(|host| *host == server.host || host == server.get_own_host())
         };
-        servers.retain(|server| has_host(server) || self.rack.as_ref() == Some(&server.rack));
-        ensure!(!servers.is_empty(), "no server has that host or rack: see `tervol server list`");
+        servers.retain(|server| {
+            has_host(server) || self.rack.as_ref() == Some(&server.rack) || self.zone.as_ref() == Some(&server.zone)
+        });
+        ensure!(!servers.is_empty(), "no server has that host, rack or zone: see `tervol server list`");
         Ok(servers)
     }
 }

@@ -35,6 +35,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     }));
     lines.push(format_space(&status.space));
     lines.extend(status.describe_verification().map(|description| format!("Verification:\t{description}")));
+    lines.extend(super::pool::format_status_lines(&status.space.pools));
     if status.converting_volume_count > 0 {
         lines.push(format!(
             "Checksums:\tvolume_count={} wait for the comparison of their converted replicas",
@@ -136,6 +137,7 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
         format!("Name:\t{}", volume.name),
         format!("Size:\t{}", format_bytes(volume.size_bytes)),
         format!("Used:\t{}", volume.used_bytes.map_or("unknown".into(), format_bytes)),
+        format!("Pool:\t{}", volume.pool),
         super::limits::format_limits(&volume.limits),
         format!("Health:\t{}", format_health(volume)),
         format!("Epoch:\t{}", volume.epoch),
@@ -180,6 +182,7 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
         format!("Created:\t{}", humantime::format_rfc3339_seconds(time))
     }));
     lines.extend(super::label::format_labels(&volume.labels).map(|label| format!("Label:\t{label}")));
+    lines.extend(volume.servers_outside_pool.iter().map(|server| format!("Outside pool:\t{server}")));
     lines.extend(volume.is_protected.then(|| "Protected:\tyes".into()));
     lines.extend(volume.is_multi_writer.then(|| "Multi-writer:\ton".into()));
     lines.extend(volume.fenced_gateways.iter().map(|gateway| format!("Fenced:\t{gateway}")));

@@ -1,9 +1,12 @@
 //! `tervol tenant`
 
-use anyhow::Result;
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
 use serde_json::json;
 use tervol_api::TenantStatus;
+use tervol_protocol::PoolName;
 
 use super::Client;
 use super::rebuild::{Limit, collect_changes};
@@ -17,6 +20,9 @@ pub enum TenantCommand {
         /// The most that the sizes of its volumes may add up to, such as 2TiB
         #[arg(long, value_name = "BYTES|unlimited")]
         max_provisioned: Option<Limit<ByteSize>>,
+        /// The same for its volumes in one pool, such as nvme=500GiB. 0 bars it from that pool. May be repeated
+        #[arg(long, value_name = "POOL=BYTES|unlimited", value_parser = parse_pool_limit)]
+        max_provisioned_in: Vec<(PoolName, Option<u64>)>,
         /// The most volumes, including deleted ones that are retained
         #[arg(long, value_name = "N|unlimited")]
         max_volumes: Option<Limit<u64>>,
@@ -33,9 +39,11 @@ pub enum TenantCommand {
 impl TenantCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
         match self {
-            Self::Set { name, max_provisioned, max_volumes, max_snapshots } => {
+            Self::Set { name, max_provisioned, max_provisioned_in, max_volumes, max_snapshots } => {
+                let pool_limits = Some(BTreeMap::from_iter(max_provisioned_in)).filter(|limits| !limits.is_empty());
                 let changes = collect_changes([
                     ("max_provisioned_bytes", max_provisioned.map(|limit| json!(limit.0.map(|size| size.0)))),
+                    ("max_provisioned_bytes_by_pool", pool_limits.map(|limits| json!(limits))),
                     ("max_volume_count", max_volumes.map(|limit| json!(limit.0))),
                     ("max_snapshot_count", max_snapshots.map(|limit| json!(limit.0))),
                 ]);
@@ -47,20 +55,33 @@ impl TenantCommand {
                 print_line(format_args!("Removed tenant {name}"))
             }
             Self::List(format) => format.print_value(&client.api.list_tenants().await?, |tenants| {
-                format_table("TENANT\tPROVISIONED\tVOLUMES\tSNAPSHOTS", tenants.iter().map(format_tenant))
+                format_table("TENANT\tPROVISIONED\tVOLUMES\tSNAPSHOTS\tPOOLS", tenants.iter().map(format_tenant))
             }),
         }
     }
 }
 
-fn format_tenant(TenantStatus { name, quota, usage }: &TenantStatus) -> String {
+fn parse_pool_limit(text: &str) -> Result<(PoolName, Option<u64>)> {
+    let (pool, limit) = text.split_once('=').context("expected POOL=BYTES or POOL=unlimited")?;
+    let limit = limit.parse::<Limit<ByteSize>>().map_err(|error| anyhow!("{error}"))?;
+    Ok((pool.parse()?, limit.0.map(|size| size.0)))
+}
+
+fn format_tenant(TenantStatus { name, quota, usage, provisioned_bytes_by_pool }: &TenantStatus) -> String {
+    let mut pools = provisioned_bytes_by_pool.clone();
+    quota.max_provisioned_bytes_by_pool.keys().for_each(|pool| _ = pools.entry(pool.clone()).or_default());
+    let pools = pools.iter().map(|(pool, provisioned_bytes)| {
+        let limit = Limit(quota.max_provisioned_bytes_by_pool.get(pool).copied().map(format_bytes));
+        format!("{pool}: {} of {limit}", format_bytes(*provisioned_bytes))
+    });
     format!(
-        "{name}\t{} of {}\t{} of {}\t{} of {}",
+        "{name}\t{} of {}\t{} of {}\t{} of {}\t{}",
         format_bytes(usage.provisioned_bytes),
         Limit(quota.max_provisioned_bytes.map(format_bytes)),
         usage.volume_count,
         Limit(quota.max_volume_count),
         usage.snapshot_count,
         Limit(quota.max_snapshot_count),
+        Vec::from_iter(pools).join(", "),
     )
 }

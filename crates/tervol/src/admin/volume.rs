@@ -26,6 +26,8 @@ pub enum VolumeCommand {
         /// A multiple of 4 KiB, such as 1GiB
         #[arg(long, value_parser = parse_volume_size)]
         size: ByteSize,
+        #[command(flatten)]
+        placement: super::pool::PoolArgument,
     },
     /// Create a writable volume from a snapshot, without copying data, and wait until it is usable
     Clone {
@@ -47,6 +49,9 @@ pub enum VolumeCommand {
         /// Only those with this label
         #[arg(long, value_name = "KEY[=VALUE]")]
         label: Option<String>,
+        /// Only those of this pool
+        #[arg(long, value_name = "NAME")]
+        pool: Option<tervol_protocol::PoolName>,
         #[command(flatten)]
         format: Format,
     },
@@ -83,6 +88,8 @@ pub enum VolumeCommand {
     },
     /// Hand the primary role over to an in-sync replica
     SetPrimary { name: String, server: String },
+    /// Move a volume to another pool, online, and wait until all its replicas are there
+    SetPool(super::pool::SetPoolCommand),
     /// Read all replicas from disk and compare them at one LSN, online
     Verify {
         name: String,
@@ -125,9 +132,9 @@ impl VolumeCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
         let api = &client.api;
         match self {
-            Self::Create { name, size } => {
+            Self::Create { name, size, placement } => {
                 let spinner = create_spinner(format!("Creating {name}"));
-                api.create_volume(&name, size.0).await?;
+                api.create_volume_in_pool(&name, size.0, &placement.pool).await?;
                 drop(spinner);
                 print_line(format_args!("Created {name} ({})", format_bytes(size.0)))
             }
@@ -143,9 +150,9 @@ impl VolumeCommand {
                 ))
             }
             Self::Flatten { name } => flatten_volume(client, &name).await,
-            Self::List { server, health, label, format } => {
+            Self::List { server, health, label, pool, format } => {
                 let volumes =
-                    api.search_volumes(VolumeQuery { server, health, label, ..VolumeQuery::default() }).await?;
+                    api.search_volumes(VolumeQuery { server, health, label, pool, ..VolumeQuery::default() }).await?;
                 format.print_value(&volumes, |volumes| format_volume_table(volumes))
             }
             Self::Delete { name, with_snapshots, purge } => {
@@ -174,6 +181,7 @@ impl VolumeCommand {
                 drop(spinner);
                 print_line(format_args!("{server} is the primary of {name}"))
             }
+            Self::SetPool(command) => command.run_command(client).await,
             Self::Verify { name, format } => verify_volume(client, &name, format).await,
             Self::Resolve { name, keep } => {
                 api.resolve_divergence(&name, &keep).await?;

@@ -113,6 +113,8 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 controllers,
                 host: Some(node.name.clone()),
                 rack: None,
+                zone: None,
+                pool: None,
                 failure_timeout,
                 poll_duration: None,
                 wal_size: state.settings.wal_bytes.map(ByteSize),

@@ -50,6 +50,10 @@ pub struct ServerConfig {
     /// share one if they run on one kernel.
     pub host: Option<String>,
     pub rack: Option<String>,
+    /// The failure domain above the rack. It and `pool` can change only while the server has no replica.
+    pub zone: Option<tervol_protocol::ZoneName>,
+    /// The class of the server's disk. The server stores only volumes of this pool.
+    pub pool: Option<tervol_protocol::PoolName>,
     #[serde(default, with = "crate::duration")]
     pub failure_timeout: Option<Duration>,
     /// How long to poll for the next message of a guest that waits for each reply. Zero disables polling.

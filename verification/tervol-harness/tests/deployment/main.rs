@@ -17,6 +17,7 @@ mod misread_input;
 mod mistakes;
 mod nbd_tls;
 mod package;
+mod pools;
 mod refusals;
 mod retries;
 mod rotation;

@@ -189,6 +189,7 @@ impl Simulation {
                 size_bytes: self.config.volume_bytes,
                 idempotency_token: None,
                 import_token: None,
+                pool: Default::default(),
             };
             self.submit_admin_request(AdminRequest::CreateVolume(request));
         }

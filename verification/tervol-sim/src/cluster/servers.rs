@@ -126,6 +126,8 @@ impl Simulation {
             limits: self.config.replication_limits,
             scrub: self.config.scrub,
             shards: self.config.get_shard_options(server),
+            pool: Default::default(),
+            zone: Default::default(),
         };
         let state = &mut self.servers[server];
         state.boot_id = options.boot_id;

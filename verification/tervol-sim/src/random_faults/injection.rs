@@ -124,8 +124,13 @@ impl FaultInjector<'_> {
             Fault::VolumeCreation => {
                 let name = format!("unused-{}", self.random.random_range(0..2));
                 let size_bytes = self.simulation.get_config().volume_bytes;
-                let request =
-                    CreateVolumeRequest { name: name.clone(), size_bytes, idempotency_token: None, import_token: None };
+                let request = CreateVolumeRequest {
+                    name: name.clone(),
+                    size_bytes,
+                    idempotency_token: None,
+                    import_token: None,
+                    pool: Default::default(),
+                };
                 self.simulation.submit_admin_request(AdminRequest::CreateVolume(request));
                 self.schedule_action(duration * 2, Action::DeleteVolume(name));
             }

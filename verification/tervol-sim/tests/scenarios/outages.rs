@@ -115,6 +115,7 @@ fn create_volume_beside_waiting_volume(config: SimulationConfig) -> Outcome<(Sim
         size_bytes: 1 << 20,
         idempotency_token: None,
         import_token: None,
+        pool: Default::default(),
     };
     simulation.submit_admin_request(tervol_controller::AdminRequest::CreateVolume(request));
     simulation.run_for(TIMEOUT / 6)?;

@@ -39,8 +39,13 @@ fn start_with_tables(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
 }
 
 fn create_volume(simulation: &mut Simulation, name: &str) {
-    let request =
-        CreateVolumeRequest { name: name.to_owned(), size_bytes: 1 << 20, idempotency_token: None, import_token: None };
+    let request = CreateVolumeRequest {
+        name: name.to_owned(),
+        size_bytes: 1 << 20,
+        idempotency_token: None,
+        import_token: None,
+        pool: Default::default(),
+    };
     assert!(simulation.submit_admin_request(AdminRequest::CreateVolume(request)));
 }
 

@@ -1,8 +1,9 @@
 //! The next step toward each kind of goal, given the committed state.
 
-use tervol_protocol::{ControlCommand, REPLICA_COUNT, ServerId, VolumeId};
+use tervol_protocol::{ControlCommand, PoolName, REPLICA_COUNT, ServerId, VolumeId};
 
 use super::{AdminReply, Step};
+use crate::leader::claims::compute_demand;
 use crate::leader::placement::{PlacementRequest, choose_server, is_overcommitted};
 use crate::leader::retention::{BlockedCreation, choose_purge_step, is_purge_pending};
 use crate::leader::servers::{Reservation, Resource};
@@ -57,14 +58,23 @@ pub(super) enum Goal {
 }
 
 pub(super) enum InitialContent {
-    Empty { size_bytes: u64, import_token: Option<u64> },
+    Empty { pool: PoolName, size_bytes: u64, import_token: Option<u64> },
     Clone(CloneGoal),
 }
 
 impl InitialContent {
+    fn get_pool(&self) -> &PoolName {
+        match self {
+            Self::Empty { pool, .. } => pool,
+            Self::Clone(goal) => &goal.pool,
+        }
+    }
+
     fn place_replicas(&self, cluster: ClusterView, name: &str, token: u64) -> Result<Step, ApiError> {
         match self {
-            Self::Empty { size_bytes, import_token } => place_volume(cluster, name, *size_bytes, token, *import_token),
+            Self::Empty { pool, size_bytes, import_token } => {
+                place_volume(cluster, name, pool, *size_bytes, token, *import_token)
+            }
             Self::Clone(goal) => place_clone(cluster, goal, name, token),
         }
     }
@@ -132,7 +142,9 @@ impl Goal {
             Goal::Snapshot(ref goal) => goal.choose_step(cluster.now, cluster.state, name)?,
             Goal::Group(ref goal) => goal.choose_step(cluster)?,
             Goal::Create { ref content, token } => {
-                choose_creation_step(cluster, name, token, || content.place_replicas(cluster, name, token))?
+                choose_creation_step(cluster, name, content.get_pool(), token, || {
+                    content.place_replicas(cluster, name, token)
+                })?
             }
             Goal::Delete { volume_id, with_snapshots, is_purged } => {
                 let record = cluster.state.get_volumes().get(&volume_id);
@@ -219,6 +231,9 @@ impl Goal {
                             VolumeUpdate::Resize { size_bytes } => validate_growth(cluster, record, size_bytes)?,
                             _ => Vec::new(),
                         };
+                        if let VolumeUpdate::SetPool(pool) = update {
+                            validate_pool_change(cluster, record, pool)?;
+                        }
                         if *update == VolumeUpdate::Flatten {
                             validate_flattening(cluster, record)?;
                         }
@@ -267,13 +282,14 @@ impl Goal {
 pub(in crate::leader) fn choose_creation_step(
     cluster: ClusterView,
     name: &str,
+    pool: &PoolName,
     token: u64,
     place_replicas: impl FnOnce() -> Result<Step, ApiError>,
 ) -> Result<Step, ApiError> {
     match cluster.state.find_volume(name) {
         None if cluster.state.is_creation_deleted(name, token) => Err(ApiError::ResultDeleted { name: name.into() }),
         None => match cluster.state.validate_new_name(name).and_then(|()| place_replicas()) {
-            Err(ApiError::PlacementImpossible { .. }) if is_purge_pending(cluster.state, cluster.servers) => {
+            Err(ApiError::PlacementImpossible { .. }) if is_purge_pending(cluster.state, cluster.servers, pool) => {
                 Ok(Step::Wait)
             }
             result => result,
@@ -302,23 +318,49 @@ pub(super) fn validate_growth(
     Err(ApiError::PlacementImpossible { name: record.config.name.to_string(), reason })
 }
 
+/// Refuses a move that could not end, unless servers are added or space is freed.
+fn validate_pool_change(cluster: ClusterView, record: &VolumeRecord, pool: &PoolName) -> Result<(), ApiError> {
+    cluster.state.require_pools()?;
+    let (view, config) = (cluster.build_view(record), &record.config);
+    let server_ids = config.iter_locations().map(|location| location.server_id);
+    let mut server_ids = Vec::from_iter(server_ids.filter(|server_id| cluster.state.is_in_pool(*server_id, pool)));
+    while server_ids.len() < REPLICA_COUNT && *pool != config.pool {
+        let request = PlacementRequest {
+            compute_demand: &|server_id| compute_demand(&view, server_id),
+            ..PlacementRequest::for_new_volume(pool, config.get_target_size_bytes(), &server_ids, config.revision.0)
+        };
+        let server_id = choose_server(cluster.state, cluster.servers, &request)
+            .map_err(|reason| ApiError::PlacementImpossible { name: config.name.to_string(), reason })?;
+        server_ids.push(server_id);
+    }
+    Ok(())
+}
+
 fn place_volume(
     cluster: ClusterView,
     name: &str,
+    pool: &PoolName,
     size_bytes: u64,
     token: u64,
     import_token: Option<u64>,
 ) -> Result<Step, ApiError> {
     let revision = cluster.state.get_revision();
-    let build_command =
-        |servers| Command::CreateVolume { name: name.into(), size_bytes, token, servers, revision, import_token };
+    let build_command = |servers| Command::CreateVolume {
+        name: name.into(),
+        size_bytes,
+        token,
+        servers,
+        revision,
+        import_token,
+        pool: pool.clone(),
+    };
     let mut servers = Vec::new();
     while servers.len() < REPLICA_COUNT {
-        let request = PlacementRequest::for_new_volume(size_bytes, &servers, token);
+        let request = PlacementRequest::for_new_volume(pool, size_bytes, &servers, token);
         match choose_server(cluster.state, cluster.servers, &request) {
             Ok(server_id) => servers.push(server_id),
             Err(reason) => {
-                let creation = BlockedCreation { size_bytes, image_holder_ids: None };
+                let creation = BlockedCreation { pool: pool.clone(), size_bytes, image_holder_ids: None };
                 return creation.choose_step(cluster, build_command(Vec::new()), name, reason);
             }
         }

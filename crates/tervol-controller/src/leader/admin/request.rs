@@ -185,11 +185,20 @@ impl Leader {
                     .and_modify(|operation| (operation.token, operation.token_age) = (token, token_age));
                 return Ok(request_id);
             }
-            AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token, import_token }) => {
+            AdminRequest::CreateVolume(CreateVolumeRequest {
+                name,
+                size_bytes,
+                idempotency_token,
+                import_token,
+                pool,
+            }) => {
                 validate_volume(&name, size_bytes)?;
+                if !pool.is_default() {
+                    state.require_pools()?;
+                }
                 (
                     Goal::Create {
-                        content: InitialContent::Empty { size_bytes, import_token },
+                        content: InitialContent::Empty { pool, size_bytes, import_token },
                         token: idempotency_token.unwrap_or(request_id),
                     },
                     name,

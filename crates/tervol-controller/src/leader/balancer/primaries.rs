@@ -1,6 +1,5 @@
 //! Plans handovers that even out the servers' numbers of primaries. Each lowers the larger of two counts.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -24,7 +23,7 @@ pub(super) fn plan_handovers(
         .filter(|(_, record, _)| record.load.source_count + record.load.target_count == 0)
         .map(|(server_id, record, _)| (server_id, record.load.primary_count))
         .collect();
-    let volume_ids: BTreeSet<_> = (list_outliers(&primary_counts).iter())
+    let volume_ids: BTreeSet<_> = (list_outliers(fleet, &primary_counts).iter())
         .flat_map(|server_id| &servers[server_id].load.volumes)
         .take(MAX_EXAMINED_COUNT)
         .filter(|volume_id| !is_pinned(**volume_id))
@@ -54,13 +53,23 @@ pub(super) fn plan_handovers(
     handovers
 }
 
-/// Returns the servers whose counts are outside the tolerance, the farthest from the mean first.
-fn list_outliers(primary_counts: &BTreeMap<ServerId, u64>) -> Vec<ServerId> {
-    let total_count: u64 = primary_counts.values().sum();
-    // Times the number of servers, like `total_count`.
-    let get_deviation = |id: &ServerId| (primary_counts[id] * primary_counts.len() as u64).abs_diff(total_count);
-    let mut server_ids: Vec<_> =
-        primary_counts.keys().copied().filter(|id| get_deviation(id) > total_count / TOLERANCE_DIVISOR).collect();
-    server_ids.sort_by_cached_key(|server_id| Reverse(get_deviation(server_id)));
-    server_ids
+/// Returns the servers whose counts are outside the tolerance, the farthest from the mean of its pool first.
+fn list_outliers(fleet: &Fleet, primary_counts: &BTreeMap<ServerId, u64>) -> Vec<ServerId> {
+    let mut pools = BTreeMap::<_, Vec<_>>::new();
+    for (&server_id, &primary_count) in primary_counts {
+        pools.entry(fleet.state.get_server_pool(server_id)).or_default().push((server_id, primary_count));
+    }
+    let mut outliers = Vec::new();
+    for counts in pools.values() {
+        let total_count: u64 = counts.iter().map(|(_, primary_count)| primary_count).sum();
+        for &(server_id, primary_count) in counts {
+            // Times the number of servers, like `total_count`.
+            let deviation = (primary_count * counts.len() as u64).abs_diff(total_count);
+            if deviation > total_count / TOLERANCE_DIVISOR {
+                outliers.push((deviation as f64 / counts.len() as f64, server_id));
+            }
+        }
+    }
+    outliers.sort_by(|left, right| right.0.total_cmp(&left.0));
+    outliers.into_iter().map(|(_, server_id)| server_id).collect()
 }

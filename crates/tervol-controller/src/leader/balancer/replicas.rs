@@ -1,17 +1,17 @@
-//! Plans moves of replicas. Each lowers the worse of two space levels or the larger of two loads, so the moves end.
+//! Plans moves of replicas within each pool. Each lowers the worse of two space levels or the larger of two loads, so the moves end.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tervol_protocol::{ReplicaSpace, ServerId, VolumeId};
 
 use super::{Fleet, MAX_EXAMINED_COUNT, Move, TOLERANCE_DIVISOR};
 use crate::leader::claims::compute_demand;
+use crate::leader::failure_domains::count_domain_peers;
 use crate::leader::images::{Image, ImagePenalty};
 use crate::leader::ledger::Demand;
-use crate::leader::placement::{
-    PlacementRequest, check_server, compute_load, compute_weight, count_rack_peers, mix_bits,
-};
+use crate::leader::placement::{PlacementRequest, check_server, compute_load, compute_weight, mix_bits};
 use crate::leader::servers::ServerObservation;
 use crate::leader::view::VolumeView;
 use crate::{Command, MoveCause, ServerRecord};
@@ -73,14 +73,15 @@ impl<'a> Projection<'a> {
 
     fn remove_replica(&mut self, fleet: &Fleet, volume_id: VolumeId) {
         let exclusive_bytes = self.get_exclusive_bytes(volume_id);
-        self.weight = self.weight.saturating_sub(exclusive_bytes + fleet.servers.get_free_bytes_per_replica());
+        self.weight =
+            self.weight.saturating_sub(exclusive_bytes + fleet.servers.get_free_bytes_per_replica(self.record));
         self.removed_bytes += exclusive_bytes;
         self.move_count += 1;
     }
 
     fn add_replica(&mut self, view: &VolumeView) {
         let copy_bytes = compute_demand(view, self.server_id).copy_bytes;
-        self.weight += copy_bytes + view.servers.get_free_bytes_per_replica();
+        self.weight += copy_bytes + view.servers.get_free_bytes_per_replica(self.record);
         self.added_bytes += copy_bytes;
         self.added_size_bytes += view.config.size_bytes;
         self.move_count += 1;
@@ -131,10 +132,18 @@ pub(super) fn plan_moves(fleet: &Fleet, min_uptime: Option<Duration>) -> Vec<Mov
     }
     let is_evened =
         |record, server| min_uptime.is_some_and(|min_uptime| fleet.is_server_stable(record, server, min_uptime));
-    let mut servers: Vec<_> = (fleet.iter_servers())
-        .filter(|(_, record, server)| record.mode.allows_primaries() && server.is_online())
-        .map(|(server_id, record, server)| Projection::new(fleet, server_id, record, server, is_evened(record, server)))
-        .collect();
+    let mut pools = BTreeMap::<_, Vec<_>>::new();
+    for (server_id, record, server) in fleet.iter_servers() {
+        if record.mode.allows_primaries() && server.is_online() {
+            let projection = Projection::new(fleet, server_id, record, server, is_evened(record, server));
+            pools.entry(&record.registration.pool).or_default().push(projection);
+        }
+    }
+    let max_examined_count = MAX_EXAMINED_COUNT.div_ceil(pools.len().max(1));
+    pools.into_values().flat_map(|servers| plan_pool_moves(fleet, servers, max_examined_count)).collect()
+}
+
+fn plan_pool_moves(fleet: &Fleet, mut servers: Vec<Projection>, max_examined_count: usize) -> Vec<Move> {
     servers.sort_by_cached_key(|server| (server.get_level(), server.get_load()));
     let mean_load = servers.iter().map(Projection::get_load).sum::<u128>() / servers.len().max(1) as u128;
     let load_tolerance = mean_load / u128::from(TOLERANCE_DIVISOR);
@@ -177,7 +186,7 @@ pub(super) fn plan_moves(fleet: &Fleet, min_uptime: Option<Duration>) -> Vec<Mov
                 receiver_indexes.retain(|index| *index != target_index);
             }
         }
-        if examined_count >= MAX_EXAMINED_COUNT {
+        if examined_count >= max_examined_count {
             break;
         }
     }
@@ -209,6 +218,7 @@ fn build_move(
     let occupied_servers: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
     let retained_servers: Vec<_> = occupied_servers.iter().copied().filter(|id| *id != source.server_id).collect();
     let request = PlacementRequest {
+        pool: &view.config.pool,
         size_bytes: target.added_size_bytes + view.config.size_bytes,
         compute_demand: &|_| Demand { copy_bytes: target.added_bytes + copy_bytes, ..Demand::default() },
         image: Image::find_inheritable(view.state, view.servers, view.record),
@@ -228,14 +238,15 @@ fn build_move(
             // A claim must not take the room of other rebuilds.
             && (!source.has_room_claim || penalties.space_level < SpaceLevel::Low)
     } else {
-        let target_weight = target.weight + copy_bytes + view.servers.get_free_bytes_per_replica();
+        let target_weight = target.weight + copy_bytes + view.servers.get_free_bytes_per_replica(target.record);
         // Evenness is not worth a second copy of blocks that are shared with clones.
         view.find_space().is_none_or(|space| copy_bytes <= space.get_exclusive_bytes())
             && penalties.space_level == SpaceLevel::Normal
             && penalties.image <= ImagePenalty::NeedsCopy
             && compute_load(target_weight, target.server) + load_tolerance / 2 < source.get_load()
     };
-    if !is_useful || penalties.rack_peer_count > count_rack_peers(view.state, &retained_servers, source.server_id) {
+    if !is_useful || penalties.get_domain_peers() > count_domain_peers(view.state, &retained_servers, source.server_id)
+    {
         return None;
     }
     let command = Command::StartMove {

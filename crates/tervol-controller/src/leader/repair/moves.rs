@@ -1,4 +1,4 @@
-//! Replaces replicas that work: those of drained servers, of servers that stay slow, of shared hosts, and of crowded clones.
+//! Replaces replicas that work: those of drained servers, of other pools, of servers that stay slow, of shared hosts, and of crowded clones.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,7 @@ use super::{
     MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, build_session_end,
     is_kept_for_operator, is_learner_usable, was_member,
 };
+use crate::leader::failure_domains::count_domain_peers;
 use crate::leader::handover::find_required_target;
 use crate::leader::hosts::is_same_host;
 use crate::leader::servers::Resource;
@@ -19,7 +20,7 @@ use crate::leader::view::VolumeView;
 use crate::{Command, MoveCause};
 use tervol_api::ServerMode;
 
-/// A move of the balancer or for the separation of racks. Their planners skip a volume that has a learner.
+/// A move of the balancer or for the separation of zones or racks. Their planners skip a volume that has a learner.
 pub(super) struct PlannedMove {
     member_ids: BTreeSet<ReplicaId>,
     retiring_id: ReplicaId,
@@ -40,8 +41,11 @@ impl Repair {
         cause: MoveCause,
     ) {
         self.is_move_due_to_flag = cause == MoveCause::SlowServer;
-        self.planned_move = matches!(cause, MoveCause::Rebalance | MoveCause::Filling | MoveCause::SharedRack)
-            .then(|| Box::new(PlannedMove { member_ids: collect_member_ids(config), retiring_id, target_id, cause }));
+        self.planned_move =
+            matches!(cause, MoveCause::Rebalance | MoveCause::Filling | MoveCause::SharedRack | MoveCause::SharedZone)
+                .then(|| {
+                    Box::new(PlannedMove { member_ids: collect_member_ids(config), retiring_id, target_id, cause })
+                });
     }
 
     /// Returns the planned move that an eviction has ended, if its copy still runs and the evicted member has rejoined.
@@ -64,7 +68,7 @@ impl Repair {
                 Some((member, cause)) => self.start_move(view, member, cause),
                 None => {
                     *self = Self { absences: std::mem::take(&mut self.absences), ..Self::default() };
-                    crate::leader::racks::separate_racks(view).or_else(|| {
+                    crate::leader::failure_domains::separate_domains(view).or_else(|| {
                         let (member, server_id) = choose_spreading_move(view)?;
                         let command = build_move(view, member, server_id, MoveCause::Crowded);
                         Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
@@ -101,6 +105,7 @@ impl Repair {
         let shares_host =
             |voter: &ReplicaLocation| is_same_host(view.state, view.servers, voter.server_id, location.server_id);
         view.get_mode(location).allows_replicas()
+            && is_in_pool(view, location)
             && !self.is_learner_slow(view, learner)
             && !is_kept_for_operator(view, learner)
             && !self.is_learner_expired(view, learner, view.timeouts.replacement_delay)
@@ -132,7 +137,7 @@ impl Repair {
         let cause = retiring_member.and_then(|member| find_move_cause(view, member));
         // A new leader does not know why the move has started.
         self.is_move_due_to_flag |= cause == Some(MoveCause::SlowServer);
-        let is_obsolete = self.is_move_due_to_flag && cause.is_none();
+        let is_obsolete = self.is_move_due_to_flag && cause.is_none() || !is_in_pool(view, &learner.location);
         if view.get_mode(&learner.location) != ServerMode::Active || is_source_stopping || is_expired || is_obsolete {
             return Some(build_removal(view, learner));
         }
@@ -189,7 +194,10 @@ impl Repair {
     }
 
     pub(super) fn is_learner_slow(&self, view: &VolumeView, learner: &Learner) -> bool {
-        is_flagged(view, &learner.location) || self.slow_reader == Some(learner.location.replica_id)
+        // A learner's reads are compared with the members', whose disks may be of another class.
+        let is_slow_reader = self.slow_reader == Some(learner.location.replica_id)
+            && view.state.iter_servers_outside_pool(view.config).next().is_none();
+        is_flagged(view, &learner.location) || is_slow_reader
     }
 
     fn choose_successor(
@@ -220,11 +228,15 @@ impl Repair {
         failures.is_some_and(|failures| failures.is_disk_full || failures.failure_count >= MAX_FAILURE_COUNT)
     }
 
-    /// Finding none is no error, because the slow replica works.
+    /// Finding none is no error, because the slow replica works. For that reason, it also keeps a zone that no other server can.
     fn choose_faster_target(&mut self, view: &VolumeView, retained_servers: &[ServerId]) -> Option<ServerId> {
         let server_id = self.choose_target(view, retained_servers);
         self.placement_error = None;
-        server_id.filter(|server_id| !view.servers.performance.is_slow(*server_id))
+        let count_zone_peers = |server_id| count_domain_peers(view.state, retained_servers, server_id).zone_peer_count;
+        let replaced_ids = view.config.iter_locations().filter(|location| view.get_server(location).is_online());
+        let replaced_ids = replaced_ids.map(|location| location.server_id).filter(|id| !retained_servers.contains(id));
+        let max_peer_count = replaced_ids.map(count_zone_peers).min().unwrap_or(usize::MAX);
+        server_id.filter(|id| !view.servers.performance.is_slow(*id) && count_zone_peers(*id) <= max_peer_count)
     }
 }
 
@@ -234,6 +246,10 @@ fn may_have_only_intact_copy(view: &VolumeView, learner: &Learner) -> bool {
         && view.has_unverified_member()
         && view.get_mode(&learner.location) != ServerMode::Removed
         && !mutation::is_enabled(Mutation::RetireWithoutVerification)
+}
+
+fn is_in_pool(view: &VolumeView, location: &ReplicaLocation) -> bool {
+    view.state.is_in_pool(location.server_id, &view.config.pool)
 }
 
 fn is_flagged(view: &VolumeView, location: &ReplicaLocation) -> bool {
@@ -256,6 +272,8 @@ fn is_move_postponed(view: &VolumeView) -> bool {
 fn find_move_cause(view: &VolumeView, member: &ReplicaLocation) -> Option<MoveCause> {
     if !view.get_mode(member).allows_replicas() {
         Some(MoveCause::Drain)
+    } else if !is_in_pool(view, member) {
+        Some(MoveCause::OtherPool)
     } else if view.has_voter_on_host(member) {
         Some(MoveCause::SharedHost)
     } else {
@@ -263,10 +281,11 @@ fn find_move_cause(view: &VolumeView, member: &ReplicaLocation) -> Option<MoveCa
     }
 }
 
-/// Backups go first. A primary goes once it has become a backup, or if it is drained and no member can take its role.
+/// Backups go first. A primary goes once it has become a backup, if it is drained and no member can take its role, or as the
+/// last replica outside the pool.
 fn find_member_to_move<'a>(view: &VolumeView<'a>) -> Option<(&'a ReplicaLocation, MoveCause)> {
     let is_primary = |member: &ReplicaLocation| view.record.is_primary(member.replica_id);
     let moves = view.iter_voters().filter_map(|member| Some((member, find_move_cause(view, member)?)));
-    (moves.filter(|(member, cause)| *cause == MoveCause::Drain || !is_primary(member)))
+    (moves.filter(|(member, cause)| matches!(cause, MoveCause::Drain | MoveCause::OtherPool) || !is_primary(member)))
         .min_by_key(|(member, cause)| (*cause != MoveCause::Drain, *cause == MoveCause::SlowServer, is_primary(member)))
 }

@@ -16,6 +16,12 @@ pub(super) static UPDATE_LOCK: Mutex<()> = Mutex::const_new(());
 pub(super) struct PartialUpdate(Map<String, Value>);
 
 impl PartialUpdate {
+    /// Removes the field `name`, which the caller applies by itself.
+    pub fn take_field<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>, ApiError> {
+        let value = self.0.remove(name).map(T::deserialize).transpose();
+        value.map_err(|error| ApiError::MalformedRequest { reason: format!("{name}: {error}") })
+    }
+
     pub fn apply_to<T: Serialize + DeserializeOwned>(self, current: T) -> Result<T, ApiError> {
         let mut value = serde_json::json!(current);
         value.as_object_mut().expect("`T` is a struct").extend(self.0);

@@ -44,7 +44,7 @@ fn list_body_volumes(method: &str, route: &str, body: &[u8]) -> Result<Vec<Strin
         | ("POST", "snapshot-groups/{group_id}/rollbacks")
         | ("DELETE", "retained-items/{retention_id}" | "snapshot-groups/{group_id}")
         | ("GET", "" | "/identity" | "/snapshots")
-        | ("PUT", "/labels" | "/protection" | "/size" | "/writers")
+        | ("PUT", "/labels" | "/pool" | "/protection" | "/size" | "/writers")
         | ("PUT" | "DELETE", "/attachment" | "/handoff" | "/imports/{import_token}")
         | ("POST", "/handoff/completion" | "/imports/{import_token}/completion" | "/rollbacks" | "/snapshots")
         | ("POST", "/unfence")

@@ -1,10 +1,12 @@
 //! Tenants and their quotas.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use tervol_api::{ApiError, IdempotencyQuery, TenantQuota, TenantStatus, validate_tenant_name};
-use tervol_protocol::ClusterVersion;
+use tervol_protocol::{ClusterVersion, PoolName};
 use utoipa_axum::routes;
 
 use super::idempotency::{bind_token, commit_once};
@@ -33,15 +35,26 @@ async fn set_tenant(
     State(context): SharedContext,
     Path(tenant): Path<String>,
     Query(query): Query<IdempotencyQuery>,
-    Json(update): Json<PartialUpdate>,
+    Json(mut update): Json<PartialUpdate>,
 ) -> ApiResult {
     validate_tenant_name(&tenant)?;
     let token = bind_token(query.idempotency_token, ("set tenant", &tenant, &update));
+    let pool_limits: BTreeMap<PoolName, Option<u64>> =
+        update.take_field("max_provisioned_bytes_by_pool")?.unwrap_or_default();
     let _guard = UPDATE_LOCK.lock().await;
     let read_quota = |state: &ClusterState| {
+        if !pool_limits.is_empty() {
+            state.require_pools()?;
+        }
         state.require_version(ClusterVersion::TENANTS, "tenants").map(|()| state.find_tenant_quota(&tenant))
     };
-    let quota = update.apply_to(read_state(&context, read_quota).await??.unwrap_or_default())?;
+    let mut quota = update.apply_to(read_state(&context, read_quota).await??.unwrap_or_default())?;
+    for (pool, max_bytes) in pool_limits {
+        match max_bytes {
+            Some(max_bytes) => quota.max_provisioned_bytes_by_pool.insert(pool, max_bytes),
+            None => quota.max_provisioned_bytes_by_pool.remove(&pool),
+        };
+    }
     commit_once(&context, token, Some(Command::SetTenant { name: tenant, quota: Some(quota) })).await?;
     Ok(Json(()).into_response())
 }

@@ -41,6 +41,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(set_writers))
         .routes(routes!(set_protection))
         .routes(routes!(set_labels))
+        .routes(routes!(set_pool))
         .routes(routes!(discard_retained_replicas))
         .routes(routes!(flatten_volume))
         .routes(routes!(resolve_divergence))
@@ -245,6 +246,17 @@ async fn set_labels(
     Json(changes): Json<tervol_api::LabelChanges>,
 ) -> ApiResult {
     update_volume(context, name, VolumeUpdate::SetLabels(changes), query).await
+}
+
+/// Starts to move a volume to another pool, online. The move has ended when `servers_outside_pool` is empty.
+#[utoipa::path(put, path = "/v1/volumes/{name}/pool", params(TokenQuery), responses((status = OK, body = VolumeStatus)))]
+async fn set_pool(
+    context: SharedContext,
+    name: Path<String>,
+    Query(query): Query<TokenQuery>,
+    Json(request): Json<tervol_api::SetPoolRequest>,
+) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::SetPool(request.pool), query).await
 }
 
 /// Keeps the content of one in-sync replica, and starts to replace the replicas that diverge from it.

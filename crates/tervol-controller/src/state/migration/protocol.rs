@@ -41,7 +41,7 @@ convert_structs! {
     Registration {
         nonce, boot_id, name, address, host, rack, disk_id, boot_generation, recent_boot_ids, wal_positions,
         capacity_bytes, free_bytes, shards,
-    } added { kernel_boot_id: None };
+    } added { kernel_boot_id: None, pool: Default::default(), zone: Default::default() };
 
     ReplicaLocation { replica_id, server_id, address };
 
@@ -71,6 +71,7 @@ convert_structs! {
         has_had_fence: false,
         creation_unix_milliseconds: None,
         labels: Labels::new(),
+        pool: Default::default(),
         retained_replicas: Vec::new(),
         held_regions: super::disputes::convert_regions(&disputes),
         resolution: super::disputes::convert_decisions(&disputes),

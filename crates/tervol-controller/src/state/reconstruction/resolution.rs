@@ -230,6 +230,14 @@ impl<'a> Evidence<'a> {
         Some(config.iter_locations().map(|location| location.replica_id).chain(retained_ids).collect())
     }
 
+    /// Each replica was placed in the pool that the volume had at the revision of its ID. So the newest one decides, unless
+    /// a later config has survived.
+    fn find_pool<'s>(&'s self, state: &'s ClusterState) -> Option<&'s tervol_protocol::PoolName> {
+        let replica = self.list_related_replicas().into_iter().max_by_key(|replica| replica.entry.replica_id)?;
+        let config = self.find_newest_config().filter(|config| config.revision.0 >= replica.entry.replica_id.0);
+        Some(config.map_or_else(|| state.get_server_pool(replica.server_id), |config| &config.pool))
+    }
+
     /// Returns a config for the first election. Pending operations are dropped: each is in the log, or never happens.
     fn build_config(&self, state: &ClusterState, is_confirmed: bool) -> Option<VolumeConfig> {
         let best = &self.replicas.first()?.entry;
@@ -275,6 +283,7 @@ impl<'a> Evidence<'a> {
                 learners: _,
                 timeline_id: _,
                 has_unfinished_import: _,
+                pool: _,
                 has_had_fence: _,
                 // Restored below, if they are proved current.
                 attachment: _,
@@ -309,6 +318,7 @@ impl<'a> Evidence<'a> {
                 ..config
             };
         }
+        config.pool = self.find_pool(state)?.clone();
         config.recovery = self.find_pending_recovery(&config).filter(|_| state.has_corrected_transitions());
         config.members[0].has_vote |= config.recovery.is_some();
         // A restarted server has no config, and the surviving config may predate a hold.

@@ -105,7 +105,7 @@ impl Transaction<'_> {
 
     pub(super) fn import_tenants(&mut self, tenants: &BTreeMap<String, TenantQuota>) -> Option<()> {
         self.state.validate_recovery_start().ok()?;
-        tenants.iter().for_each(|(name, quota)| _ = self.set_tenant(name, Some(*quota)));
+        tenants.iter().for_each(|(name, quota)| _ = self.set_tenant(name, Some(quota.clone())));
         Some(())
     }
 

@@ -125,6 +125,7 @@ fn create_no_volume_again_after_many_deletions() {
             size_bytes: VOLUME_BYTES,
             idempotency_token,
             import_token: None,
+            pool: Default::default(),
         })
     };
     for token in 1..=1025 {

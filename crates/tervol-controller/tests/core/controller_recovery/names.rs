@@ -55,7 +55,15 @@ fn add_grant(state: &mut ClusterState, pattern: &str) {
 fn create_volume(state: &mut ClusterState) -> VolumeId {
     let (servers, revision) = (state.get_servers().keys().copied().collect(), state.get_revision());
     let (name, size_bytes) = ("db".into(), VOLUME_BYTES);
-    state.apply(&Command::CreateVolume { name, size_bytes, token: revision.0, servers, revision, import_token: None });
+    state.apply(&Command::CreateVolume {
+        name,
+        size_bytes,
+        token: revision.0,
+        servers,
+        revision,
+        import_token: None,
+        pool: Default::default(),
+    });
     state.find_volume("db").unwrap().config.volume_id
 }
 

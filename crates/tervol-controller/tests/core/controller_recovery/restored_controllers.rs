@@ -41,8 +41,15 @@ fn report_no_health_on_emptied_controllers_that_an_empty_server_has_joined() {
 
 fn create_volume(state: &mut ClusterState, name: String) -> VolumeId {
     let (servers, revision) = (state.get_servers().keys().copied().collect(), state.get_revision());
-    let command =
-        Command::CreateVolume { name, size_bytes: VOLUME_BYTES, token: 1, servers, revision, import_token: None };
+    let command = Command::CreateVolume {
+        name,
+        size_bytes: VOLUME_BYTES,
+        token: 1,
+        servers,
+        revision,
+        import_token: None,
+        pool: Default::default(),
+    };
     state.apply(&command).changes[0].volume_id
 }
 

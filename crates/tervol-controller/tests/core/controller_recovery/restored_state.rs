@@ -609,6 +609,7 @@ fn create_no_volume_of_the_directory_again_after_its_discard() {
         size_bytes: VOLUME_BYTES,
         idempotency_token: Some(1),
         import_token: None,
+        pool: Default::default(),
     });
     lost.execute(request.clone()).unwrap();
     let mut fixture = Fixture::new(3);

@@ -30,6 +30,8 @@ pub struct RestoreCommand {
     no_protection: bool,
     #[command(flatten)]
     rate: RateArgument,
+    #[command(flatten)]
+    placement: crate::admin::pool::PoolArgument,
     /// A gateway of the client configuration [default: the first]
     #[arg(long, value_name = "NAME")]
     gateway: Option<String>,
@@ -62,7 +64,7 @@ impl RestoreCommand {
         let targets = self.inspect_targets(&repository, backup, client).await?;
         let names = Vec::from_iter(targets.iter().map(|target| target.name.as_str())).join(", ");
         let are_complete = targets.iter().all(|target| target.state == TargetState::Complete);
-        let mut result = create_targets(&targets, client).await;
+        let mut result = create_targets(&targets, &self.placement.pool, client).await;
         let identity = client.api.get_volume_identity(&targets[0].name, None).await;
         let mut protection = match identity {
             Ok(identity) => Some(Protection::new(&repository, backup, &names, &identity.cluster_id, socket_path)),
@@ -214,10 +216,10 @@ impl RestoreCommand {
     }
 }
 
-async fn create_targets(targets: &[Target], client: &Client) -> Result<()> {
+async fn create_targets(targets: &[Target], pool: &tervol_protocol::PoolName, client: &Client) -> Result<()> {
     for Target { source, name, import_token, .. } in targets.iter().filter(|target| target.state == TargetState::Absent)
     {
-        match client.api.create_incomplete_volume(name, source.size_bytes, *import_token).await {
+        match client.api.create_incomplete_volume(name, source.size_bytes, pool, *import_token).await {
             Err(error) if is_refusal(&error) && !matches!(error, ClientError::Api(ApiError::VolumeExists { .. })) => {
                 bail!(CreationRefusal(error))
             }

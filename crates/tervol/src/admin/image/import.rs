@@ -28,8 +28,8 @@ impl<'a> Import<'a> {
         Ok(Self { client, volume, gateway, token: rand::random(), base: None })
     }
 
-    pub async fn create_volume(&self, size_bytes: u64) -> Result<()> {
-        match self.client.api.create_incomplete_volume(self.volume, size_bytes, self.token).await {
+    pub async fn create_volume(&self, size_bytes: u64, pool: &tervol_protocol::PoolName) -> Result<()> {
+        match self.client.api.create_incomplete_volume(self.volume, size_bytes, pool, self.token).await {
             Ok(_) => Ok(()),
             Err(error) if is_refusal(&error) => Err(error.into()),
             Err(error) => self.abort_import(error.into()).await,

@@ -31,6 +31,8 @@ pub struct ImportCommand {
     /// Roll the volume back to the stream's base, which discards the writes that no snapshot holds
     #[arg(long)]
     roll_back: bool,
+    #[command(flatten)]
+    placement: crate::admin::pool::PoolArgument,
     /// A gateway of the client configuration [default: the first]
     #[arg(long, value_name = "NAME")]
     gateway: Option<String>,
@@ -62,7 +64,7 @@ impl ImportCommand {
             result.with_context(describe_refusal)??;
         } else {
             self.delete_incomplete_volume(client, &header).await?;
-            import.create_volume(header.size_bytes).await?;
+            import.create_volume(header.size_bytes, &self.placement.pool).await?;
         }
         let data_bytes = apply_stream(&import, file, &header).await?;
         print_summary(format!("Imported {input} as {name}"), header.size_bytes, data_bytes, start_time)
