@@ -2,6 +2,7 @@
 //!
 //! The WAL, the manifest and the index files are real. Data files read as zeros, so every write must carry zeros.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -18,7 +19,36 @@ const PACKED_PAGE_SIZE: usize = 512;
 /// The packed pages of one replica.
 const TABLE_BYTES: u64 = 1 << 34;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Discard {
+    Nothing,
+    Data,
+    /// Also the padding of table pages.
+    DataAndPadding,
+}
+
+thread_local! {
+    static TRAFFIC_BYTES: Cell<[usize; 3]> = const { Cell::new([0; 3]) };
+}
+
+/// Returns the bytes that were read and written since the last call: in tables, in index files, and in all other files.
+pub fn take_traffic() -> [usize; 3] {
+    TRAFFIC_BYTES.take()
+}
+
+fn record_traffic(operation: &DiskOperation) {
+    let mut traffic_bytes = TRAFFIC_BYTES.get();
+    let kind_index = match operation.get_file() {
+        Some(FileName::Table { .. }) => 0,
+        Some(FileName::Index { .. }) => 1,
+        _ => 2,
+    };
+    traffic_bytes[kind_index] += operation.get_transfer_bytes();
+    TRAFFIC_BYTES.set(traffic_bytes);
+}
+
 pub struct DiscardingDisk {
+    discard: Discard,
     /// Receives the requests that are passed on.
     disk_queue: DiskQueue,
     table_file: File,
@@ -26,16 +56,17 @@ pub struct DiscardingDisk {
 }
 
 impl DiscardingDisk {
-    pub fn open(directory: &Path, disk_queue: DiskQueue) -> std::io::Result<Self> {
+    pub fn open(directory: &Path, disk_queue: DiskQueue, discard: Discard) -> std::io::Result<Self> {
         let path = directory.join("packed-tables");
         let table_file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         table_file.set_len(256 * TABLE_BYTES)?;
-        Ok(Self { disk_queue, table_file, forwarded_requests: FuturesUnordered::new() })
+        Ok(Self { discard, disk_queue, table_file, forwarded_requests: FuturesUnordered::new() })
     }
 
     /// Completes or passes on the requests of `store_queue`.
     pub fn poll_requests(&mut self, context: &mut Context, store_queue: &DiskQueue) {
         while let Some(DiskRequest { id, operation }) = store_queue.poll_request() {
+            record_traffic(&operation);
             match self.execute_operation(&operation) {
                 Some(result) => store_queue.complete(DiskCompletion { id, result }),
                 None => {
@@ -58,6 +89,7 @@ impl DiscardingDisk {
             DiskOperation::Read { file: FileName::Data { .. }, length, .. } => {
                 Ok(DiskOutput::Data(vec![0; *length].into()))
             }
+            _ if self.discard != Discard::DataAndPadding => return None,
             DiskOperation::Write { file: FileName::Table { replica_id }, offset, data, .. } => {
                 self.write_pages(locate_pages(replica_id, offset), data).map(|()| DiskOutput::Done)
             }

@@ -9,6 +9,7 @@ use rand::Rng;
 use tervol_protocol::*;
 use tervol_storage::*;
 
+use crate::discarding_disk::Discard;
 use crate::{QUEUE_DEPTH, Writer, print_time, run_store};
 
 const REPLICA_COUNT: u64 = 50;
@@ -52,7 +53,7 @@ pub async fn measure_full_server(
         watermarks = writer.lsns.clone();
         writer.commit_records(CHANGED_BLOCK_COUNT, QUEUE_DEPTH, create_write).await;
     };
-    run_store(directory, options.clone(), true, fill_store).await?;
+    run_store(directory, options.clone(), Discard::DataAndPadding, fill_store).await?;
 
     let check_store = async |store: &Store| {
         let (replica_ids, start_time) = ((1..=REPLICA_COUNT).map(ReplicaId), Instant::now());
@@ -77,7 +78,7 @@ pub async fn measure_full_server(
         assert_eq!(digests[0], digests[1]);
         assert!(replica_ids.into_iter().all(|id| store.count_allocated_regions(id) == region_count));
     };
-    run_store(directory, options, true, check_store).await
+    run_store(directory, options, Discard::DataAndPadding, check_store).await
 }
 
 async fn read_randomly(store: &Store, block_count: u64) {

@@ -1,10 +1,12 @@
 //! Times one store with snapshots, clones and large sparse replicas:
 //! `store_scale PARENT_DIRECTORY SCENARIO [REPLICA_GIB [WAL_MIB [MEMORY_MIB]]]`. The sizes apply to `full-server`.
+//! The scenario `large-replica` takes `[REPLICA_GIB [MEMORY_MIB [SCALE_DIVISOR [SECONDS [WRITES_PER_SECOND]]]]]` instead.
 //!
 //! `snapshots`, `sparse` and `full-server` need 4 GiB of disk space, and `replicas` 10 GiB.
 
 mod discarding_disk;
 mod full_server;
+mod large_replica;
 
 use std::error::Error;
 use std::path::Path;
@@ -17,7 +19,7 @@ use rand::{Rng, RngCore};
 use tervol_protocol::*;
 use tervol_storage::*;
 
-use crate::discarding_disk::DiscardingDisk;
+use crate::discarding_disk::{Discard, DiscardingDisk};
 
 const REPLICA: ReplicaId = ReplicaId(1);
 const BLOCK_COUNT: u64 = (1 << 30) / BLOCK_BYTES;
@@ -31,13 +33,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 async fn run_store(
     directory: &Path,
     options: StoreOptions,
-    discards_data: bool,
+    discard: Discard,
     body: impl AsyncFnOnce(&Store),
 ) -> Result<(), Box<dyn Error>> {
     // The threads of an earlier store may still hold the lock.
     std::fs::File::open(directory)?.lock()?;
     let (mut disk, disk_queue, origin) = (FileDisk::open(directory)?, DiskQueue::new(), Instant::now());
-    let mut filter = discards_data.then(|| DiscardingDisk::open(directory, disk_queue.clone())).transpose()?;
+    let discards_data = discard != Discard::Nothing;
+    let mut filter = discards_data.then(|| DiscardingDisk::open(directory, disk_queue.clone(), discard)).transpose()?;
     let store_queue = if discards_data { DiskQueue::new() } else { disk_queue.clone() };
     let mut run_all = std::pin::pin!(async {
         let (store, _) = Store::open(store_queue.clone(), options, DiskId(1), BootId(1)).await?;
@@ -202,18 +205,31 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let directory = tempfile::tempdir_in(arguments.next().ok_or("PARENT_DIRECTORY is missing")?)?;
     let (path, scenario, options) = (directory.path(), arguments.next(), StoreOptions::default());
+    let mut parse_size = |default: u64| arguments.next().map_or(Ok(default), |size| size.parse());
     match scenario.as_deref() {
-        Some("snapshots") => run_store(path, options.clone(), false, measure_snapshots).await?,
-        Some("sparse") => run_store(path, options.clone(), false, measure_sparse_replica).await?,
-        Some("replicas") => run_store(path, options.clone(), false, measure_many_replicas).await?,
+        Some("snapshots") => run_store(path, options.clone(), Discard::Nothing, measure_snapshots).await?,
+        Some("sparse") => run_store(path, options.clone(), Discard::Nothing, measure_sparse_replica).await?,
+        Some("replicas") => run_store(path, options.clone(), Discard::Nothing, measure_many_replicas).await?,
         Some("full-server") => {
-            let mut parse_size = |default: u64| arguments.next().map_or(Ok(default), |size| size.parse());
             let (replica_gib, wal_mib, memory_mib) = (parse_size(200)?, parse_size(256)?, parse_size(1024)?);
             let options =
                 StoreOptions { wal_bytes: wal_mib << 20, ..StoreOptions::with_memory_limit(memory_mib << 20) };
             return full_server::measure_full_server(path, (replica_gib << 30) / REGION_BYTES, options).await;
         }
-        _ => return Err(format!("scenario={scenario:?} is none of snapshots, sparse, replicas and full-server").into()),
+        Some("large-replica") => {
+            let workload = large_replica::Workload {
+                replica_gib: parse_size(4096)?,
+                memory_mib: parse_size(8192)?,
+                scale_divisor: parse_size(32)?.max(1),
+                duration: Duration::from_secs(parse_size(60)?),
+                writes_per_second: Some(parse_size(0)?).filter(|rate| *rate > 0),
+            };
+            return large_replica::measure_large_replica(path, workload).await;
+        }
+        _ => {
+            let names = "snapshots, sparse, replicas, full-server and large-replica";
+            return Err(format!("scenario={scenario:?} is none of {names}").into());
+        }
     }
-    run_store(path, options, false, async |_| ()).await
+    run_store(path, options, Discard::Nothing, async |_| ()).await
 }
