@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use tervol_protocol::{ControlCommand, Fenced, Message, NetworkOutput, NodeId, RepairMessage, ServerId, VolumeId};
+use tervol_protocol::{
+    ClusterVersion, ControlCommand, Fenced, Message, NetworkOutput, NodeId, RepairMessage, ServerId, VolumeId,
+};
 use tervol_replication::{Context, JobOutput, JobTag, Replica, ServerState};
 
 use crate::effects::{Effects, ReplicaEffects, ReplicaKey, WriteOwner};
@@ -131,6 +133,9 @@ impl ReplicaSet {
     pub fn handle_command(&mut self, command: ControlCommand) {
         match command {
             ControlCommand::HeartbeatReply { settings, cluster_version } => {
+                if cluster_version >= Some(ClusterVersion::V8) {
+                    self.effects.store.enable_split_pages();
+                }
                 self.server.handle_heartbeat_reply(settings, cluster_version)
             }
             ControlCommand::PrepareHandover { volume_id, epoch, target } => {

@@ -15,7 +15,7 @@ use crate::manifest::{ManifestContent, ManifestEntry, ManifestWriter, StoredChec
 use crate::map::MapBudget;
 use crate::metadata::ReplicaMetadata;
 use crate::options::StoreOptions;
-use crate::replica::{DiskReplica, Reader, ReplicaRegistry, ReplicaState};
+use crate::replica::{DiskReplica, IndexExtent, Reader, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
 use crate::space::{FreedUnits, SpaceAccount};
 use crate::wal::Wal;
@@ -122,9 +122,30 @@ impl Checkpointer {
         join_all(sources.map(|source| self.request_checkpoint(&source))).map(drop)
     }
 
-    /// Like [`Self::request_checkpoint`], but the checkpoint starts a new generation of the index.
+    /// Shortens the index log, unless a rewrite is pending. A small index is rewritten by the next checkpoint. The groups of a
+    /// large one are written in the background first.
+    pub fn start_index_rewrite(self: &Rc<Self>, replica: &Rc<DiskReplica>) {
+        let Some(groups) = replica.modify_state(|state| state.start_rewrite(self.options.max_inline_rewrite_bytes))
+        else {
+            return;
+        };
+        let (checkpointer, owner) = (self.clone(), replica.clone());
+        self.replicas.spawn_replica_task(replica, async move {
+            let frames = checkpointer.index_writer.prepare_frames(&owner, groups).await;
+            owner.update_state(|state| state.finish_preparation(frames));
+            if owner.read_state(|state| state.is_rewrite_requested && !state.is_deleted) {
+                drop(checkpointer.request_checkpoint(&owner));
+            }
+        });
+    }
+
+    /// Like [`Self::request_checkpoint`], but the checkpoint starts a new generation of the index, which holds no earlier state.
     pub fn request_index_rewrite(self: &Rc<Self>, replica: &Rc<DiskReplica>) -> impl Future<Output = ()> + use<> {
-        replica.modify_state(|state| state.is_rewrite_requested = true);
+        replica.modify_state(|state| {
+            state.is_rewrite_requested = true;
+            state.rewrite_request_count += 1;
+            state.next_index.take_frames();
+        });
         self.request_checkpoint(replica)
     }
 
@@ -153,12 +174,16 @@ impl Checkpointer {
 
     async fn write_checkpoint(self: &Rc<Self>, replica: &Rc<DiskReplica>) {
         let coverage = self.wait_for_merges(replica).await;
+        let IndexExtent { length, base_length, .. } = replica.get_index_extent();
+        if length > self.options.index_rewrite_bytes.max(base_length.saturating_mul(2)) {
+            self.start_index_rewrite(replica);
+        }
         // Captured without a suspension, so that the block map is exactly that of the applied position.
         let last_entry = self.wal.get_status().get_last_entry();
         let (metadata, update, dirty_addresses, (reset_count, end_sequence)) = replica.update_state(|state| {
             state.checkpoint.start_checkpoint(state.metadata.coverage == coverage);
             let metadata = ReplicaMetadata { coverage, ..state.metadata.clone() };
-            let update = IndexUpdate::capture(state, self.options.index_rewrite_bytes, &self.map_budget);
+            let update = IndexUpdate::capture(state, &self.map_budget);
             (
                 metadata,
                 update,

@@ -6,7 +6,7 @@ use tervol_protocol::REGION_BYTES;
 
 use crate::map::MapChange;
 use crate::memory::{MemoryBudget, MemoryKind};
-use crate::table::DataVersion;
+use crate::table::{DataVersion, HEAD_PAGE_COUNT};
 
 /// The memory of one delta.
 const DELTA_BYTES: u64 = size_of::<DataVersion>() as u64;
@@ -41,6 +41,8 @@ pub struct StoreOptions {
     pub max_scanned_region_count: u64,
     /// An index log is rewritten when it exceeds both this size and twice its size after the last rewrite.
     pub index_rewrite_bytes: u64,
+    /// The groups of a larger index are rewritten in the background, because a checkpoint that did it would let the WAL fill.
+    pub max_inline_rewrite_bytes: u64,
     /// The longest time for which a replica's WAL entries wait for a checkpoint.
     pub checkpoint_interval: Duration,
     /// The part of a write that lies in one region bypasses the WAL if it has at least this size. Above 1 MiB all data
@@ -50,6 +52,8 @@ pub struct StoreOptions {
     /// A region is compacted if that removes this many discontinuities between its blocks. A sixth of that suffices for
     /// copying only its scattered blocks.
     pub min_fragment_count: usize,
+    /// A table page that needs more disk pages starts with the versions of the head, which are read without the others.
+    pub max_plain_page_count: usize,
 }
 
 impl Default for StoreOptions {
@@ -76,9 +80,11 @@ impl StoreOptions {
             total_delta_limit: delta_limit,
             max_scanned_region_count: 16,
             index_rewrite_bytes: 8 << 20,
+            max_inline_rewrite_bytes: 1 << 20,
             checkpoint_interval: Duration::from_secs(30),
             min_redirect_bytes: REGION_BYTES,
             min_fragment_count: 32,
+            max_plain_page_count: HEAD_PAGE_COUNT,
         }
     }
 
@@ -130,9 +136,11 @@ impl StoreOptions {
             total_delta_limit: 64,
             max_scanned_region_count: 256,
             index_rewrite_bytes: 32 << 10,
+            max_inline_rewrite_bytes: 0,
             checkpoint_interval: Duration::from_secs(2),
             min_redirect_bytes: 16 << 10,
             min_fragment_count: 2,
+            max_plain_page_count: 0,
         }
     }
 }

@@ -197,6 +197,8 @@ impl SimulationConfig {
                 checkpoint_interval: Duration::from_millis(choose(random, &[200, 2000, 30_000])),
                 min_fragment_count: [1, 1, 2, 4, 32][(seed % 5) as usize],
                 min_redirect_bytes: choose(random, &[8, 16, 1024]) << 10,
+                max_inline_rewrite_bytes: [0, 0, 1 << 20][(seed / 23 % 3) as usize],
+                max_plain_page_count: [0, 0, 0, 2][(seed / 19 % 4) as usize],
             },
             replication_limits: ReplicationLimits {
                 volume_retention_bytes,

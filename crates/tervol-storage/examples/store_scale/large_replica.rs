@@ -33,6 +33,7 @@ impl Workload {
         StoreOptions {
             wal_bytes: (256 << 20) / self.scale_divisor,
             index_rewrite_bytes: options.index_rewrite_bytes / self.scale_divisor,
+            max_inline_rewrite_bytes: options.max_inline_rewrite_bytes / self.scale_divisor,
             ..options
         }
     }
@@ -59,12 +60,14 @@ async fn measure_writes(store: &Store, workload: &Workload, block_count: u64, mu
         // The task is polled after every disk completion and tick.
         std::future::poll_fn(|_| {
             let (now, durable_ticket) = (Instant::now(), store.get_durable_ticket());
-            while let Some((_, lsn, send_time)) = pending_writes.pop_front_if(|(ticket, ..)| *ticket <= durable_ticket) {
+            while let Some((_, lsn, send_time)) = pending_writes.pop_front_if(|(ticket, ..)| *ticket <= durable_ticket)
+            {
                 store.apply_through(REPLICA, lsn);
                 latencies += now.duration_since(send_time).as_micros() as u64;
             }
             while pending_writes.len() < QUEUE_DEPTH {
-                let get_send_time = |rate| start_time + Duration::from_secs_f64((lsn.0 - first_lsn.0) as f64 / rate as f64);
+                let get_send_time =
+                    |rate| start_time + Duration::from_secs_f64((lsn.0 - first_lsn.0) as f64 / rate as f64);
                 let send_time = workload.writes_per_second.map_or(now, get_send_time);
                 if send_time > now {
                     break;
@@ -101,8 +104,10 @@ pub async fn measure_large_replica(directory: &Path, workload: Workload) -> Resu
         let mut writer = Writer::new(store, 1);
         // No block is read, so all regions can have the checksums of the first.
         let payload = Payload::new(writer.region_data.clone(), LineageId::default(), 0);
-        let create_write =
-            |_: &Writer, region| RecordBody::Write { first_block: region * BLOCKS_PER_REGION, payload: payload.clone() };
+        let create_write = |_: &Writer, region| RecordBody::Write {
+            first_block: region * BLOCKS_PER_REGION,
+            payload: payload.clone(),
+        };
         writer.commit_records(region_count, 16, create_write).await;
         store.checkpoint(REPLICA).await;
     };

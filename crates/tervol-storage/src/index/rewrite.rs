@@ -10,10 +10,12 @@ use super::writer::IndexWriter;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_buffer};
 use crate::error::FormatError;
 use crate::frame::{FormatVersion, FrameChecksum, FrameKey, FrameLocation, HEADER_SIZE};
-use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
+use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, Region};
 use crate::io::{Io, IoClass};
-use crate::map::{BlockMap, END_GROUP, FrameReference, GroupHistory, GroupIndex, GroupSummary, LayerRegions};
-use crate::replica::{DiskReplica, ReplicaState};
+use crate::map::{
+    BlockMap, END_GROUP, FrameReference, GroupHistory, GroupIndex, LayerRegions, MapChange, get_group_regions,
+};
+use crate::replica::{CapturedGroup, DiskReplica, NextIndex, PreparedFrames, ReplicaState};
 use crate::space::{FreeSlots, Section, UsedUnits};
 
 /// The groups of one step have about this many bytes of frames and changes.
@@ -22,13 +24,20 @@ const ENCODED_CHANGE_BYTES: u64 = 28;
 
 /// A block map as of the start of a checkpoint.
 pub(crate) struct IndexRewrite {
-    pub groups: Vec<(GroupIndex, GroupSummary, GroupHistory)>,
+    /// The groups that have frames, as those hold them.
+    pub groups: Vec<CapturedGroup>,
+    /// If the frames were prepared, all groups as of the checkpoint. The log then has their changes since `groups`.
+    pub later_groups: Vec<CapturedGroup>,
+    prepared_frames: Option<StoredFrames>,
     pub layers: Vec<LayerRegions>,
     pub allocated_regions: RoaringBitmap,
     pub used_units: UsedUnits,
     pub frame_references: Vec<FrameReference>,
+    /// See `ReplicaState::rewrite_request_count`.
+    pub request_count: u64,
     old_generation: u64,
     free_slots: FreeSlots,
+    /// The changes that the new generation has no more.
     tail_change_count: usize,
 }
 
@@ -40,22 +49,89 @@ pub(crate) struct StoredFrames {
     pub end_offset: u64,
 }
 
+fn capture_groups(map: &BlockMap) -> Vec<CapturedGroup> {
+    map.iter_groups(0..END_GROUP).map(|(index, group)| (index, group.summary, group.history.clone())).collect()
+}
+
+impl ReplicaState {
+    /// Returns the groups for [`IndexWriter::prepare_frames`], or requests the rewrite from the next checkpoint.
+    pub fn start_rewrite(&mut self, max_inline_bytes: u64) -> Option<Vec<CapturedGroup>> {
+        if self.is_rewrite_pending() {
+            return None;
+        }
+        let size_bytes = self.index_extent.base_length + self.map.get_tail_change_count() as u64 * ENCODED_CHANGE_BYTES;
+        if size_bytes <= max_inline_bytes || !self.has_only_current_frames() {
+            self.is_rewrite_requested = true;
+            return None;
+        }
+        self.next_index = NextIndex::Writing;
+        Some(capture_groups(&self.map))
+    }
+
+    /// Without `frames`, the checkpoint repeats the rewrite, and handles the unusable frame.
+    pub fn finish_preparation(&mut self, frames: Option<PreparedFrames>) {
+        if let NextIndex::Writing = std::mem::take(&mut self.next_index) {
+            self.next_index = frames.map_or(NextIndex::Absent, NextIndex::Prepared);
+            self.is_rewrite_requested = true;
+        }
+    }
+
+    /// Returns whether the index is intact, and refers to no replaced frame.
+    fn has_only_current_frames(&self) -> bool {
+        !self.is_quarantined() && self.map.replaced_frames.is_empty()
+    }
+
+    /// Returns the prepared frames, unless a group was cleared since, which makes its frame obsolete.
+    fn take_prepared_frames(&mut self) -> Option<PreparedFrames> {
+        let frames = self.next_index.take_frames()?;
+        let is_prefix = |(index, _, history): &CapturedGroup| {
+            self.map.find_group(*index).is_some_and(|group| group.history.first_sequence == history.first_sequence)
+        };
+        (self.has_only_current_frames() && frames.groups.iter().all(is_prefix)).then_some(frames)
+    }
+}
+
 impl IndexRewrite {
     pub fn capture(state: &mut ReplicaState) -> Self {
         let is_quarantined = state.is_quarantined();
+        let (mut groups, mut later_groups, mut prepared_frames) = (capture_groups(&state.map), Vec::new(), None);
+        let mut tail_change_count = state.map.get_tail_change_count();
+        if let Some(PreparedFrames { groups: prepared_groups, locations, end_offset }) = state.take_prepared_frames() {
+            later_groups = std::mem::replace(&mut groups, prepared_groups);
+            prepared_frames = Some(StoredFrames { groups: locations, end_offset, ..StoredFrames::default() });
+            let count_changes = |groups: &[CapturedGroup]| -> u64 {
+                groups.iter().map(|(_, _, history)| history.get_change_count()).sum()
+            };
+            tail_change_count -= (count_changes(&later_groups) - count_changes(&groups)) as usize;
+        }
         let (map, old_generation) = (&mut state.map, state.index_extent.generation);
         let used_units = map.allocator.list_used_units();
-        let groups = map.iter_groups(0..END_GROUP).map(|(index, group)| (index, group.summary, group.history.clone()));
         Self {
-            groups: groups.collect(),
+            groups,
+            later_groups,
+            prepared_frames,
             layers: map.get_layers().values().cloned().collect(),
             allocated_regions: map.get_allocated_regions().clone(),
             used_units,
             frame_references: map.iter_frame_references(old_generation).filter(|_| !is_quarantined).collect(),
+            request_count: state.rewrite_request_count,
             old_generation,
             free_slots: map.allocator.get_free_slots().clone(),
-            tail_change_count: map.get_tail_change_count(),
+            tail_change_count,
         }
+    }
+
+    /// Yields the changes that the frames lack.
+    pub fn iter_later_changes(&self) -> impl Iterator<Item = (Region, MapChange)> {
+        self.later_groups.iter().flat_map(|(index, _, history)| {
+            let position = self.groups.binary_search_by_key(index, |(index, ..)| *index);
+            let changes = match position {
+                Ok(position) => history.iter_later_changes(&self.groups[position].2),
+                Err(_) => history.iter_later_changes(&GroupHistory::default()),
+            };
+            let first_region = get_group_regions(*index).start;
+            changes.map(move |(region_index, change)| (first_region + Region::from(region_index), change))
+        })
     }
 
     /// Makes `map` refer to the new generation.
@@ -125,17 +201,25 @@ fn encode_group(history: &GroupHistory, old_body: Option<(FormatVersion, Bytes)>
 }
 
 impl IndexWriter {
-    /// Returns `None` if a frame of the current generation is unusable.
-    pub(super) async fn write_frames(&self, replica: &DiskReplica, rewrite: &IndexRewrite) -> Option<StoredFrames> {
+    fn create_packed_writer<'a>(&'a self, replica: &'a DiskReplica) -> PackedWriter<'a> {
         let old_file = self.index_reader.get_index_file(replica);
         let file = IndexFile { generation: old_file.generation + 1, ..old_file };
-        let mut writer = PackedWriter { io: &self.io, replica, file, buffer: Vec::new(), offset: 0 };
-        let mut frames = StoredFrames::default();
-        let mut groups = &rewrite.groups[..];
-        let mut has_failed = false;
-        while !groups.is_empty() && !replica.is_deleted() {
+        PackedWriter { io: &self.io, replica, file, buffer: Vec::new(), offset: 0 }
+    }
+
+    /// Returns `None` if a frame of the current generation is unusable, or once `is_cancelled`.
+    async fn write_groups(
+        &self,
+        writer: &mut PackedWriter<'_>,
+        mut groups: &[CapturedGroup],
+        is_cancelled: impl Fn(&ReplicaState) -> bool,
+        handle_unusable_frame: impl Fn(GroupIndex, FormatError),
+    ) -> Option<Vec<FrameLocation>> {
+        let (old_file, file) = (self.index_reader.get_index_file(writer.replica), writer.file);
+        let (mut locations, group_count) = (Vec::new(), groups.len());
+        while !groups.is_empty() && !writer.replica.read_state(&is_cancelled) {
             let mut step_bytes = 0;
-            let has_capacity = |(_, _, history): &&(_, _, GroupHistory)| {
+            let has_capacity = |(_, _, history): &&CapturedGroup| {
                 let frame_bytes = history.frame.map_or(0, |frame| frame.length.into());
                 let new_bytes = step_bytes + frame_bytes + history.get_change_count() * ENCODED_CHANGE_BYTES;
                 std::mem::replace(&mut step_bytes, new_bytes) < STEP_BYTES
@@ -143,19 +227,42 @@ impl IndexWriter {
             let (step, rest) = groups.split_at(groups.iter().take_while(has_capacity).count());
             for ((index, ..), body) in step.iter().zip(self.encode_groups(old_file, step).await) {
                 match body {
-                    Ok(body) => frames.groups.push(writer.push_frame(|frame| file.get_group_key(*index, frame), &body)),
-                    Err(cause) => {
-                        has_failed = true;
-                        self.handle_unusable_frame(replica, *index, cause);
-                    }
+                    Ok(body) => locations.push(writer.push_frame(|frame| file.get_group_key(*index, frame), &body)),
+                    Err(cause) => handle_unusable_frame(*index, cause),
                 }
             }
             writer.write_buffer(false).await;
             groups = rest;
         }
-        if has_failed || replica.is_deleted() {
-            return None;
-        }
+        (locations.len() == group_count && !writer.replica.read_state(&is_cancelled)).then_some(locations)
+    }
+
+    /// Writes the frames of `groups` outside a checkpoint. See [`NextIndex`].
+    pub async fn prepare_frames(&self, replica: &DiskReplica, groups: Vec<CapturedGroup>) -> Option<PreparedFrames> {
+        let mut writer = self.create_packed_writer(replica);
+        let is_cancelled = |state: &ReplicaState| state.is_deleted || matches!(state.next_index, NextIndex::Cancelled);
+        let locations = self.write_groups(&mut writer, &groups, is_cancelled, |_, _| ()).await?;
+        writer.write_buffer(true).await;
+        self.io.flush_file(replica, writer.file.get_name()).await;
+        Some(PreparedFrames { groups, locations, end_offset: writer.offset })
+    }
+
+    /// Writes all frames that were not prepared. Returns `None` if a frame of the current generation is unusable.
+    pub(super) async fn write_frames(&self, replica: &DiskReplica, rewrite: &mut IndexRewrite) -> Option<StoredFrames> {
+        replica.wait_until(|state| !state.next_index.has_writer()).await;
+        let mut writer = self.create_packed_writer(replica);
+        let (old_file, file) = (self.index_reader.get_index_file(replica), writer.file);
+        let mut frames = match rewrite.prepared_frames.take() {
+            Some(frames) => {
+                writer.offset = frames.end_offset;
+                frames
+            }
+            None => {
+                let handle_frame = |index, cause| self.handle_unusable_frame(replica, index, cause);
+                let groups = self.write_groups(&mut writer, &rewrite.groups, |state| state.is_deleted, handle_frame);
+                StoredFrames { groups: groups.await?, ..StoredFrames::default() }
+            }
+        };
         for section in rewrite.free_slots.list_sections().iter().map(|section| section as Section) {
             let stored_slots = self
                 .index_reader
@@ -175,11 +282,7 @@ impl IndexWriter {
     }
 
     /// The frames of `groups` are consecutive, so one read usually suffices.
-    async fn encode_groups(
-        &self,
-        file: IndexFile,
-        groups: &[(GroupIndex, GroupSummary, GroupHistory)],
-    ) -> Vec<Result<Bytes, FormatError>> {
+    async fn encode_groups(&self, file: IndexFile, groups: &[CapturedGroup]) -> Vec<Result<Bytes, FormatError>> {
         let frames = groups.iter().filter_map(|(_, _, history)| history.frame);
         let first_offset = frames.clone().next().map_or(0, |frame| frame.offset / PAGE_BYTES * PAGE_BYTES);
         let end_offset = frames.map(FrameLocation::get_end).max().unwrap_or(0).min(first_offset + 2 * STEP_BYTES);

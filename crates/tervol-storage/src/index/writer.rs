@@ -49,7 +49,7 @@ impl WrittenIndex {
     /// Returns the extent that it replaces.
     pub fn install(self, state: &mut ReplicaState) -> IndexExtent {
         if let Some((rewrite, frames)) = self.rewrite {
-            state.is_rewrite_requested = false;
+            state.is_rewrite_requested = state.rewrite_request_count > rewrite.request_count;
             frames.into_iter().for_each(|frames| rewrite.install_frames(&mut state.map, frames));
         }
         std::mem::replace(&mut state.index_extent, self.extent)
@@ -57,9 +57,7 @@ impl WrittenIndex {
 }
 
 impl IndexUpdate {
-    pub fn capture(state: &mut ReplicaState, rewrite_bytes: u64, map_budget: &MapBudget) -> Self {
-        let IndexExtent { length, base_length, .. } = state.index_extent;
-        state.is_rewrite_requested |= length > rewrite_bytes.max(base_length.saturating_mul(2));
+    pub fn capture(state: &mut ReplicaState, map_budget: &MapBudget) -> Self {
         let map = state.map.start_checkpoint();
         let rewrite = state.is_rewrite_due(map_budget).then(|| IndexRewrite::capture(state));
         Self { map, rewrite, records: state.unapplied.clone() }
@@ -115,6 +113,9 @@ impl FrameWriter<'_> {
         let summaries = rewrite.groups.iter().map(|(index, summary, _)| (*index, *summary));
         self.push_elements(summaries, IndexItem::GroupSummaries).await;
         self.push_elements(rewrite.frame_references.iter().copied(), IndexItem::FrameReferences).await;
+        self.push_elements(rewrite.iter_later_changes(), IndexItem::Changes).await;
+        let later_summaries = rewrite.later_groups.iter().map(|(index, summary, _)| (*index, *summary));
+        self.push_elements(later_summaries, IndexItem::GroupSummaries).await;
         summary.set_used_units(take(&mut rewrite.used_units));
         self.push_item(IndexItem::Summary(summary), FRAME_BYTES).await;
         self.extent.base_length = self.extent.length;
@@ -163,7 +164,7 @@ impl IndexWriter {
         let extent = IndexExtent { checkpoint_offset: old_extent.length, ..old_extent };
         let mut writer =
             FrameWriter { io: &self.io, disk_id: self.disk_id, replica, extent, items: Vec::new(), item_bytes: 0 };
-        let frames = match &rewrite {
+        let frames = match &mut rewrite {
             Some(rewrite) => self.write_frames(replica, rewrite).await,
             None => None,
         };

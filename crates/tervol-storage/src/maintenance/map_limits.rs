@@ -38,6 +38,12 @@ fn compute_write_delay(total: usize, ramp: Range<usize>, halfway_delay: Duration
     halfway_delay.mul_f64(factor).min(MAX_WRITE_DELAY)
 }
 
+/// Rises to `HALFWAY_MERGE_DELAY` at 6/5 of `late_delta_cost`, where the deltas may start to evict groups.
+fn compute_eviction_delay(delta_cost: usize, late_delta_cost: usize) -> Duration {
+    let factor = 5.0 * delta_cost.saturating_sub(late_delta_cost) as f64 / late_delta_cost.max(1) as f64;
+    HALFWAY_MERGE_DELAY.mul_f64(factor.min(1.0))
+}
+
 pub(crate) struct MapLimiter {
     options: Rc<StoreOptions>,
     space: Rc<SpaceAccount>,
@@ -103,6 +109,8 @@ impl MapLimiter {
         }
         self.map_budget.start_check();
         self.groups.evict_groups();
+        let directory_bytes = self.replicas.sum_states(|state| state.map.get_totals().written_directory_bytes);
+        self.map_budget.set_written_directory_bytes(directory_bytes);
         let factor = if self.space.is_disk_exhausted() { EXHAUSTED_DISK_FACTOR } else { 1 };
         let change_limit = self.memory.get_limit(MemoryKind::ChangeCount).saturating_mul(factor);
         self.start_index_rewrites(change_limit, |state| state.map.get_tail_change_count());
@@ -134,6 +142,7 @@ impl MapLimiter {
         let late_delta_cost = self.map_budget.get_late_delta_cost();
         let mut write_delays = BTreeMap::new();
         let merge_delay = compute_write_delay(delta_cost, late_delta_cost..delta_limit, HALFWAY_MERGE_DELAY);
+        let merge_delay = merge_delay.max(compute_eviction_delay(delta_cost, late_delta_cost));
         self.delay_writers(&mut write_delays, merge_delay, get_delta_cost);
         // A delay would only put off the forced rewrite.
         if postponed_count == 0 {
@@ -203,11 +212,14 @@ impl MapLimiter {
 
     /// Rewrites the index files with the largest sizes, until those of the others sum to at most `limit`.
     fn start_index_rewrites(&self, limit: usize, get_size: fn(&ReplicaState) -> usize) {
-        let get_size = |state: &ReplicaState| if state.is_rewrite_requested { 0 } else { get_size(state) };
+        let get_size = |state: &ReplicaState| if state.is_rewrite_pending() { 0 } else { get_size(state) };
         while self.replicas.sum_states(get_size) > limit {
             let replicas = self.replicas.list_all();
             let Some(replica) = replicas.iter().max_by_key(|replica| replica.read_state(get_size)) else { return };
-            drop(self.checkpointer.request_index_rewrite(replica));
+            self.checkpointer.start_index_rewrite(replica);
+            if replica.read_state(|state| state.is_rewrite_requested) {
+                drop(self.checkpointer.request_checkpoint(replica));
+            }
         }
     }
 }

@@ -7,12 +7,16 @@ use std::time::Duration;
 
 use tervol_protocol::{REGION_BYTES, ReplicaId};
 
+use super::group::RESIDENT_DELTA_BYTES;
 use crate::memory::{MemoryBudget, MemoryKind};
 
 /// Below this size the summaries are accepted whatever `map_bytes` is.
 const MIN_SUMMARY_LIMIT_BYTES: usize = 16 << 20;
 /// The part of `map_bytes` for the available slots.
 const SLOT_SHARE_DIVISOR: usize = 32;
+
+/// The directories lower the limit of the deltas at most to this fraction.
+const MIN_DELTA_LIMIT_DIVISOR: usize = 8;
 
 /// Each multiple of this size adds the delay of a small write, up to a region.
 const DELAY_UNIT_BYTES: u64 = 64 << 10;
@@ -45,6 +49,8 @@ pub(crate) struct MapBudget {
     write_delays: RefCell<BTreeMap<ReplicaId, Duration>>,
     summary_bytes: Cell<usize>,
     other_summary_bytes: Cell<usize>,
+    /// See `GroupTotals::written_directory_bytes`.
+    written_directory_bytes: Cell<usize>,
     /// The replicas with a [`MapExcess`] may add nothing until rewrites or table merges have caught up.
     is_exhausted: Cell<bool>,
     /// That applies to all replicas.
@@ -114,9 +120,22 @@ impl MapBudget {
         self.is_rewrite_late.get()
     }
 
+    pub fn set_written_directory_bytes(&self, directory_bytes: usize) {
+        self.written_directory_bytes.set(directory_bytes);
+    }
+
+    /// Above this cost of all deltas, merges start. Loading an evicted group costs more than merging a delta, so one and a half
+    /// times the limit must fit beside the directories of the written groups.
+    pub fn get_delta_limit(&self) -> usize {
+        let max_limit = self.memory.get_limit(MemoryKind::DeltaCost);
+        let directory_bytes = self.written_directory_bytes.get();
+        let free_cost = self.get_group_cache_bytes().saturating_sub(directory_bytes) / RESIDENT_DELTA_BYTES;
+        (free_cost / 3 * 2).clamp(max_limit / MIN_DELTA_LIMIT_DIVISOR, max_limit)
+    }
+
     /// Above this cost of all deltas, merges are not paced, and the writes that outrun them are.
     pub fn get_late_delta_cost(&self) -> usize {
-        let delta_limit = self.memory.get_limit(MemoryKind::DeltaCost);
+        let delta_limit = self.get_delta_limit();
         delta_limit.saturating_add(delta_limit / 4)
     }
 

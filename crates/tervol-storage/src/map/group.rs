@@ -24,6 +24,8 @@ pub(crate) const REGIONS_PER_GROUP: Region = 256;
 pub(crate) const END_GROUP: GroupIndex = (END_REGION / REGIONS_PER_GROUP as u64) as GroupIndex;
 /// The memory of a region with deltas, apart from them, in units of one delta.
 const REGION_DELTA_COST: usize = 5;
+/// The memory of one delta. A vector of deltas grows by a quarter, so an eighth of it is unused on average.
+pub(super) const RESIDENT_DELTA_BYTES: usize = size_of::<DataVersion>() * 9 / 8;
 const MAX_SEGMENT_LENGTH: usize = 1024;
 
 pub(crate) fn get_group(region: Region) -> GroupIndex {
@@ -183,9 +185,12 @@ impl GroupContent {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        // A vector of deltas grows by a quarter, so an eighth of it is unused on average.
-        let delta_bytes = self.counts.get_cost() * size_of::<DataVersion>() * 9 / 8;
-        2 * size_of::<Self>() + self.entries.get_memory_bytes() + delta_bytes
+        self.get_directory_bytes() + self.counts.get_cost() * RESIDENT_DELTA_BYTES
+    }
+
+    /// Returns the memory that a merge of all deltas would leave.
+    pub fn get_directory_bytes(&self) -> usize {
+        2 * size_of::<Self>() + self.entries.get_memory_bytes()
     }
 
     pub fn apply_change(&mut self, index: u8, change: MapChange) {
@@ -301,6 +306,11 @@ pub(crate) struct GroupHistory {
 impl GroupHistory {
     pub fn iter_changes(&self) -> impl Iterator<Item = (u8, MapChange)> {
         self.segments.iter().flat_map(|segment| segment.iter().copied())
+    }
+
+    /// Yields the changes since the earlier copy `stored`, which has the same `first_sequence`.
+    pub fn iter_later_changes(&self, stored: &Self) -> impl Iterator<Item = (u8, MapChange)> + use<'_> {
+        self.segments[stored.segments.len()..].iter().flat_map(|segment| segment.iter().copied())
     }
 
     pub fn get_change_count(&self) -> u64 {

@@ -39,6 +39,8 @@ pub(crate) struct LayerRegions {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct GroupTotals {
     pub resident_bytes: usize,
+    /// The directories of the resident groups that have deltas. Further writes would load them again after an eviction.
+    pub written_directory_bytes: usize,
     /// The memory of the deltas if all were resident, in units of one delta.
     pub delta_cost: usize,
     pub delta_region_count: usize,
@@ -50,6 +52,8 @@ impl GroupTotals {
         let counts = group.summary.counts;
         let content = group.content.as_deref();
         self.resident_bytes = combine(self.resident_bytes, content.map_or(0, GroupContent::get_memory_bytes));
+        let directory_bytes = content.filter(|_| group.has_deltas()).map_or(0, GroupContent::get_directory_bytes);
+        self.written_directory_bytes = combine(self.written_directory_bytes, directory_bytes);
         self.delta_cost = combine(self.delta_cost, counts.get_cost());
         self.delta_region_count = combine(self.delta_region_count, counts.region_count as usize);
         self.delta_version_count = combine(self.delta_version_count, counts.version_count as usize);

@@ -1,6 +1,8 @@
 //! The two merges: of deltas into table pages, and of versions from peers into a replica.
 
+mod merged_region;
 mod page_demand;
+mod pass;
 mod table;
 mod versions;
 

@@ -19,7 +19,10 @@ use crate::map::{DeltaCounts, FrameReference, GroupContent, GroupSummary, LayerR
 use crate::metadata::{CloneSource, ReplicaCondition, ReplicaMetadata};
 use crate::replica::IndexExtent;
 use crate::space::{AllocationChanges, AllocationSummary};
-use crate::table::{DataVersion, StoredChecksum, Tombstone, VersionSet};
+use crate::table::{
+    ALL_INDEXES, DataVersion, EncodedPage, PageLocation, PageReference, SplitPolicy, StoredChecksum, Tombstone,
+    VersionSet,
+};
 use crate::wal::{EntryId, Piece, RedirectedWrite, WalBatch, WalEntry, WalTicket};
 
 const VERSION: FormatVersion = FormatVersion::CURRENT;
@@ -277,4 +280,22 @@ fn keep_group_bytes() {
 fn keep_table_page_bytes() {
     let page = VersionSet { data_versions: create_data_versions(), tombstones: vec![TOMBSTONE], lost_lsn: Lsn(97) };
     check_golden_bytes("table-page", &page.encode(), |bytes| VersionSet::decode(VERSION, bytes).unwrap().encode());
+}
+
+#[test]
+fn keep_split_table_page_bytes() {
+    let page = VersionSet { data_versions: create_data_versions(), tombstones: vec![TOMBSTONE], lost_lsn: Lsn(97) };
+    let head_stamps = StampSet::from_ranges(vec![(Lsn(1), page.data_versions[0].stamp)]).into();
+    let policy = SplitPolicy { head_stamps, max_plain_page_count: 0 };
+    let location = PageLocation { disk_id: DiskId(1), replica_id: ReplicaId(2), region: 3, first_page: 4 };
+    let encode_page = |page: &VersionSet| {
+        let mut bytes = vec![0; 256];
+        EncodedPage::new(page, Some(&policy)).write_page(location, &mut bytes);
+        bytes
+    };
+    let checksum = EncodedPage::new(&page, Some(&policy)).checksum;
+    let reference = PageReference { location, checksum, max_stamp: page.get_max_stamp() };
+    check_golden_bytes("split-table-page", &encode_page(&page), |bytes| {
+        encode_page(&reference.decode_page(bytes, &ALL_INDEXES).unwrap())
+    });
 }

@@ -74,7 +74,8 @@ impl LoadedBlocks {
 impl View {
     /// Returns `None` if that needs a table page that is not cached. `blocks` lie in one region.
     fn find_cached_versions(&self, stamps: &StampSet, blocks: &Range<u64>) -> Option<Vec<BlockEntry>> {
-        let content = self.find_cached_region(get_region(blocks.start));
+        let mut content = self.find_cached_region(get_region(blocks.start));
+        self.own.insert_cached_head(&self.reader, &mut content.own, stamps, &get_indexes(blocks));
         let entries = content.find_visible_versions(stamps, &get_indexes(blocks));
         // A mark stands in for a page that is lost, not for one that is only missing from the cache.
         (!content.own.has_unmerged_marks() && entries.iter().all(|entry| entry.kind != BlockKind::Lost))
@@ -85,9 +86,7 @@ impl View {
         if let Some(entries) = self.find_cached_versions(stamps, blocks) {
             return entries;
         }
-        let Range { start: first_index, end: end_index } = get_indexes(blocks);
-        let policy = CachePolicy::UseForBlocks { first_index, end_index };
-        let content = self.load_region(get_region(blocks.start), IoClass::Guest, policy).await;
+        let content = self.load_visible_region(get_region(blocks.start), stamps, get_indexes(blocks)).await;
         content.find_visible_versions(stamps, &get_indexes(blocks))
     }
 

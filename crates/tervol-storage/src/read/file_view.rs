@@ -8,21 +8,14 @@ use std::sync::Arc;
 use futures::future::join_all;
 
 use super::BlockReader;
-use super::view::{CachePolicy, PageBuffers};
-use crate::disk::{PAGE_BYTES, PAGE_SIZE};
-use crate::file_name::FileName;
-use crate::geometry::{REGION_BLOCK_COUNT, Region, get_regions};
+use crate::geometry::{Region, get_regions};
 use crate::index::IndexFile;
-use crate::io::IoClass;
 use crate::map::{
     Group, GroupContent, GroupHistory, GroupIndex, GroupSummary, REGIONS_PER_GROUP, RegionEntry, get_group, get_groups,
     intersect_group,
 };
 use crate::replica::{DiskReplica, MAX_STEP_GROUP_COUNT, Reader, ReaderGuard};
-use crate::table::{ALL_INDEXES, StoredRegion, TablePage, VersionSet, get_page_key};
-
-/// One step of background work decodes the table pages of this many regions.
-const STEP_REGION_COUNT: usize = 4;
+use crate::table::VersionSet;
 
 struct GroupView {
     index: GroupIndex,
@@ -111,6 +104,10 @@ impl FileView {
         self.get_region(region).0.get_pages()
     }
 
+    pub fn is_group_loaded(&self, region: Region) -> bool {
+        self.find_group(get_group(region)).is_none_or(|group| group.content.get().is_some())
+    }
+
     /// Loads the groups of the ascending `regions`.
     pub async fn load_groups(&self, reader: &BlockReader, regions: &[Region]) {
         let file =
@@ -137,99 +134,5 @@ impl FileView {
         {
             (group.content, group.source) = Default::default();
         }
-    }
-
-    /// A page that is not cached counts as lost.
-    pub fn find_region(&self, reader: &BlockReader, region: Region, policy: CachePolicy) -> StoredRegion {
-        let (entry, deltas) = self.get_region(region);
-        let page = match policy {
-            _ if !entry.has_page() => TablePage::Absent,
-            _ if entry.page_count == 0 => TablePage::Lost,
-            CachePolicy::Refresh => TablePage::Lost,
-            _ => reader
-                .page_cache
-                .find_page(self.get_replica().cache_key, entry.first_page, policy != CachePolicy::Peek)
-                .map_or(TablePage::Lost, TablePage::Loaded),
-        };
-        StoredRegion { region, page, deltas: deltas.cloned() }
-    }
-
-    pub async fn load_regions(
-        &self,
-        reader: &BlockReader,
-        regions: &[Region],
-        class: IoClass,
-        policy: CachePolicy,
-    ) -> Vec<StoredRegion> {
-        self.load_groups(reader, regions).await;
-        let mut contents: Vec<_> = regions.iter().map(|region| self.find_region(reader, *region, policy)).collect();
-        let mut missing: Vec<_> =
-            regions.iter().zip(&mut contents).filter(|(_, content)| content.is_page_lost()).collect();
-        let mut pages: Vec<_> =
-            missing.iter().flat_map(|(region, _)| self.get_pages(**region)).map(u64::from).collect();
-        pages.sort_unstable();
-        let file = FileName::Table { replica_id: self.get_replica().id };
-        let buffers = PageBuffers::read(reader, pages, class, |page| (file, page * PAGE_BYTES)).await;
-        for (position, (region, content)) in missing.iter_mut().enumerate() {
-            if class != IoClass::Guest && position > 0 && position.is_multiple_of(STEP_REGION_COUNT) {
-                reader.io.yield_to_guests().await;
-            }
-            let pages = self.get_pages(**region);
-            let frame = buffers.find_pages(pages.start.into()..pages.end.into()).unwrap_or_default();
-            content.page = self.decode_page(reader, **region, &frame, policy);
-        }
-        contents
-    }
-
-    /// Like [`Self::load_regions`] for one region that a guest waits for.
-    pub async fn load_guest_region(&self, reader: &BlockReader, region: Region, policy: CachePolicy) -> StoredRegion {
-        let pages = self.get_pages(region);
-        if self.only_region.is_none() || !(1..=REGION_BLOCK_COUNT).contains(&pages.len()) {
-            return Box::pin(self.load_regions(reader, &[region], IoClass::Guest, policy)).await.remove(0);
-        }
-        let mut content = self.find_region(reader, region, policy);
-        if content.is_page_lost() {
-            let file = FileName::Table { replica_id: self.get_replica().id };
-            let locate_page = |page| (file, page * PAGE_BYTES);
-            let (length, pages) = (pages.len() * PAGE_SIZE, u64::from(pages.start)..u64::from(pages.end));
-            content.page = match reader.io.read_file(IoClass::Guest, file, pages.start * PAGE_BYTES, length).await {
-                Some(frame) => self.decode_page(reader, region, &frame, policy),
-                None => {
-                    let buffers =
-                        Box::pin(PageBuffers::read_separately(reader, pages.clone(), IoClass::Guest, locate_page))
-                            .await;
-                    self.decode_page(reader, region, &buffers.find_pages(pages).unwrap_or_default(), policy)
-                }
-            };
-        }
-        content
-    }
-
-    /// Also updates the cache. `frame` is empty if it is unreadable.
-    fn decode_page(&self, reader: &BlockReader, region: Region, frame: &[u8], policy: CachePolicy) -> TablePage {
-        let RegionEntry { page_stamp, page_checksum, first_page, .. } = self.get_region(region).0;
-        let cache_key = self.get_replica().cache_key;
-        let (indexes, is_cached) = match policy {
-            CachePolicy::UseForBlocks { first_index, end_index }
-                if !reader.page_cache.record_miss(cache_key, first_page) =>
-            {
-                (first_index..end_index, false)
-            }
-            CachePolicy::Use | CachePolicy::UseForBlocks { .. } => (ALL_INDEXES, true),
-            CachePolicy::Peek | CachePolicy::Refresh => (ALL_INDEXES, false),
-        };
-        let key = get_page_key(reader.disk_id, self.get_replica().id, region, first_page);
-        let body = key.parse_current_body(frame, page_checksum).ok();
-        let page = body.and_then(|(version, body)| VersionSet::decode_blocks(version, body, &indexes));
-        // An entry of format version 1 has only the stamp to identify its page.
-        let Some(page) = page.filter(|(_, max_stamp)| *max_stamp == page_stamp).map(|(page, _)| Arc::new(page)) else {
-            // A repair must see the damage too, or the page would never be rewritten.
-            reader.page_cache.remove_page(cache_key, first_page);
-            return if frame.is_empty() { TablePage::Unreadable } else { TablePage::Lost };
-        };
-        if is_cached {
-            reader.page_cache.insert_page(cache_key, first_page, page.clone());
-        }
-        TablePage::Loaded(page)
     }
 }

@@ -4,8 +4,10 @@ mod blocks;
 mod digest;
 mod file_view;
 mod intact_versions;
+mod table_pages;
 mod view;
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use tervol_protocol::DiskId;
@@ -32,6 +34,8 @@ pub(crate) struct BlockReader {
     groups: Rc<GroupCache>,
     inherited_hashes: digest::InheritedHashCache,
     pub image_reads: digest::ImageReads,
+    /// Merges may write split pages. Reads accept them regardless, but load them whole until this is set.
+    pub are_split_pages_enabled: Cell<bool>,
 }
 
 impl BlockReader {
@@ -47,6 +51,7 @@ impl BlockReader {
             groups,
             inherited_hashes: Default::default(),
             image_reads: Default::default(),
+            are_split_pages_enabled: Cell::new(false),
         })
     }
 

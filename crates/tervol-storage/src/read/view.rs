@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
-use tervol_protocol::{BLOCK_SIZE, LineageId, Lsn, SnapshotCatalog, VolumeState};
+use tervol_protocol::{BLOCK_SIZE, LineageId, Lsn, SnapshotCatalog, StampSet, VolumeState};
 
 use super::BlockReader;
 use super::file_view::FileView;
@@ -33,8 +33,6 @@ const MAX_SHORT_RUN_BLOCK_COUNT: usize = 16;
 pub(crate) enum CachePolicy {
     /// Reads from the cache and fills it.
     Use,
-    /// Like `Use`, but a page that is not worth caching has only the data versions of these blocks of its region.
-    UseForBlocks { first_index: usize, end_index: usize },
     /// Reads from the cache but does not fill it, so that a scan evicts nothing.
     Peek,
     /// Reads the disk, so that a scrub or a proof sees damage, and evicts a page that it finds damaged.
@@ -246,11 +244,20 @@ impl View {
     }
 
     pub async fn load_region(&self, region: Region, class: IoClass, policy: CachePolicy) -> RegionContent {
-        if class == IoClass::Guest && self.sources.is_empty() {
-            let own = self.own.load_guest_region(&self.reader, region, policy).await;
-            return RegionContent { own, sources: Vec::new() };
-        }
         Box::pin(self.load_regions(&[region], class, policy)).await.pop().expect("each region has a content")
+    }
+
+    /// Like [`Self::load_region`] for a guest that needs only the newest versions in `stamps` of the blocks `indexes`.
+    pub async fn load_visible_region(&self, region: Region, stamps: &StampSet, indexes: Range<usize>) -> RegionContent {
+        let load_own = self.own.load_guest_region(&self.reader, region, Some(stamps), &indexes);
+        if self.sources.is_empty() {
+            return RegionContent { own: load_own.await, sources: Vec::new() };
+        }
+        let load_source = async |(files, snapshot): &(FileView, ClonedSnapshot)| {
+            (files.load_guest_region(&self.reader, region, None, &indexes).await, snapshot.clone())
+        };
+        let (own, sources) = futures::join!(Box::pin(load_own), join_all(self.sources.iter().map(load_source)));
+        RegionContent { own, sources }
     }
 
     pub fn find_dirty_data(&self, entry: &BlockEntry) -> Option<Bytes> {

@@ -8,6 +8,7 @@ mod dirty_blocks;
 mod group_locks;
 mod index_extent;
 mod kept_pages;
+mod next_index;
 mod operations;
 mod pending_record;
 mod queued_writes;
@@ -33,6 +34,7 @@ use self::group_locks::GroupLocks;
 pub(crate) use self::group_locks::GroupPin;
 pub(crate) use self::index_extent::IndexExtent;
 pub(crate) use self::kept_pages::KeptPages;
+pub(crate) use self::next_index::{CapturedGroup, NextIndex, PreparedFrames};
 use self::operations::Operations;
 pub(crate) use self::operations::{Reader, ReaderGuard};
 pub(crate) use self::pending_record::{PendingRecord, Redirect};
@@ -64,6 +66,14 @@ pub(crate) struct DiskReplica {
     state: RefCell<ReplicaState>,
     signal: Signal,
     pub file_creation_lock: futures::lock::Mutex<()>,
+}
+
+/// The progress of the merges of excess deltas, which together pass all regions in ascending order.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MergeCycle {
+    pub next_region: Region,
+    /// What the regions before `next_region` add to `ReplicaState::lost_delta_cost`.
+    pub lost_delta_cost: usize,
 }
 
 #[derive(Default)]
@@ -110,10 +120,14 @@ pub(crate) struct ReplicaState {
     pub group_locks: GroupLocks,
     /// The next checkpoint, or the running one, starts a new generation of the index.
     pub is_rewrite_requested: bool,
+    /// Counts the requests that a rewrite which is already running does not satisfy.
+    pub rewrite_request_count: u64,
+    pub next_index: NextIndex,
     /// The last result of `BlockMap::compute_summary_bytes`.
     summary_bytes: Option<usize>,
     pub is_recovering_frames: bool,
     pub is_merging_table: bool,
+    pub merge_cycle: MergeCycle,
     /// The deltas that the last merge of all deltas has left in regions with lost pages. They count toward no limit, because
     /// their repair needs this replica to keep up with the log. Those of a region with too many dead deltas count again.
     pub lost_delta_cost: usize,

@@ -181,6 +181,11 @@ impl Store {
         self.engine.context.throttle.set_pacing(is_enabled);
     }
 
+    /// Lets merges write the table pages of `ClusterVersion::V8`, which release 0.3.1 takes for damaged.
+    pub fn enable_split_pages(&self) {
+        self.engine.reader.are_split_pages_enabled.set(true);
+    }
+
     /// Returns when paced I/O next needs a call of [`Self::start_due_work`].
     pub fn get_deadline(&self) -> Option<Timestamp> {
         self.engine.context.throttle.get_deadline().into_iter().chain(self.engine.log.find_deadline()).min()

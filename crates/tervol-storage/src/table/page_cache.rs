@@ -6,11 +6,12 @@ use std::sync::Arc;
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
 
+use super::head_versions::HeadVersions;
 use super::version_set::VersionSet;
 
 pub(crate) struct PageCache {
     /// Keyed by `DiskReplica::cache_key` and the position in the table file. Whoever reuses a position removes its entry.
-    pages: RefCell<LruCache<PageId, Arc<VersionSet>, FxBuildHasher>>,
+    pages: RefCell<LruCache<PageId, CachedPage, FxBuildHasher>>,
     /// Pages that a read has recently missed. There are at most as many as cached ones.
     missed_pages: RefCell<LruCache<PageId, (), FxBuildHasher>>,
     used_bytes: Cell<usize>,
@@ -18,6 +19,20 @@ pub(crate) struct PageCache {
 }
 
 type PageId = (u64, u32);
+
+enum CachedPage {
+    Whole(Arc<VersionSet>),
+    Head(Arc<HeadVersions>),
+}
+
+impl CachedPage {
+    fn get_memory_bytes(&self) -> usize {
+        match self {
+            Self::Whole(page) => page.get_memory_bytes(),
+            Self::Head(head) => head.versions.get_memory_bytes() + size_of_val(&head.hidden_ranges[..]),
+        }
+    }
+}
 
 impl PageCache {
     pub fn new(capacity_bytes: usize) -> Self {
@@ -32,7 +47,17 @@ impl PageCache {
     pub fn find_page(&self, cache_key: u64, first_page: u32, is_use: bool) -> Option<Arc<VersionSet>> {
         let key = (cache_key, first_page);
         let mut pages = self.pages.borrow_mut();
-        if is_use { pages.get(&key).cloned() } else { pages.peek(&key).cloned() }
+        match if is_use { pages.get(&key)? } else { pages.peek(&key)? } {
+            CachedPage::Whole(page) => Some(page.clone()),
+            CachedPage::Head(_) => None,
+        }
+    }
+
+    pub fn find_head(&self, cache_key: u64, first_page: u32) -> Option<Arc<HeadVersions>> {
+        match self.pages.borrow_mut().get(&(cache_key, first_page))? {
+            CachedPage::Whole(_) => None,
+            CachedPage::Head(head) => Some(head.clone()),
+        }
     }
 
     /// Returns whether the page should be cached. Once the cache is nearly full, that takes a second miss, so that reads all over
@@ -52,6 +77,14 @@ impl PageCache {
     }
 
     pub fn insert_page(&self, cache_key: u64, first_page: u32, page: Arc<VersionSet>) {
+        self.insert_entry(cache_key, first_page, CachedPage::Whole(page));
+    }
+
+    pub fn insert_head(&self, cache_key: u64, first_page: u32, head: Arc<HeadVersions>) {
+        self.insert_entry(cache_key, first_page, CachedPage::Head(head));
+    }
+
+    fn insert_entry(&self, cache_key: u64, first_page: u32, page: CachedPage) {
         self.remove_page(cache_key, first_page);
         self.used_bytes.update(|bytes| bytes + page.get_memory_bytes());
         self.pages.borrow_mut().put((cache_key, first_page), page);
@@ -76,10 +109,10 @@ impl PageCache {
         }
     }
 
-    /// Returns whether the page was cached.
+    /// Returns whether the whole page was cached.
     pub fn remove_page(&self, cache_key: u64, first_page: u32) -> bool {
         let Some(page) = self.pages.borrow_mut().pop(&(cache_key, first_page)) else { return false };
         self.used_bytes.update(|bytes| bytes - page.get_memory_bytes());
-        true
+        matches!(page, CachedPage::Whole(_))
     }
 }

@@ -1,6 +1,8 @@
+use std::sync::Arc;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tervol_protocol::{BlockChecksum, Lsn};
+use tervol_protocol::{BlockChecksum, DiskId, Lsn, ReplicaId, StampSet};
 
 use super::*;
 use crate::disk::PAGE_SIZE;
@@ -84,4 +86,101 @@ fn match_data_only_with_its_stamp() {
     let checksum = BlockChecksum([1; 16]);
     let stored = StoredChecksum::new(checksum, Lsn(4));
     assert!(stored.matches_data(checksum, Lsn(4)) && !stored.matches_data(checksum, Lsn(5)));
+}
+
+const LOCATION: PageLocation = PageLocation { disk_id: DiskId(1), replica_id: ReplicaId(2), region: 3, first_page: 4 };
+
+/// Returns the reference to `page` and its bytes.
+fn write_split_page(page: &VersionSet, head_stamps: &StampSet) -> (PageReference, Vec<u8>) {
+    let policy = SplitPolicy { head_stamps: Arc::new(head_stamps.clone()), max_plain_page_count: 0 };
+    let encoded_page = EncodedPage::new(page, Some(&policy));
+    let mut bytes = vec![0; encoded_page.count_disk_pages() as usize * PAGE_SIZE];
+    encoded_page.write_page(LOCATION, &mut bytes);
+    (PageReference { location: LOCATION, checksum: encoded_page.checksum, max_stamp: page.get_max_stamp() }, bytes)
+}
+
+fn generate_stamps(rng: &mut SmallRng, max_stamp: u64) -> StampSet {
+    let probability = rng.random_range(0.5..1.0);
+    let stamps: Vec<_> = (1..=max_stamp).filter(|_| rng.random_bool(probability)).collect();
+    let runs = stamps.chunk_by(|left, right| left + 1 == *right);
+    StampSet::from_ranges(runs.map(|run| (Lsn(run[0]), Lsn(run[run.len() - 1]))).collect())
+}
+
+/// Has versions of the first eight blocks, and restoration marks.
+fn generate_page(rng: &mut SmallRng, max_stamp: u64) -> VersionSet {
+    let mut page = VersionSet { lost_lsn: Lsn(rng.random_range(0..2)), ..VersionSet::default() };
+    let probability = rng.random_range(0.0..0.3);
+    for (index, stamp) in (0..8).flat_map(|index| (1..=max_stamp).map(move |stamp| (index, Lsn(stamp)))) {
+        let (address, checksum) = (rng.random_range(0..1000), StoredChecksum::Full(BlockChecksum(rng.random())));
+        let version = DataVersion { stamp, address, checksum, index, is_logged: rng.random() };
+        page.data_versions.extend(rng.random_bool(probability).then_some(version));
+    }
+    for _ in 0..rng.random_range(1..6) {
+        let (first_index, stamp) = (rng.random_range(0..8), Lsn(rng.random_range(0..=max_stamp)));
+        page.tombstones.push(Tombstone::new(first_index..rng.random_range(first_index..8) + 1, stamp, rng.random()));
+    }
+    page
+}
+
+#[test]
+fn read_the_same_versions_from_the_head_of_a_split_page_as_from_the_whole() {
+    let (mut rng, mut covered_counts) = (SmallRng::seed_from_u64(1), [0; 2]);
+    for _ in 0..3000 {
+        let max_stamp = [4, 20, 150][rng.random_range(0..3)];
+        let (page, head_stamps) = (generate_page(&mut rng, max_stamp), generate_stamps(&mut rng, max_stamp));
+        let (reference, bytes) = write_split_page(&page, &head_stamps);
+        assert_eq!(reference.decode_page(&bytes, &ALL_INDEXES).as_ref(), Some(&page));
+        for stamps in [head_stamps.clone(), generate_stamps(&mut rng, max_stamp)] {
+            let first_index = rng.random_range(0..8);
+            let indexes = first_index..rng.random_range(first_index..9) + 1;
+            let find_versions = |page: Arc<VersionSet>| {
+                let own = StoredRegion { page: TablePage::Loaded(page), ..StoredRegion::default() };
+                let versions = RegionContent { own, sources: Vec::new() }.find_visible_versions(&stamps, &indexes);
+                Vec::from_iter(
+                    versions.iter().map(|version| (version.stamp, version.kind, version.address, version.checksum)),
+                )
+            };
+            let expected = find_versions(Arc::new(page.clone()));
+            assert_eq!(find_versions(Arc::new(reference.decode_page(&bytes, &indexes).unwrap())), expected);
+            let head = reference.decode_head(&bytes, &indexes).unwrap();
+            let is_covered = head.covers_blocks(&stamps, &indexes);
+            assert!(is_covered || stamps != head_stamps || stamps.iter_ranges().count() > 15);
+            assert!(!is_covered || find_versions(head.versions) == expected, "page={page:?} stamps={stamps:?}");
+            covered_counts[usize::from(is_covered)] += usize::from(stamps != head_stamps);
+        }
+    }
+    assert!(covered_counts.iter().all(|count| *count > 200), "covered_counts={covered_counts:?}");
+}
+
+#[test]
+fn detect_damage_to_any_byte_of_a_split_page() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let page = generate_page(&mut rng, 20);
+    let (reference, bytes) = write_split_page(&page, &generate_stamps(&mut rng, 20));
+    let length = bytes.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    for offset in 0..length {
+        let mut damaged_bytes = bytes.clone();
+        damaged_bytes[offset] ^= 1 << (offset % 8);
+        assert_eq!(reference.decode_page(&damaged_bytes, &ALL_INDEXES), None, "offset={offset}");
+        assert_eq!(reference.decode_page(&bytes[..offset], &ALL_INDEXES), None, "offset={offset}");
+    }
+}
+
+#[test]
+fn fit_the_head_of_a_full_region_in_two_pages() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    // Each block has a version of the head, and a newer one in one of 32 gaps.
+    let ranges: Vec<_> = (0..32).map(|range| (Lsn((range << 35) + 1), Lsn((range << 35) + (1 << 34)))).collect();
+    let mut page = VersionSet::default();
+    for index in 0..=255 {
+        let (first, last) = ranges[rng.random_range(0..32)];
+        for stamp in [Lsn(rng.random_range(first.0..=last.0)), last.next()] {
+            let address = rng.random_range(0..crate::geometry::END_ADDRESS);
+            let checksum = StoredChecksum::default();
+            page.data_versions.push(DataVersion { stamp, address, checksum, index, is_logged: false });
+        }
+    }
+    let (reference, bytes) = write_split_page(&page, &StampSet::from_ranges(ranges));
+    let head = reference.decode_head(&bytes[..HEAD_PAGE_COUNT * PAGE_SIZE], &ALL_INDEXES).unwrap();
+    assert_eq!(head.versions.data_versions.len(), 256);
 }

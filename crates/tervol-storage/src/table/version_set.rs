@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{BlockChecksum, DiskId, Lsn, ReplicaId};
+use tervol_protocol::{BlockChecksum, Lsn};
 
 use super::checksum::StoredChecksum;
-use crate::frame::{FormatVersion, FrameKey};
-use crate::geometry::{Address, END_ADDRESS, REGION_BLOCK_COUNT, Region, count_indexes_before};
+use crate::frame::FormatVersion;
+use crate::geometry::{Address, END_ADDRESS, REGION_BLOCK_COUNT, count_indexes_before};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DataVersion {
@@ -258,10 +258,6 @@ fn take_difference(input: &mut &[u8]) -> Option<i64> {
 
 fn decode_zigzag(value: u64) -> i64 {
     (value >> 1).cast_signed() ^ -(value & 1).cast_signed()
-}
-
-pub(crate) fn get_page_key(disk_id: DiskId, replica_id: ReplicaId, region: Region, first_page: u32) -> FrameKey {
-    FrameKey { magic: *b"TVTB", salt: [disk_id.0, replica_id.0, region.into(), first_page.into()] }
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Runs a store on a `MemoryDisk` that executes and completes requests in a seeded random order.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -24,6 +25,12 @@ pub enum Fault {
     Drop,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub read_bytes: usize,
+    pub written_bytes: usize,
+}
+
 pub struct Driver {
     pub store: Store,
     pub recovery: Recovery,
@@ -37,6 +44,7 @@ pub struct Driver {
     pub now: Timestamp,
     requests: Vec<DiskRequest>,
     completions: Vec<DiskCompletion>,
+    traffic: BTreeMap<FileName, Traffic>,
 }
 
 impl Driver {
@@ -53,6 +61,7 @@ impl Driver {
             max_scanned_region_count: 0,
             map_bytes: [0, 0, 6 << 10, 1 << 20, 1 << 20][seed as usize % 5],
             tail_change_limit: [16, 16, 64, 64, 256, 2048, 2048][seed as usize % 7],
+            max_inline_rewrite_bytes: [0, 0, 1 << 20][seed as usize / 3 % 3],
             ..StoreOptions::new_tiny()
         };
         Self::open_with_options(MemoryDisk::default(), seed, options).unwrap()
@@ -77,6 +86,10 @@ impl Driver {
             &queue,
             Store::open_with_decoders(queue.clone(), options.clone(), DiskId(seed), BootId(seed), decoders),
         )?;
+        // Each boot has its own seed, so the pages of both layouts are read both in part and whole.
+        if !seed.is_multiple_of(4) {
+            store.enable_split_pages();
+        }
         let mut driver = Self {
             store,
             recovery,
@@ -90,6 +103,7 @@ impl Driver {
             now: Timestamp::default(),
             requests: Vec::new(),
             completions: Vec::new(),
+            traffic: BTreeMap::new(),
         };
         driver.fatal_error = driver.spawn_future(driver.store.run());
         Ok(driver)
@@ -107,7 +121,16 @@ impl Driver {
         self.now = self.now + Duration::from_millis(5);
         self.store.start_due_work(self.now);
         self.pool.run_until_stalled();
-        self.requests.extend(std::iter::from_fn(|| self.queue.poll_request()));
+        while let Some(request) = self.queue.poll_request() {
+            match &request.operation {
+                DiskOperation::Read { file, length, .. } => self.traffic.entry(*file).or_default().read_bytes += length,
+                DiskOperation::Write { file, data, .. } => {
+                    self.traffic.entry(*file).or_default().written_bytes += data.len()
+                }
+                _ => {}
+            }
+            self.requests.push(request);
+        }
         for request in std::mem::take(&mut self.requests) {
             match (self.select_fault)(&request.operation) {
                 Fault::None if self.rng.random_bool(probability) => self.completions.push(self.disk.execute(request)),
@@ -122,6 +145,16 @@ impl Driver {
             self.queue.complete(completion);
         }
         self.pool.run_until_stalled();
+    }
+
+    /// Sums the requests since the start to the files that `is_counted`.
+    pub fn count_traffic(&self, is_counted: fn(FileName) -> bool) -> Traffic {
+        self.traffic.iter().filter(|(file, _)| is_counted(**file)).fold(Traffic::default(), |sum, (_, traffic)| {
+            Traffic {
+                read_bytes: sum.read_bytes + traffic.read_bytes,
+                written_bytes: sum.written_bytes + traffic.written_bytes,
+            }
+        })
     }
 
     pub fn run_for(&mut self, duration: Duration) {

@@ -14,7 +14,7 @@ const HEADER_SIZE: usize = 20;
 const FIRST_TAGGED_VERSION: u8 = 6;
 pub const WAL_MAGICS: &[&[u8; 4]] = &[b"TVWL"];
 /// The manifest, the index logs and the block tables.
-pub const METADATA_MAGICS: &[&[u8; 4]] = &[b"TVMF", b"TVIX", b"TVGR", b"TVTB"];
+pub const METADATA_MAGICS: &[&[u8; 4]] = &[b"TVMF", b"TVIX", b"TVGR", b"TVTB", b"TVTS"];
 
 pub struct Image {
     disk: MemoryDisk,

@@ -12,8 +12,9 @@ const MANIFEST_FILES: [FileName; 2] = [FileName::Manifest { copy: 0 }, FileName:
 
 /// Writes two blocks from `first_block` on and trims the second, which causes a table merge. A write to the next region stays a
 /// delta. The results for all `first_block`s have the same stamps, and their frames have the same locations.
-fn create_image(first_block: u64, index_rewrite_bytes: u64) -> MemoryDisk {
-    let options = StoreOptions { index_rewrite_bytes, ..StoreOptions::new_tiny() };
+fn create_image(first_block: u64, index_rewrite_bytes: u64, is_split: bool) -> MemoryDisk {
+    let max_plain_page_count = usize::from(!is_split);
+    let options = StoreOptions { index_rewrite_bytes, max_plain_page_count, ..StoreOptions::new_tiny() };
     let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
     create_complete_replica(&driver.store, REPLICA);
     commit_record(&mut driver, &create_write(1, first_block..first_block + 2));
@@ -26,7 +27,8 @@ fn create_image(first_block: u64, index_rewrite_bytes: u64) -> MemoryDisk {
 
 /// Starts from the image with block 10, whose frames with `magic` are replaced by those of the image with block 20.
 fn start_with_stale_frames(magic: &[u8; 4], index_rewrite_bytes: u64) -> Driver {
-    let [mut disk, mut stale_disk] = [10, 20].map(|first_block| create_image(first_block, index_rewrite_bytes));
+    let [mut disk, mut stale_disk] =
+        [10, 20].map(|first_block| create_image(first_block, index_rewrite_bytes, magic == b"TVTS"));
     let mut replaced_count = 0;
     for file in disk.list_files() {
         for offset in disk.list_pages(file) {
@@ -43,8 +45,10 @@ fn start_with_stale_frames(magic: &[u8; 4], index_rewrite_bytes: u64) -> Driver 
 
 #[test]
 fn detect_a_stale_table_page_with_the_same_highest_stamp() {
-    let mut driver = start_with_stale_frames(b"TVTB", 1 << 20);
-    assert_eq!(read_blocks(&mut driver, 10..11).err(), Some(ReadError::Damaged { blocks: 10..11 }));
+    for magic in [b"TVTB", b"TVTS"] {
+        let mut driver = start_with_stale_frames(magic, 1 << 20);
+        assert_eq!(read_blocks(&mut driver, 10..11).err(), Some(ReadError::Damaged { blocks: 10..11 }));
+    }
 }
 
 #[test]
