@@ -127,6 +127,9 @@ impl View {
             let (entries, loaded_blocks) = Box::pin(self.load_uncached_blocks(stamps, &blocks)).await;
             return loaded_blocks.verify(self.lineage_id, &entries, get_block);
         }
+        if self.should_cache_blocks(&entries) {
+            return Box::pin(self.read_shared_blocks(&entries, blocks.start)).await;
+        }
         self.load_blocks(&entries, IoClass::Guest).await.verify(self.lineage_id, &entries, get_block)
     }
 

@@ -4,6 +4,7 @@ mod blocks;
 mod digest;
 mod file_view;
 mod intact_versions;
+mod shared_blocks;
 mod table_pages;
 mod view;
 

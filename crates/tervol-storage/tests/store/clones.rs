@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tervol_protocol::*;
-use tervol_storage::DiskOperation;
+use tervol_storage::*;
 
 use crate::crash_property::verify_content;
 use crate::driver::{Driver, Fault};
@@ -171,4 +171,45 @@ fn find_the_gaps_of_a_source_on_a_compute_thread() {
     assert_eq!(driver.count_data_pages(), 60);
     driver.select_fault = |_| Fault::None;
     assert_eq!(measure_files(driver, &[&source, &clone]).0, 40);
+}
+
+#[test]
+fn read_the_blocks_that_clones_share_once_and_only_for_their_version() {
+    let options = StoreOptions { cache_bytes: 1 << 20, ..StoreOptions::new_tiny() };
+    let (driver, source) = Volume::start_source();
+    let mut driver = Driver::open_with_options(driver.kill_process(), 1, options).unwrap();
+    driver.store.apply_through(REPLICA, source.content.applied.lsn);
+    let mut clones = [100, 101, 102].map(|id| source.create_clone(&mut driver, id, SNAPSHOT.into()));
+    clones[1].commit_record(&mut driver, |lsn| create_write(lsn, 5..7));
+    clones[2].commit_record(&mut driver, |lsn| create_trim(lsn, 6..9));
+    driver.run_for(10 * SECOND);
+    // Returns the blocks that the disk has read in the files of the source.
+    let mut verify_blocks = |clone: &Volume, blocks: std::ops::Range<u64>| {
+        let count_blocks = |driver: &Driver| {
+            driver.count_traffic(|file| matches!(file, FileName::Data { replica_id: REPLICA, .. })).read_bytes
+                / BLOCK_SIZE
+        };
+        let start_count = count_blocks(&driver);
+        let payload = driver.resolve_future(driver.store.read_blocks(clone.id, blocks.clone()));
+        assert!(payload == Ok(clone.content.head.read_blocks(blocks)));
+        count_blocks(&driver) - start_count
+    };
+    // This loads the table pages.
+    clones.iter().for_each(|clone| _ = verify_blocks(clone, 30..31));
+    assert_eq!(verify_blocks(&clones[0], 0..10), 10);
+    assert_eq!(verify_blocks(&clones[1], 4..12), 2);
+    assert_eq!(verify_blocks(&clones[2], 0..12), 0);
+    assert_eq!(verify_blocks(&clones[0], 11..12), 0);
+
+    // The cache hides no damage from the scrub, and takes no damaged block.
+    for block in [0, 15] {
+        let (file, offset) = locate_block(&mut driver, block);
+        assert!(driver.disk.flip_bit(file, offset, 0));
+    }
+    let scrub = driver.store.scrub_blocks(clones[0].id, 0..10, 256);
+    assert_eq!(driver.resolve_future(scrub), Err(ReadError::Damaged { blocks: 0..1 }));
+    for clone in &clones {
+        let read = driver.store.read_blocks(clone.id, 15..16);
+        assert_eq!(driver.resolve_future(read).err(), Some(ReadError::Damaged { blocks: 15..16 }));
+    }
 }

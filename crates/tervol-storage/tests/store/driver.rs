@@ -59,6 +59,7 @@ impl Driver {
             replica_delta_limit: [32, 32, 32, 400][seed as usize % 4],
             total_delta_limit: [64, 64, 64, 400][seed as usize % 4],
             max_scanned_region_count: 0,
+            cache_bytes: [2 << 10, 2 << 10, 64 << 10][seed as usize / 2 % 3],
             map_bytes: [0, 0, 6 << 10, 1 << 20, 1 << 20][seed as usize % 5],
             tail_change_limit: [16, 16, 64, 64, 256, 2048, 2048][seed as usize % 7],
             max_inline_rewrite_bytes: [0, 0, 1 << 20][seed as usize / 3 % 3],
