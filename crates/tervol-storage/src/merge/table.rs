@@ -375,8 +375,9 @@ impl TableMerger {
             });
         }
         drop(pins);
-        // The deltas of a step take long to free.
-        self.io.compute(move || drop(merged_regions)).await;
+        // The deltas of a step take long to free. Until the step ends, a checkpoint would log its regions as garbage.
+        let io = self.io.clone();
+        self.runtime.spawn_task(async move { io.compute(move || drop(merged_regions)).await });
         lost_delta_cost
     }
 

@@ -19,7 +19,7 @@ use crate::map::{GroupSummary, get_group_regions};
 use crate::replica::{DiskReplica, limit_step};
 use crate::table::{ALL_INDEXES, BlockEntry, RegionContent, hash_page, hash_versions};
 
-/// The event loop decodes the table pages of one step at once.
+/// The table pages of one step are read and decoded together.
 const STEP_REGION_COUNT: usize = 16;
 const CONCURRENT_STEP_COUNT: usize = 4;
 /// Per step. Each batch has at most one region of data in memory.

@@ -155,3 +155,28 @@ fn discard_prepared_frames_when_the_scrub_requests_a_rewrite() {
         fixture.verify_after_restart();
     });
 }
+
+#[test]
+fn discard_prepared_frames_when_a_damaged_group_is_replaced() {
+    const LAST_INDEX_FILE: FileName = FileName::Index { replica_id: REPLICA, generation: 2 };
+    let mut fixture = Fixture::with_hanging_rewrite(0);
+    fixture.driver.select_fault = |operation| match operation {
+        DiskOperation::Write { file: LAST_INDEX_FILE, .. } => Fault::Hang,
+        _ => Fault::None,
+    };
+    while !fixture.driver.disk.list_files().contains(&LAST_INDEX_FILE) {
+        fixture.write_uniformly(512, 1, 2);
+    }
+    fixture.driver.run_for(SECOND);
+    assert!(fixture.driver.disk.flip_bit(NEXT_INDEX_FILE, 30, 0));
+    let content = Content::from_records(&fixture.records);
+    let blocks = get_region_blocks(0..256);
+    assert!(fixture.driver.resolve_future(fixture.driver.store.read_allocation(REPLICA, blocks)).is_err());
+    fixture.driver.select_fault = |_| Fault::None;
+    for region in content.list_regions().into_iter().filter(|region| *region < 256) {
+        let versions = content.read_versions(get_region_blocks(region..region + 1), ALL_STAMPS);
+        fixture.driver.resolve_future(fixture.driver.store.merge_versions(REPLICA, versions)).unwrap();
+    }
+    write_checkpoint(&mut fixture.driver);
+    fixture.verify_after_restart();
+}
