@@ -40,6 +40,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Pools and zones](pools-and-zones.md)
 - [Dead space](dead-space.md)
 - [Slowing only the writer that outruns background work](write-pacing.md)
+- [The table at the customer's real size](table-format.md)
 - [Fragments: read them in disk order, or move them](fragmented-regions.md)
 - [Following the deployment guide](deployment.md)
 - [Design review: defaults, structure and documentation](design-review.md)
