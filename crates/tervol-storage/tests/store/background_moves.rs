@@ -259,3 +259,36 @@ fn converge_after_batches_of_base_chunks_that_span_regions() {
         fixture.verify_after_power_loss();
     });
 }
+
+/// Block 9 has left the chunk of the first 24 blocks, where only snapshot 1 reads its old version.
+fn start_with_displaced_blocks() -> Fixture {
+    let mut fixture = Fixture::new(1, StoreOptions { wal_bytes: 1 << 20, ..StoreOptions::new_tiny() }, Vec::new());
+    let bodies = [fixture.create_write_body(0..24), RecordBody::CreateSnapshot { id: SnapshotId(1) }];
+    fixture.commit_bodies(bodies);
+    fixture.write_single_blocks([3, 4, 9, 17]);
+    fixture
+}
+
+fn verify_after_compaction(mut fixture: Fixture) {
+    fixture.commit_bodies([RecordBody::DeleteSnapshot { id: SnapshotId(1).into() }]);
+    fixture.run_steps(1000, 0.0, 1.0);
+    fixture.verify_running_store();
+}
+
+#[test]
+fn copy_no_block_into_the_home_of_a_later_layer() {
+    let mut fixture = start_with_displaced_blocks();
+    let bodies = [RecordBody::CreateSnapshot { id: SnapshotId(2) }, fixture.create_write_body(0..20)];
+    fixture.commit_bodies(bodies);
+    verify_after_compaction(fixture);
+}
+
+#[test]
+fn copy_no_block_over_a_version_that_a_clone_reads() {
+    let mut fixture = start_with_displaced_blocks();
+    let id = SnapshotId(1).into();
+    let clone = fixture.driver.store.clone_replica(CLONE, create_header(0), REPLICA, id, Coverage::new_complete());
+    fixture.driver.wait_for_ticket(clone.unwrap().0);
+    fixture.clone_content = Content::from_records(&fixture.records).clone_snapshot(id);
+    verify_after_compaction(fixture);
+}
