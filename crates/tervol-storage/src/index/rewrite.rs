@@ -13,14 +13,14 @@ use crate::frame::{FormatVersion, FrameChecksum, FrameKey, FrameLocation, HEADER
 use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, Region};
 use crate::io::{Io, IoClass};
 use crate::map::{
-    BlockMap, END_GROUP, FrameReference, GroupHistory, GroupIndex, LayerRegions, MapChange, get_group_regions,
+    BlockMap, ENCODED_CHANGE_BYTES, FrameReference, GroupHistory, GroupIndex, LayerRegions, MapChange,
+    get_group_regions,
 };
 use crate::replica::{CapturedGroup, DiskReplica, NextIndex, PreparedFrames, ReplicaState};
 use crate::space::{FreeSlots, Section, UsedUnits};
 
 /// The groups of one step have about this many bytes of frames and changes.
 const STEP_BYTES: u64 = 256 << 10;
-const ENCODED_CHANGE_BYTES: u64 = 28;
 
 /// A block map as of the start of a checkpoint.
 pub(crate) struct IndexRewrite {
@@ -49,52 +49,10 @@ pub(crate) struct StoredFrames {
     pub end_offset: u64,
 }
 
-fn capture_groups(map: &BlockMap) -> Vec<CapturedGroup> {
-    map.iter_groups(0..END_GROUP).map(|(index, group)| (index, group.summary, group.history.clone())).collect()
-}
-
-impl ReplicaState {
-    /// Returns the groups for [`IndexWriter::prepare_frames`], or requests the rewrite from the next checkpoint.
-    pub fn start_rewrite(&mut self, max_inline_bytes: u64) -> Option<Vec<CapturedGroup>> {
-        if self.is_rewrite_pending() {
-            return None;
-        }
-        let size_bytes = self.index_extent.base_length + self.map.get_tail_change_count() as u64 * ENCODED_CHANGE_BYTES;
-        if size_bytes <= max_inline_bytes || !self.has_only_current_frames() {
-            self.is_rewrite_requested = true;
-            return None;
-        }
-        self.next_index = NextIndex::Writing;
-        Some(capture_groups(&self.map))
-    }
-
-    /// Without `frames`, the checkpoint repeats the rewrite, and handles the unusable frame.
-    pub fn finish_preparation(&mut self, frames: Option<PreparedFrames>) {
-        if let NextIndex::Writing = std::mem::take(&mut self.next_index) {
-            self.next_index = frames.map_or(NextIndex::Absent, NextIndex::Prepared);
-            self.is_rewrite_requested = true;
-        }
-    }
-
-    /// Returns whether the index is intact, and refers to no replaced frame.
-    fn has_only_current_frames(&self) -> bool {
-        !self.is_quarantined() && self.map.replaced_frames.is_empty()
-    }
-
-    /// Returns the prepared frames, unless a group was cleared since, which makes its frame obsolete.
-    fn take_prepared_frames(&mut self) -> Option<PreparedFrames> {
-        let frames = self.next_index.take_frames()?;
-        let is_prefix = |(index, _, history): &CapturedGroup| {
-            self.map.find_group(*index).is_some_and(|group| group.history.first_sequence == history.first_sequence)
-        };
-        (self.has_only_current_frames() && frames.groups.iter().all(is_prefix)).then_some(frames)
-    }
-}
-
 impl IndexRewrite {
     pub fn capture(state: &mut ReplicaState) -> Self {
         let is_quarantined = state.is_quarantined();
-        let (mut groups, mut later_groups, mut prepared_frames) = (capture_groups(&state.map), Vec::new(), None);
+        let (mut groups, mut later_groups, mut prepared_frames) = (state.capture_groups(), Vec::new(), None);
         let mut tail_change_count = state.map.get_tail_change_count();
         if let Some(PreparedFrames { groups: prepared_groups, locations, end_offset }) = state.take_prepared_frames() {
             later_groups = std::mem::replace(&mut groups, prepared_groups);

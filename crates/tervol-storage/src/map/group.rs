@@ -26,6 +26,8 @@ pub(crate) const END_GROUP: GroupIndex = (END_REGION / REGIONS_PER_GROUP as u64)
 const REGION_DELTA_COST: usize = 5;
 /// The memory of one delta. A vector of deltas grows by a quarter, so an eighth of it is unused on average.
 pub(super) const RESIDENT_DELTA_BYTES: usize = size_of::<DataVersion>() * 9 / 8;
+/// What a change adds to a frame, approximately.
+pub(crate) const ENCODED_CHANGE_BYTES: u64 = 28;
 const MAX_SEGMENT_LENGTH: usize = 1024;
 
 pub(crate) fn get_group(region: Region) -> GroupIndex {

@@ -18,8 +18,8 @@ use tervol_protocol::{BLOCKS_PER_REGION, LayerId, Lsn, SnapshotCatalog, Timestam
 
 pub(crate) use self::budget::{MapBudget, MapExcess};
 pub(crate) use self::group::{
-    DeltaCounts, END_GROUP, Group, GroupContent, GroupHistory, GroupIndex, GroupSummary, MapChange, REGIONS_PER_GROUP,
-    RegionEntry, get_group, get_group_regions, get_groups, intersect_group,
+    DeltaCounts, ENCODED_CHANGE_BYTES, END_GROUP, Group, GroupContent, GroupHistory, GroupIndex, GroupSummary,
+    MapChange, REGIONS_PER_GROUP, RegionEntry, get_group, get_group_regions, get_groups, intersect_group,
 };
 pub(crate) use self::replaced_frames::{FrameReference, ReplacedFrame};
 pub(crate) use self::summary::{MapSummary, MapUpdate, are_regions_valid};

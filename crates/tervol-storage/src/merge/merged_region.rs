@@ -97,28 +97,26 @@ impl MergedRegion {
             pages: 0..0,
         })
     }
-}
 
-impl ReplicaState {
-    pub(super) fn abandon_page(&mut self, merged: &MergedRegion) {
-        self.map.allocator.free_table_pages(merged.pages.clone());
-        self.map.mark_garbage(merged.region);
+    pub fn abandon_page(&self, state: &mut ReplicaState) {
+        state.map.allocator.free_table_pages(self.pages.clone());
+        state.map.mark_garbage(self.region);
     }
 
-    pub(super) fn install_page(&mut self, merged: &MergedRegion) {
-        self.streams.close_region(merged.region);
-        if self.has_unapplied_part(merged.region) {
-            return self.abandon_page(merged);
+    pub fn install_page(&self, state: &mut ReplicaState) {
+        state.streams.close_region(self.region);
+        if state.has_unapplied_part(self.region) {
+            return self.abandon_page(state);
         }
-        let region = merged.region;
-        let map = &mut self.map;
-        let catalog = &self.metadata.volume_state.catalog;
-        let Some((entry, deltas)) = map.find_region(region) else { return self.abandon_page(merged) };
+        let region = self.region;
+        let map = &mut state.map;
+        let catalog = &state.metadata.volume_state.catalog;
+        let Some((entry, deltas)) = map.find_region(region) else { return self.abandon_page(state) };
         // Deltas that arrived during the merge stay, and so do the extents that they refer to.
         let mut later = VersionSet::default();
-        let page_stamp = merged.page_stamp;
+        let page_stamp = self.page_stamp;
         if let Some(deltas) = deltas {
-            let merged_deltas = merged.old.deltas.clone().unwrap_or_default();
+            let merged_deltas = self.old.deltas.clone().unwrap_or_default();
             if !Arc::ptr_eq(deltas, &merged_deltas) {
                 later.tombstones = deltas.tombstones[merged_deltas.tombstones.len()..].to_vec();
                 later.data_versions = deltas.data_versions.clone();
@@ -132,36 +130,36 @@ impl ReplicaState {
         }
         if later.has_restoration_marks() {
             // The marks promise that the deltas are complete, so none of them may move to the page.
-            return self.abandon_page(merged);
+            return self.abandon_page(state);
         }
         if let Some(deltas) = deltas.filter(|_| !entry.has_page()) {
             let blocks = deltas.data_versions.chunk_by(|left, right| left.index == right.index);
             map.counters.record_first_page(blocks.count() as u64);
         }
         map.allocator.free_table_pages(entry.get_pages());
-        map.allocator.mark_used(UnitKind::TablePage, merged.pages.clone());
+        map.allocator.mark_used(UnitKind::TablePage, self.pages.clone());
         let later_extents: BTreeSet<_> = iter_extents(&later).collect();
-        for extent in merged.unused_extents.iter().filter(|extent| !later_extents.contains(extent)) {
+        for extent in self.unused_extents.iter().filter(|extent| !later_extents.contains(extent)) {
             map.allocator.free_extent(*extent);
             if entry.get_home() == Some(*extent) {
                 map.log_change(region, MapChange::SetHome { stamp: Lsn(0), chunk: 0 }, catalog);
             }
         }
-        let first_page = merged.pages.start;
-        let page_count = merged.pages.len() as u16;
-        let checksum = merged.encoded_page.checksum;
+        let first_page = self.pages.start;
+        let page_count = self.pages.len() as u16;
+        let checksum = self.encoded_page.checksum;
         map.log_change(region, MapChange::SetPage { stamp: page_stamp, first_page, page_count, checksum }, catalog);
         MapChange::iter_insertions(&later).for_each(|change| map.log_change(region, change, catalog));
-        map.update_page_hash(region, merged.hash_difference);
-        let old_count = merged.old.get_page().map_or(0, |page| page.data_versions.len() as u64);
-        map.record_page_replacement(old_count, merged.page.data_versions.len() as u64);
+        map.update_page_hash(region, self.hash_difference);
+        let old_count = self.old.get_page().map_or(0, |page| page.data_versions.len() as u64);
+        map.record_page_replacement(old_count, self.page.data_versions.len() as u64);
         let is_kept_chunk = |extent: &Extent| matches!(extent, Extent::Chunk(_)) && later_extents.contains(extent);
-        let has_kept_chunk = merged.unused_extents.iter().any(is_kept_chunk);
-        map.gaps.insert_gap(region, if has_kept_chunk { REGION_BLOCK_COUNT } else { merged.gap_block_count });
-        if let Some(priority) = merged.compaction_priority.filter(|_| self.is_durably_complete) {
-            self.compaction.mark_fragmented(region, priority);
+        let has_kept_chunk = self.unused_extents.iter().any(is_kept_chunk);
+        map.gaps.insert_gap(region, if has_kept_chunk { REGION_BLOCK_COUNT } else { self.gap_block_count });
+        if let Some(priority) = self.compaction_priority.filter(|_| state.is_durably_complete) {
+            state.compaction.mark_fragmented(region, priority);
         }
-        self.is_sweep_due |= merged.old.is_page_lost();
-        self.checkpoint.record_table_write();
+        state.is_sweep_due |= self.old.is_page_lost();
+        state.checkpoint.record_table_write();
     }
 }

@@ -24,50 +24,51 @@ pub(super) enum MergeScope {
     AllDeltas,
 }
 
-impl ReplicaState {
+impl MergeScope {
     /// Returns the ascending regions of up to `step_count` consecutive steps.
-    pub(super) fn start_merge_steps(
-        &mut self,
+    pub fn start_merge_steps(
+        self,
+        state: &mut ReplicaState,
         mut first_region: Region,
-        scope: MergeScope,
         step_count: usize,
     ) -> Vec<Vec<Region>> {
         let select_step = || {
-            let mut regions = BTreeSet::from_iter(self.limit_step(self.iter_delta_regions(first_region, scope)));
-            regions.extend(self.limit_step(self.map.get_garbage_regions().range(first_region..)));
-            let regions = self.limit_step(regions.into_iter());
+            let mut regions = BTreeSet::from_iter(state.limit_step(self.iter_delta_regions(state, first_region)));
+            regions.extend(state.limit_step(state.map.get_garbage_regions().range(first_region..)));
+            let regions = state.limit_step(regions.into_iter());
             first_region = regions.last()? + 1;
             Some(regions)
         };
         let steps: Vec<_> = std::iter::from_fn(select_step).take(step_count).collect();
-        self.map.start_merge_step(&steps.concat());
+        state.map.start_merge_step(&steps.concat());
         steps
     }
 
-    /// Yields the groups with deltas that a merge of `scope` covers.
-    pub(super) fn iter_delta_groups(
-        &self,
+    /// Yields the groups with deltas that a merge of this scope covers.
+    pub fn iter_delta_groups(
+        self,
+        state: &ReplicaState,
         first_region: Region,
-        scope: MergeScope,
     ) -> impl Iterator<Item = (GroupIndex, &Group)> {
-        let first_index = if scope == MergeScope::Garbage { END_GROUP } else { get_group(first_region) };
+        let first_index = if self == Self::Garbage { END_GROUP } else { get_group(first_region) };
         let is_covered =
-            move |group: &Group| scope != MergeScope::ColdDeltas || group.idle_period_count >= MIN_COLD_PERIOD_COUNT;
-        self.map.iter_groups(first_index..END_GROUP).filter(move |(_, group)| group.has_deltas() && is_covered(group))
+            move |group: &Group| self != Self::ColdDeltas || group.idle_period_count >= MIN_COLD_PERIOD_COUNT;
+        state.map.iter_groups(first_index..END_GROUP).filter(move |(_, group)| group.has_deltas() && is_covered(group))
     }
 
     /// Yields the regions with deltas, or all allocated regions if their group is not resident. Omits those that a stream is filling, because a
     /// merge would close its chunk.
-    pub(super) fn iter_delta_regions(&self, first_region: Region, scope: MergeScope) -> impl Iterator<Item = Region> {
-        self.iter_delta_groups(first_region, scope).flat_map(move |(index, group)| {
+    pub fn iter_delta_regions(self, state: &ReplicaState, first_region: Region) -> impl Iterator<Item = Region> {
+        self.iter_delta_groups(state, first_region).flat_map(move |(index, group)| {
             let regions = intersect_group(&(first_region..END_REGION as Region), index);
             let has_deltas =
                 |region: &Region| group.content.as_ref().is_none_or(|content| content.get_deltas(*region).is_some());
-            self.map
+            state
+                .map
                 .get_allocated_regions()
                 .range(regions)
                 .filter(has_deltas)
-                .filter(|region| !self.streams.has_open_chunk(*region))
+                .filter(|region| !state.streams.has_open_chunk(*region))
         })
     }
 }

@@ -202,7 +202,7 @@ impl TableMerger {
             return MergeScope::Garbage;
         }
         state.map.start_period(self.runtime.get_time());
-        let has_cold_deltas = state.iter_delta_groups(0, MergeScope::ColdDeltas).next().is_some();
+        let has_cold_deltas = MergeScope::ColdDeltas.iter_delta_groups(state, 0).next().is_some();
         if has_cold_deltas { MergeScope::ColdDeltas } else { MergeScope::Garbage }
     }
 
@@ -226,14 +226,14 @@ impl TableMerger {
                 break;
             }
             let _pins = self.load_delta_groups(&replica, next_region, scope).await;
-            let has_more = || replica.read_state(|state| state.iter_delta_regions(next_region, scope).next().is_some());
+            let has_more = || replica.read_state(|state| scope.iter_delta_regions(state, next_region).next().is_some());
             if is_cycle && next_region > first_region && !self.has_excess_deltas(&replica) && has_more() {
                 replica.modify_state(|state| state.merge_cycle = MergeCycle { next_region, lost_delta_cost });
                 is_complete = false;
                 break;
             }
             let step_count = if is_late { LATE_STEP_COUNT } else { 1 };
-            let steps = replica.update_state(|state| state.start_merge_steps(next_region, scope, step_count));
+            let steps = replica.update_state(|state| scope.start_merge_steps(state, next_region, step_count));
             let Some(&last_region) = steps.iter().flatten().last() else { break };
             // `Writeback` is paced by the writes, which wait for a late merge.
             let class = if is_late { IoClass::TableWriteback } else { self.io.get_reclamation_class() };
@@ -260,7 +260,7 @@ impl TableMerger {
         scope: MergeScope,
     ) -> Vec<Option<GroupPin>> {
         let indexes: Vec<_> = replica.read_state(|state| {
-            state.iter_delta_groups(first_region, scope).map(|(index, _)| index).take(MAX_STEP_GROUP_COUNT).collect()
+            scope.iter_delta_groups(state, first_region).map(|(index, _)| index).take(MAX_STEP_GROUP_COUNT).collect()
         });
         join_all(indexes.into_iter().map(|index| self.groups.load_group(replica, index, false))).await
     }
@@ -371,7 +371,7 @@ impl TableMerger {
                 }
             }
             self.replicas.change_replica(replica, |state| {
-                if is_current { state.install_page(merged) } else { state.abandon_page(merged) }
+                if is_current { merged.install_page(state) } else { merged.abandon_page(state) }
             });
         }
         drop(pins);

@@ -5,7 +5,7 @@
 
 use super::ReplicaState;
 use crate::frame::FrameLocation;
-use crate::map::{GroupHistory, GroupIndex, GroupSummary};
+use crate::map::{ENCODED_CHANGE_BYTES, END_GROUP, GroupHistory, GroupIndex, GroupSummary};
 
 pub(crate) type CapturedGroup = (GroupIndex, GroupSummary, GroupHistory);
 
@@ -43,5 +43,45 @@ impl NextIndex {
 impl ReplicaState {
     pub fn is_rewrite_pending(&self) -> bool {
         self.is_rewrite_requested || !matches!(self.next_index, NextIndex::Absent)
+    }
+
+    pub fn capture_groups(&self) -> Vec<CapturedGroup> {
+        self.map.iter_groups(0..END_GROUP).map(|(index, group)| (index, group.summary, group.history.clone())).collect()
+    }
+
+    /// Returns the groups for `IndexWriter::prepare_frames`, or requests the rewrite from the next checkpoint.
+    pub fn start_rewrite(&mut self, max_inline_bytes: u64) -> Option<Vec<CapturedGroup>> {
+        if self.is_rewrite_pending() {
+            return None;
+        }
+        let size_bytes = self.index_extent.base_length + self.map.get_tail_change_count() as u64 * ENCODED_CHANGE_BYTES;
+        if size_bytes <= max_inline_bytes || !self.has_only_current_frames() {
+            self.is_rewrite_requested = true;
+            return None;
+        }
+        self.next_index = NextIndex::Writing;
+        Some(self.capture_groups())
+    }
+
+    /// Without `frames`, the checkpoint repeats the rewrite, and handles the unusable frame.
+    pub fn finish_preparation(&mut self, frames: Option<PreparedFrames>) {
+        if let NextIndex::Writing = std::mem::take(&mut self.next_index) {
+            self.next_index = frames.map_or(NextIndex::Absent, NextIndex::Prepared);
+            self.is_rewrite_requested = true;
+        }
+    }
+
+    /// Returns whether the index is intact, and refers to no replaced frame.
+    fn has_only_current_frames(&self) -> bool {
+        !self.is_quarantined() && self.map.replaced_frames.is_empty()
+    }
+
+    /// Returns the prepared frames, unless a group was cleared since, which makes its frame obsolete.
+    pub fn take_prepared_frames(&mut self) -> Option<PreparedFrames> {
+        let frames = self.next_index.take_frames()?;
+        let is_prefix = |(index, _, history): &CapturedGroup| {
+            self.map.find_group(*index).is_some_and(|group| group.history.first_sequence == history.first_sequence)
+        };
+        (self.has_only_current_frames() && frames.groups.iter().all(is_prefix)).then_some(frames)
     }
 }

@@ -85,13 +85,19 @@ fn replace_a_slow_primary(seed: u64) -> Outcome {
 
 /// The round trip of 3 ms exceeds the mean delay that a loss of 1% adds.
 fn hide_a_slow_primary_among_distant_servers(seed: u64) -> Outcome {
+    // A disk that is ten times slower about doubles the latency here, so it is at the threshold of detection.
+    let [Slowdown::Disk { latency_factor: 10 }, slowdowns @ ..] = Slowdown::ALL else { unreachable!() };
+    match slowdowns[seed as usize % slowdowns.len()] {
+        Slowdown::PacketLoss { .. } => check_distant_primary(seed, Slowdown::PacketLoss { probability: 0.05 }),
+        slowdown => check_distant_primary(seed, slowdown),
+    }
+}
+
+fn check_distant_primary(seed: u64, slowdown: Slowdown) -> Outcome {
     let network_latency = Duration::from_micros(1500);
     let (mut simulation, client, [a, ..]) =
         start_with_burst(SimulationConfig { network_latency, ..SimulationConfig::new(seed) })?;
     let normal_p99 = measure_p99(&mut simulation, client)?;
-    // A disk that is ten times slower about doubles the latency here, so it is at the threshold of detection.
-    let [Slowdown::Disk { latency_factor: 10 }, slowdowns @ ..] = Slowdown::ALL else { unreachable!() };
-    let slowdown = slowdowns[seed as usize % slowdowns.len()];
     simulation.slow_server(a, slowdown);
     simulation.run_steady_load(client, REQUEST_INTERVAL, 5 * SECOND)?;
     let p99 = measure_p99(&mut simulation, client)?;
@@ -99,11 +105,12 @@ fn hide_a_slow_primary_among_distant_servers(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// Runs more of the seeds that select a loss of 1%.
+/// Whether a loss of 1% is hidden in time depends on which packets it hits.
 #[test]
 fn hide_primary_with_rare_packet_loss_among_distant_servers() {
     let run_seeds = || {
-        (12..100).step_by(5).for_each(|seed| hide_a_slow_primary_among_distant_servers(seed).unwrap());
+        let slowdown = Slowdown::PacketLoss { probability: 0.01 };
+        (2..100).step_by(5).for_each(|seed| check_distant_primary(seed, slowdown).unwrap());
         Ok(())
     };
     tervol_known_issue::expect_known_failure("PacketLoss { probability: 0.01 }: p99=", run_seeds).unwrap();
