@@ -12,6 +12,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxBuildHasher;
 use tervol_protocol::Lsn;
 use tervol_protocol::mutation::{self, Mutation};
+use twox_hash::XxHash3_64;
 
 use crate::error::ReadError;
 use crate::geometry::Region;
@@ -26,6 +27,8 @@ const MAX_REGION_COUNT: NonZeroUsize = NonZeroUsize::new(8192).expect("the count
 struct ImageRegionId {
     owner_key: u64,
     version_hash: u128,
+    /// A compaction keeps the versions, but no proof has read its copies.
+    address_hash: u64,
 }
 
 #[derive(Default)]
@@ -97,7 +100,10 @@ impl View {
             let find_position = |version| stored_versions.partition_point(|stored| get_key(stored) < get_key(&version));
             let shared_versions = versions.extract_if(.., |version| is_shared(version));
             let versions = shared_versions.map(|version| (find_position(version) as u32, version)).collect();
-            let id = ImageRegionId { owner_key: owner.cache_key, version_hash: hash_versions(region, stored_versions) };
+            let addresses: Vec<_> = stored_versions.iter().map(|version| version.address.to_le_bytes()).collect();
+            let address_hash = XxHash3_64::oneshot(addresses.as_flattened());
+            let version_hash = hash_versions(region, stored_versions);
+            let id = ImageRegionId { owner_key: owner.cache_key, version_hash, address_hash };
             extracted.push(ImageVersions { id, region, session_number, versions });
         }
         extracted
