@@ -68,3 +68,6 @@ because the directory does not tell the layouts apart.
 
 Blocks that a guest reads from a source with several clones enter the cache of table pages. A separate cache would have kept its share of the memory long after a mass start.
 An entry names its stamp and checksum, so nothing has to invalidate it.
+
+The new timing also let the simulator find an older gap. The proofs of clones share their reads of an image by its versions, so one counted a sibling's read although a compaction had since moved
+the blocks, with a lost write. The shared reads now name the addresses too.
