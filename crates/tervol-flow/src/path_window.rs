@@ -12,7 +12,7 @@ use crate::Pacer;
 use crate::path_model::{PathModel, Phase, SendMark};
 
 /// The tolerated queue is at least this share of the guests' reference round trip.
-const QUEUE_SHARE: f64 = 0.2;
+const QUEUE_SHARE: f64 = 1.0 / 6.0;
 /// Without a queue, most round trips are below the least one plus this multiple of the jitter.
 const JITTER_FACTOR: u32 = 2;
 /// A least round trip above this multiple of the guests' own is distance. A shorter one may include the queue of other paths.
@@ -41,6 +41,17 @@ const PROBE_SHARE: f64 = 2.0;
 const MIN_LATE_ROUND_COUNT: f64 = 32.0;
 const TIMELY_ROUND_WEIGHT: f64 = 7.0;
 
+/// Jitter can stop the window's growth while too many chunks are timely for probes. A search then finds the floor's rate.
+const FIRST_SEARCH_DELAY: Duration = Duration::from_millis(500);
+/// The next one follows after the first if the mean rate has fallen to a third, and otherwise after the second.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+/// Each receipt adds its chunk's size over this to the window of a search.
+const SEARCH_STEP_DIVISOR: f64 = 3.0;
+/// A search ends once the mean round trip is late by this multiple of the tolerated queue, or after this many rounds.
+const SEARCH_QUEUE_FACTOR: f64 = 1.25;
+const MAX_SEARCH_ROUND_COUNT: f64 = 16.0;
+
 /// Chunks leave at up to this multiple of the window per round trip, so receipts that arrive together cause no burst.
 const PACING_GAIN: f64 = 1.5;
 /// Covers a part of the lateness of a shard's wake-up.
@@ -49,16 +60,29 @@ const PACING_BURST_DURATION: Duration = Duration::from_micros(300);
 const MIN_CHUNK_BYTES: u64 = 4 << 10;
 const MAX_CHUNK_BYTES: u64 = 1 << 20;
 /// Small chunks cost CPU time. Up to `EFFICIENT_CHUNK_BYTES`, one takes this share of the tolerated queue on its link.
-const CHUNK_QUEUE_SHARE: f64 = 0.6;
+const CHUNK_QUEUE_SHARE: f64 = 0.5;
 const EFFICIENT_CHUNK_BYTES: u64 = 128 << 10;
 /// Replace both for the highest rate of a path, which a shared link does not sustain.
-const PEAK_QUEUE_SHARE: f64 = 0.5;
+const PEAK_QUEUE_SHARE: f64 = 0.3;
 const MAX_PEAK_CHUNK_BYTES: f64 = 32768.0;
 /// Larger chunks are this fraction of their own path's queue.
 const CHUNKS_PER_QUEUE: f64 = 3.0;
 
+/// Enlarges the window until a queue forms, and then restores it. Unlike a probe, it
+/// adds little to a link that is already full.
+#[derive(Clone, Copy, Debug)]
+struct Search {
+    size_bytes: f64,
+    round_count: f64,
+    max_round_trip: Duration,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct PathWindow {
+    search: Option<Search>,
+    next_search_time: Option<Timestamp>,
+    /// The highest mean rate since the last search.
+    peak_mean_rate: f64,
     model: PathModel,
     pacer: Pacer,
     /// The size that the timely chunks have set.
@@ -77,6 +101,9 @@ pub struct PathWindow {
 impl Default for PathWindow {
     fn default() -> Self {
         Self {
+            search: None,
+            next_search_time: None,
+            peak_mean_rate: 0.0,
             model: PathModel::default(),
             pacer: Pacer::new(PACING_BURST_DURATION),
             timely_bytes: INITIAL_WINDOW_BYTES,
@@ -138,7 +165,7 @@ impl PathWindow {
                     PROBE_SHARE * self.model.compute_full_bytes().max(self.compute_min_chunk_bytes() as f64);
                 probe_bytes.max(self.compute_steady_bytes())
             }
-            Phase::Steady => self.compute_steady_bytes(),
+            Phase::Steady => self.search.map_or_else(|| self.compute_steady_bytes(), |search| search.size_bytes),
             Phase::Drain => self.compute_steady_bytes().min(self.compute_min_chunk_bytes() as f64),
         }
     }
@@ -188,13 +215,14 @@ impl PathWindow {
         let round_trip = (now - mark.send_time).saturating_sub(delay);
         self.model.needs_probes = self.late_round_count >= MIN_LATE_ROUND_COUNT;
         self.model.record_receipt(now, mark, byte_count, round_trip);
-        if self.model.phase != Phase::Steady {
+        let is_held = delay > MAX_IDLE_LINK_DELAY;
+        self.advance_search(now, byte_count, is_limiting && !is_held);
+        if self.model.phase != Phase::Steady || self.search.is_some() {
             return;
         }
         let size_bytes = self.compute_steady_bytes();
         let round_share = (byte_count as f64 / size_bytes).min(1.0);
         let is_timely = round_trip <= self.compute_timely_round_trip();
-        let is_held = delay > MAX_IDLE_LINK_DELAY;
         self.record_lateness(round_share, is_timely, is_held);
         let step_bytes = round_share * size_bytes;
         self.timely_bytes = match is_timely && is_limiting && !is_held {
@@ -202,6 +230,27 @@ impl PathWindow {
             true => size_bytes + step_bytes / STEP_DIVISOR + round_share * ROUND_INCREMENT_BYTES,
             false => size_bytes - step_bytes / STEP_DIVISOR,
         };
+    }
+
+    fn advance_search(&mut self, now: Timestamp, byte_count: u64, is_limiting: bool) {
+        let can_search = is_limiting && self.reference.is_some() && self.model.phase == Phase::Steady;
+        let round_trip = self.model.mean_round_trip;
+        if let Some(search) = &mut self.search {
+            search.round_count += byte_count as f64 / search.size_bytes;
+            search.size_bytes += byte_count as f64 / SEARCH_STEP_DIVISOR;
+            if !can_search || round_trip > search.max_round_trip || search.round_count > MAX_SEARCH_ROUND_COUNT {
+                self.search = None;
+            }
+            return;
+        }
+        self.peak_mean_rate = self.peak_mean_rate.max(self.model.mean_rate);
+        let is_slow = 3.0 * self.model.mean_rate < self.peak_mean_rate;
+        let advance = if is_slow { MAX_SEARCH_INTERVAL - MIN_SEARCH_INTERVAL } else { Duration::ZERO };
+        if can_search && now + advance >= *self.next_search_time.get_or_insert(now + FIRST_SEARCH_DELAY) {
+            (self.next_search_time, self.peak_mean_rate) = (Some(now + MAX_SEARCH_INTERVAL), 0.0);
+            let max_round_trip = self.compute_timely_round_trip() + self.queue_duration.mul_f64(SEARCH_QUEUE_FACTOR);
+            self.search = Some(Search { size_bytes: self.compute_steady_bytes(), round_count: 0.0, max_round_trip });
+        }
     }
 
     /// `round_share` is the part of a round that the chunk stands for.

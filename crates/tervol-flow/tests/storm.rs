@@ -307,3 +307,13 @@ fn keep_a_third_of_the_links_under_jitter_that_starts_with_the_rebuild() {
         check_storm(environment, 1.0 / 3.0, 10.0);
     }
 }
+
+/// A quarter to a half of the chunks stay timely: too few for the window to grow, and too many for probes.
+#[test]
+fn keep_a_third_of_the_links_under_jitter_that_spares_some_chunks() {
+    for jitter in (800..=1400).step_by(100) {
+        let environment =
+            Environment { link_rate: 300, round_trip: 1500, jitter, jitter_start_time: REBUILD_START_TIME, ..LOCAL };
+        check_storm(environment, 1.0 / 3.0, 3.0);
+    }
+}
