@@ -64,6 +64,18 @@ Above the target, the guest gets half of what C acknowledges, and the replay is 
 **Wrong guess:** the replay first ended once everything was sent. A guest that outran C kept the lag at a backup's usual target, which exceeds the log lane's window, so it never ended (`slow_guest_that_outruns_replay`).
 Worse, it could end while C's next record was only in the backlog, and C then got no further record (one of 400 seeds). It now ends at the commit LSN of the moment when C first lags no more than any backup may, and the later records stay in memory.
 
+## Second events
+
+`kept_members/second_events.rs` adds one event to an absence or a replay. None lost a write by itself, but these rules had assumed that a member is nearly current and verified, or that a failed one leaves at once:
+
+| Flaw | Rule now | Rejected |
+|---|---|---|
+| After the loss of A and B, C was reported as in sync. `recovery resume` accepted it, and the plan named only the last writes | The leader stores in the log that a serving primary keeps C, and clears that after the replay | Using the primary's last report: it ends with the leader, and a power loss ends both |
+| If C returned empty while B restarted, A evicted both | A evicts only C, because B has acknowledged every committed record | The same after B's election: A has no record of that epoch, so the set of B and A could elect a member without a committed record. That is a known issue |
+| A retiring member that failed, and a retained replica, were deleted beside unverified members | The former becomes a learner, and the leader releases the latter once three members are verified | |
+
+**Wrong guess:** that the limits of an absence cost the last backup its seat. They detach it, but it lacks no committed record, so its first acknowledgment attaches it again.
+
 ## Results
 
 Three servers on one host, a volume of 4 GiB on tmpfs, and a clean stop of C for 10 s under 63 MB/s of random 64 KiB writes. It was a development build on 32 cores with a load average of 110 to 130, so only the counts are dependable. Three runs each:

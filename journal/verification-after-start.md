@@ -49,5 +49,4 @@ At 1.2 GB/s, the first rack's verification of 10.6 TB per server takes 2.5 hours
 ## Known limits
 
 - A repair's read on the peer queues behind that peer's own verification, by up to 16 MiB.
-- A retained former member is deleted at the next promotion to three voters, without regard to the other two. The promoted replica has just read all its blocks, unless it rejoined from the log.
 - Without a guest, a shard keeps 6 MiB of reads in flight. A simulated disk of 10 requests per second then counted as stalled, and its replicas were evicted.

@@ -101,7 +101,10 @@ pub(super) fn has_caught_up(view: &VolumeView, server_id: ServerId) -> bool {
 /// A volume with a backlog tolerates no further absence. The absent member's own server may stay stopped.
 fn describe_backlog(view: &VolumeView, server_id: ServerId) -> Option<String> {
     let report = view.find_report().filter(|_| !mutation::is_enabled(Mutation::StopServerDuringPin))?;
-    let is_absent = view.iter_voters().any(|voter| voter.server_id == server_id && !view.get_server(voter).is_online());
+    // A server that only the controllers have lost may still replay, or count in commits.
+    let is_absent = view.iter_voters().any(|voter| {
+        voter.server_id == server_id && !view.get_server(voter).is_online() && view.is_reported_unreachable(voter)
+    });
     let replaying_ids = report.replaying_members.iter().map(|id| (*id, "has yet to replay its missed writes"));
     let mut members = replaying_ids.chain(report.pinned_member.map(|id| (id, "is pinned")));
     let (replica_id, state) = members.next().filter(|_| !is_absent)?;

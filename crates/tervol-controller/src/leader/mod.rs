@@ -145,6 +145,8 @@ impl Leader {
             server_counter: Default::default(),
         };
         leader.volumes.mark_volumes_dirty(state.get_unsettled_volumes().iter().copied());
+        let waiting_records = state.get_volumes().values().filter(|record| record.awaits_leader());
+        leader.volumes.mark_volumes_dirty(waiting_records.map(|record| record.config.volume_id));
         leader.gateways.record_unconfirmed_tokens(state.get_volumes().values());
         leader
     }

@@ -57,6 +57,7 @@ impl VolumeView<'_> {
     fn was_observed_in_sync(&self, survivor: &ReplicaLocation) -> bool {
         let online_since = self.get_server(survivor).online_since;
         self.record.has_vote(survivor.replica_id)
+            && !self.is_replaying(survivor)
             && self.iter_voters().any(|voter| voter != survivor && self.get_server(voter).was_heard_since(online_since))
     }
 

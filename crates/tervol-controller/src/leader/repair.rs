@@ -98,7 +98,9 @@ impl Repair {
         let config = view.config;
         self.failures.retain(|replica_id, _| config.find_learner(*replica_id).is_some());
         self.absences.update_replicas(view);
-        if let Some(step) = abandon_oversized_copy(view)
+        if let Some(step) = absences::record_kept_member(view)
+            .or_else(|| release_retained_replicas(view))
+            .or_else(|| abandon_oversized_copy(view))
             .or_else(|| end_orphaned_session(view))
             .or_else(|| self.remove_rejected_learner(view))
         {
@@ -439,6 +441,13 @@ fn abandon_oversized_copy(view: &VolumeView) -> Option<RepairStep> {
         Some(_) => build_session_end(view, learner, SessionEndReason::LearnerDiskFull),
         None => (!was_member(view, learner) && view.count_in_sync() >= 2).then(|| build_removal(view, learner)),
     })
+}
+
+/// A retained replica may have the only intact copy of a block that a member has not read.
+fn release_retained_replicas(view: &VolumeView) -> Option<RepairStep> {
+    let (volume_id, config_version) = (view.config.volume_id, view.config.config_version);
+    (view.record.has_releasable_replica() && view.count_verified() >= REPLICA_COUNT)
+        .then(|| RepairStep::Propose(Command::ReleaseRetainedReplicas { volume_id, config_version }, Vec::new()))
 }
 
 /// Without an online member, no primary and no election ends a session, and its slot would block other rebuilds.

@@ -124,9 +124,10 @@ impl<'a> VolumeView<'a> {
         self.find_report().is_some_and(|report| report.unreachable_members.contains(&location.replica_id))
     }
 
-    /// Returns whether the primary keeps a backlog for the member, which may also be unreachable.
+    /// Returns whether the primary keeps a backlog for the member, which may also be unreachable, or the last primary did.
     pub fn is_replaying(&self, location: &ReplicaLocation) -> bool {
         self.find_report().is_some_and(|report| report.replaying_members.contains(&location.replica_id))
+            || self.record.is_kept(location.replica_id) && !self.is_primary_online()
     }
 
     pub fn has_replaying_member(&self) -> bool {

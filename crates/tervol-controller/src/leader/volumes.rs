@@ -402,6 +402,8 @@ fn find_reconciled_volume(command: &Command) -> Option<VolumeId> {
         | Command::PlaceLearner { volume_id, .. }
         | Command::StartMove { volume_id, .. }
         | Command::RemoveLearner { volume_id, .. }
+        | Command::RecordKeptMember { volume_id, .. }
+        | Command::ReleaseRetainedReplicas { volume_id, .. }
         | Command::EndSession { volume_id, .. }
         | Command::StartSession { volume_id, .. } => Some(*volume_id),
         _ => None,

@@ -115,6 +115,26 @@ pub enum Command {
         #[n(2)]
         replica_id: ReplicaId,
     },
+    /// Stores whether a member lacks saved writes, so that this outlives its primary and the leader. Needs cluster version 8.
+    #[n(230)]
+    RecordKeptMember {
+        #[n(0)]
+        volume_id: VolumeId,
+        #[n(1)]
+        epoch: Epoch,
+        #[n(2)]
+        replica_id: ReplicaId,
+        #[n(3)]
+        is_kept: bool,
+    },
+    /// Deletes the retained replicas that need no discard. Needs cluster version 8.
+    #[n(231)]
+    ReleaseRetainedReplicas {
+        #[n(0)]
+        volume_id: VolumeId,
+        #[n(1)]
+        config_version: ConfigVersion,
+    },
     /// Also ends any other session of the volume.
     #[n(11)]
     StartSession {

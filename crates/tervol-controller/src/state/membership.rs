@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    END_REGION, Learner, Member, MembershipProposal, REPLICA_COUNT, ReplicaId, Revision, ServerId, Session,
-    SessionEndReason, SessionId, VolumeId,
+    ClusterVersion, END_REGION, Epoch, Learner, Member, MembershipProposal, REPLICA_COUNT, ReplicaId, Revision,
+    ServerId, Session, SessionEndReason, SessionId, VolumeId,
 };
 
 use super::{MoveCause, ReplicaRecord, Transaction, VolumeRecord};
@@ -104,12 +104,15 @@ impl Transaction<'_> {
         let retiring_member = record.config.retiring_member.take_if(|_| is_move_ended);
         for Member { location, has_vote } in evicted_members {
             let detail = format!("epoch={} replica_id={}", proposal.epoch, location.replica_id);
-            let is_retired = retiring_member == Some(location.replica_id) && proposal.members.len() == REPLICA_COUNT;
+            let eviction = proposal.evictions.iter().find(|eviction| eviction.replica_id == location.replica_id);
+            // The primary waits for the verification of the others only before it retires a healthy member.
+            let is_retired = retiring_member == Some(location.replica_id)
+                && proposal.members.len() == REPLICA_COUNT
+                && (eviction.is_none() || self.state.cluster_version < ClusterVersion::V8);
             if is_retired && !record.is_kept_for_operator(location.replica_id) {
                 self.log_event(EventKind::Retirement, Some(&record.config.name), Some(location.server_id), detail);
                 continue;
             }
-            let eviction = proposal.evictions.iter().find(|eviction| eviction.replica_id == location.replica_id);
             let detail = match eviction {
                 Some(eviction) => format!("{detail}: {}", eviction.cause),
                 None if record.config.is_replica_rejected(location.replica_id) => {
@@ -151,6 +154,19 @@ impl Transaction<'_> {
         let proof = ProofRecord::from(proof);
         let event = self.log_replica_event(EventKind::Promotion, record, proof.replica_id, proof.to_string());
         event.proof = Some(proof);
+        Some(())
+    }
+
+    /// The end of a replay counts only from the current epoch.
+    pub(super) fn record_kept_member(
+        &mut self,
+        volume_id: VolumeId,
+        epoch: Epoch,
+        replica_id: ReplicaId,
+        is_kept: bool,
+    ) -> Option<()> {
+        let record = self.state.volumes.get_mut(&volume_id).filter(|record| is_kept || record.config.epoch == epoch)?;
+        record.replicas.get_mut(&replica_id)?.kept_epoch = is_kept.then_some(epoch);
         Some(())
     }
 

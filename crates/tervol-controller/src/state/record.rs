@@ -207,6 +207,10 @@ pub(crate) struct ReplicaRecord {
     /// The proof of the replica's last promotion. It outlives the event.
     #[n(5)]
     pub proof: Option<tervol_protocol::Proof>,
+    /// The epoch in which a primary has saved writes without this member, until it has replayed them. Needs cluster version 8.
+    #[n(6)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_epoch: Option<tervol_protocol::Epoch>,
 }
 
 impl ReplicaRecord {
@@ -239,6 +243,16 @@ impl VolumeRecord {
 
     pub(crate) fn is_primary(&self, replica_id: ReplicaId) -> bool {
         self.config.primary.is_some_and(|primary| primary.replica_id == replica_id)
+    }
+
+    /// See [`ReplicaRecord::kept_epoch`].
+    pub(crate) fn is_kept(&self, replica_id: ReplicaId) -> bool {
+        self.replicas.get(&replica_id).is_some_and(|replica| replica.kept_epoch.is_some())
+    }
+
+    /// Returns whether the leader must end a state that no change of the config ends.
+    pub(crate) fn awaits_leader(&self) -> bool {
+        self.has_releasable_replica() || self.replicas.values().any(|replica| replica.kept_epoch.is_some())
     }
 
     pub(crate) fn has_vote(&self, replica_id: ReplicaId) -> bool {

@@ -1,10 +1,13 @@
 //! Keeps the replicas that may hold the last copy of some data.
 //!
-//! A replica that has been a member is deleted only while its volume has three voters. One that precedes a forced recovery,
-//! or whose log the primary cannot confirm, is deleted only on the operator's request, or with its volume.
+//! A replica that has been a member is deleted only while its volume has three voters, which from cluster version 8 must be
+//! verified. One that precedes a forced recovery, or whose log the primary cannot confirm, is deleted only on the operator's
+//! request, or with its volume.
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{Position, REPLICA_COUNT, ReplicaId, ReplicaLocation, RetainedReplica, VolumeConfig};
+use tervol_protocol::{
+    ClusterVersion, Position, REPLICA_COUNT, ReplicaId, ReplicaLocation, RetainedReplica, VolumeConfig,
+};
 
 use super::{Transaction, VolumeRecord};
 use tervol_api::EventKind;
@@ -17,11 +20,20 @@ fn retain_location(&ReplicaLocation { replica_id, server_id, .. }: &ReplicaLocat
 }
 
 impl VolumeRecord {
+    fn has_three_voters(&self) -> bool {
+        self.config.members.iter().filter(|member| member.has_vote).count() >= REPLICA_COUNT
+    }
+
+    pub(crate) fn has_releasable_replica(&self) -> bool {
+        self.has_three_voters() && self.config.retained_replicas.iter().any(|replica| !replica.requires_discard)
+    }
+
     /// `self.replicas` must still describe the replicas of `previous_config`.
-    pub(super) fn update_retained_replicas(&mut self, previous_config: Option<&VolumeConfig>) {
-        let voter_count = self.config.members.iter().filter(|member| member.has_vote).count();
-        if voter_count >= REPLICA_COUNT || mutation::is_enabled(Mutation::DeleteReplicaOfDegradedVolume) {
-            return self.config.retained_replicas.retain(|replica| replica.requires_discard);
+    pub(super) fn update_retained_replicas(&mut self, previous_config: Option<&VolumeConfig>, version: ClusterVersion) {
+        if self.has_three_voters() || mutation::is_enabled(Mutation::DeleteReplicaOfDegradedVolume) {
+            // Only the leader knows which members are verified.
+            let is_released = version < ClusterVersion::V8;
+            return self.config.retained_replicas.retain(|replica| replica.requires_discard || !is_released);
         }
         for location in previous_config.into_iter().flat_map(VolumeConfig::iter_locations) {
             let replica_id = location.replica_id;
@@ -66,6 +78,12 @@ impl Transaction<'_> {
              members lack; it is retained until `tervol volume discard-replicas`"
         );
         self.remove_learner(record, replica_id, &reason)
+    }
+
+    pub(super) fn release_retained_replicas(&mut self, mut record: VolumeRecord) -> Option<()> {
+        record.has_releasable_replica().then_some(())?;
+        record.config.retained_replicas.retain(|replica| replica.requires_discard);
+        self.publish_volume(record)
     }
 
     pub(super) fn discard_retained_replicas(

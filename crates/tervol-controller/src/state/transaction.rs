@@ -133,6 +133,12 @@ impl Transaction<'_> {
             Command::RemoveLearner { volume_id, config_version, replica_id } => {
                 self.remove_learner(self.copy_at_version(*volume_id, *config_version)?, *replica_id, "not needed")
             }
+            Command::RecordKeptMember { volume_id, epoch, replica_id, is_kept } => {
+                self.record_kept_member(*volume_id, *epoch, *replica_id, *is_kept)
+            }
+            Command::ReleaseRetainedReplicas { volume_id, config_version } => {
+                self.release_retained_replicas(self.copy_at_version(*volume_id, *config_version)?)
+            }
             Command::StartSession { volume_id, config_version, replica_id, source } => {
                 self.start_session(self.copy_at_version(*volume_id, *config_version)?, *replica_id, *source)
             }
@@ -229,7 +235,7 @@ impl Transaction<'_> {
         self.inherit_recovered_name(&mut record);
         record.config.has_had_fence |=
             (had_fence || record.fences.may_have_any_fence()) && self.state.has_corrected_transitions();
-        record.update_retained_replicas(previous_config.as_ref());
+        record.update_retained_replicas(previous_config.as_ref(), self.state.cluster_version);
         let config = &record.config;
         record.replicas.retain(|id, _| config.iter_locations().any(|location| location.replica_id == *id));
         self.update_loads(&record, true);

@@ -154,3 +154,32 @@ fn replace_kept_member_whose_server_keeps_failing() {
     }
     assert!(fixture.find_session().is_some());
 }
+
+#[test]
+fn report_offline_server_as_safe_only_if_its_primary_has_lost_it_too() {
+    let (mut fixture, [_, pinned, kept]) = create_cluster(3);
+    set_mode(&mut fixture, kept, ServerMode::Maintenance);
+    fixture.kill_server(kept);
+    for (silent, expected) in [(&[][..], false), (&[kept], true)] {
+        report_backlog(&mut fixture, silent, &[kept], pinned);
+        fixture.run_for(TIMEOUT * 3);
+        assert_eq!(get_details(&mut fixture, kept).stop_blocker.is_none(), expected);
+    }
+}
+
+#[test]
+fn report_kept_member_as_replaying_after_loss_of_both_others_and_of_the_leader() {
+    for has_replayed in [false, true] {
+        let (mut fixture, [primary, pinned, kept]) = create_cluster(3);
+        report_backlog(&mut fixture, &[], &[kept], pinned);
+        if has_replayed {
+            fixture.get_server(primary).reports.clear();
+        }
+        fixture.replace_leader();
+        fixture.run_for(TIMEOUT * 3);
+        [primary, pinned].into_iter().for_each(|server_id| fixture.kill_server(server_id));
+        fixture.replace_leader();
+        fixture.run_for(TIMEOUT * 10);
+        assert_eq!(get_state(&fixture, kept).is_current(), has_replayed);
+    }
+}

@@ -81,14 +81,15 @@ fn are_members_verified(local: &LocalState, server: &ServerState, peers: &[Peer]
         || mutation::is_enabled(Mutation::RetireWithoutVerification)
 }
 
-fn list_evictions(server: &ServerState, peers: &[Peer]) -> Vec<Eviction> {
+fn list_evictions(server: &ServerState, peers: &[Peer], members: &[ReplicaId]) -> Vec<Eviction> {
     let find_eviction = |peer: &Peer| {
         let cause = peer.find_failure(server)?;
         let can_rejoin =
             cause == EvictionCause::Silent && peer.link.state != LinkState::Detached && server.limits.rejoin_bytes > 0;
         Some(Eviction { replica_id: peer.link.endpoint.replica_id, cause, can_rejoin })
     };
-    peers.iter().filter(|peer| peer.rebuild.is_none()).filter_map(find_eviction).collect()
+    let is_evicted = |peer: &&Peer| peer.rebuild.is_none() && !members.contains(&peer.link.endpoint.replica_id);
+    peers.iter().filter(is_evicted).filter_map(find_eviction).collect()
 }
 
 impl Membership {
@@ -179,16 +180,16 @@ impl Membership {
         self.change.take_if(|change| {
             !change.is_proposed && server.now - change.start_time > server.timeouts.membership_change
         });
-        let required_lsn = local.log.get_commit_lsn().max(epoch_start_lsn).max(self.pin.get_last_lsn());
+        let required_lsn = local.log.get_commit_lsn().max(epoch_start_lsn);
         let plan = self.change.is_none().then(|| self.plan_change(local, server, peers, required_lsn)).flatten();
         // Only a controller can end a proposed eviction, and until then the evicted member counts in no quorum.
         let plan = plan.filter(|(_, proof)| proof.is_some() || context.server.probe_controller(context.io));
         let server = &*context.server;
         if let Some((members, proof)) = plan {
             self.change = Some(Change {
+                evictions: if proof.is_none() { list_evictions(server, peers, &members) } else { Vec::new() },
                 members,
                 proof,
-                evictions: if proof.is_none() { list_evictions(server, peers) } else { Vec::new() },
                 config_version: local.config.config_version,
                 required_lsn,
                 start_time: server.now,
@@ -198,10 +199,12 @@ impl Membership {
         let Some(change) = &mut self.change else { return };
         if !change.is_proposed {
             let own_lsn = local.log.get_acknowledged_lsn().0;
-            let get_lsn = |id| {
-                get_vote(local, peers.iter().chain(&self.former_backups.peers), id, own_lsn, &|link| {
-                    link.acknowledged_lsn.0
-                })
+            let iter_peers = || peers.iter().chain(&self.former_backups.peers);
+            // An absent member counts in no commit, but holds what it has acknowledged.
+            let get_lsn = |id| match iter_peers().find(|peer| peer.link.endpoint.replica_id == id) {
+                _ if id == local.replica_id => own_lsn,
+                Some(peer) if peer.has_vote => peer.link.acknowledged_lsn.0,
+                _ => 0,
             };
             // Nothing forces a healthy member out, so it waits until all the others hold what it holds.
             let is_retirement = peers.iter().any(|peer| {
@@ -291,7 +294,7 @@ impl Membership {
         if self.members.len() < local.config.get_max_member_count()
             && let Some(proof) = rebuild_proof
                 .filter(|_| iter_backups().all(|peer| !has_failed(&peer)))
-                .or_else(|| self.former_backups.find_proof(local, server, required_lsn))
+                .or_else(|| self.former_backups.find_proof(local, server, required_lsn.max(self.pin.get_last_lsn())))
         {
             return Some(([&self.members[..], &[proof.replica_id]].concat(), Some(proof)));
         }
@@ -313,6 +316,18 @@ impl Membership {
             iter_backups().filter(|peer| !has_failed(peer)).map(|peer| peer.link.endpoint.replica_id).collect();
         let awaits_rebuild =
             |peer: &Peer| !peer.has_vote || peer.link.state == LinkState::Detached && !peer.link.is_silent(server);
+        // A silent backup with every committed record stays, and the eviction of the other one lets its rebuild start.
+        let has_whole_log = |peer: &&Peer| {
+            !awaits_rebuild(peer)
+                && peer.link.state != LinkState::Detached
+                && peer.link.acknowledged_lsn >= required_lsn
+        };
+        if members.is_empty()
+            && iter_backups().any(awaits_rebuild)
+            && let Some(peer) = iter_backups().find(has_whole_log)
+        {
+            members.push(peer.link.endpoint.replica_id);
+        }
         // Losing a sole member needs forced recovery, and a last backup that returns as a member serves at once. So the set
         // shrinks that far only when it blocks a rebuild.
         let requires_commit =

@@ -2,6 +2,7 @@
 
 mod evictions;
 pub mod pins;
+mod second_events;
 
 use std::ops::Range;
 use std::time::Duration;

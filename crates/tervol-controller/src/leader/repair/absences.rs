@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tervol_protocol::{ReplicaId, ReplicaLocation, Timestamp};
+use tervol_protocol::{ClusterVersion, ReplicaId, ReplicaLocation, Timestamp};
 
+use super::RepairStep;
+use crate::Command;
 use crate::leader::servers::OutageTotal;
 use crate::leader::view::VolumeView;
 use tervol_api::ServerMode;
@@ -99,4 +101,25 @@ impl Absences {
         };
         view.has_passed(deadline)
     }
+}
+
+/// Stores that a member lacks saved writes, or has replayed them. Otherwise it would pass for current once the others are lost.
+pub(super) fn record_kept_member(view: &VolumeView) -> Option<RepairStep> {
+    let (volume_id, epoch) = (view.config.volume_id, view.config.epoch);
+    let primary = view.config.find_primary_location().filter(|_| view.is_primary_online())?;
+    view.state.require_version(ClusterVersion::V8, "kept members").ok()?;
+    // A primary omits a normal report, and also one of an epoch that it does not know yet.
+    let is_serving = !view.get_server(primary).unreported_elections.contains_key(&volume_id)
+        && view.find_report().is_none_or(|report| report.is_serving);
+    view.config.members.iter().find_map(|member| {
+        let replica_id = member.location.replica_id;
+        let is_current = is_serving
+            && view.is_in_sync(member)
+            && !view.get_server(&member.location).unconfirmed_volumes.contains(&volume_id);
+        let was_kept = view.record.is_kept(replica_id);
+        // A primary that does not serve saves no write without its last backup.
+        let is_kept = if was_kept { !is_current } else { is_serving && view.is_replaying(&member.location) };
+        let command = Command::RecordKeptMember { volume_id, epoch, replica_id, is_kept };
+        (is_kept != was_kept).then(|| RepairStep::Propose(command, Vec::new()))
+    })
 }

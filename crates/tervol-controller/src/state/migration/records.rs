@@ -54,7 +54,8 @@ convert_structs! {
 
     GatewayGrants { gateway, names, wildcards };
 
-    ReplicaRecord { joined_revision, is_disk_replaced, absent_disk, mismatch_count, is_flattened, proof };
+    ReplicaRecord { joined_revision, is_disk_replaced, absent_disk, mismatch_count, is_flattened, proof }
+        added { kept_epoch: None };
 
     Retention { id, start_seconds, unix_milliseconds };
 
