@@ -250,6 +250,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A start without the disk ended an election's wait, and old data was served](bugs/election-ignored-an-absent-disk.md)
 - [An election omitted a write that a guest had read](bugs/election-omitted-write-that-was-read.md)
 - [After 3 s, an election trusted a restarted replica that had lost saved writes](bugs/election-trusted-a-restarted-replica.md)
+- [A delayed append confirmed a restarted replica that had lost saved writes](bugs/delayed-append-confirmed-restarted-log.md)
 - [The status did not say how to end an election's wait](bugs/election-wait-not-explained.md)
 - [An emptied founder started a second cluster](bugs/emptied-founder-started-second-cluster.md)
 - [The finalization took a running gateway for offline](bugs/finalization-took-running-gateway-for-offline.md)

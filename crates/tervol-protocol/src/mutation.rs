@@ -39,6 +39,8 @@ pub enum Mutation {
     ProbeWithoutPinnedBackup,
     ReportPinOfEarlierEpoch,
     AcceptPinOfEarlierBoot,
+    ConfirmLogOfAnyBoot,
+    ConfirmLogAtCommitLsn,
     SkipOldDiskCheck,
     SkipBootIdInWalSalt,
     DeleteReplicasAtRecovery,

@@ -92,6 +92,19 @@ pub struct Append {
     /// The follower is a member that has been absent, and counts in no commit until it has the whole log.
     #[serde(with = "crate::wire::field_since_v8")]
     pub is_replay: bool,
+    /// `None` from a primary of a release before 0.4.0.
+    #[serde(with = "crate::wire::field_since_v8")]
+    pub confirmation: Option<Confirmation>,
+}
+
+/// What a restarted follower needs for [`crate::SealReport::is_confirmed`]. An append from before its restart, or from before the
+/// arrival of its last boot's acknowledgments, says nothing about the records that it has acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// From the follower's last acknowledgment. `None` before the first.
+    pub boot_id: Option<crate::BootId>,
+    /// The primary's last LSN when it learned `boot_id`. No earlier boot can have acknowledged a later record.
+    pub required_lsn: Lsn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

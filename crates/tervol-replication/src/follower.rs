@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Acknowledgment, Append, ControlRequest, DigestAudience, EpochHistory, FollowerMessage, Lsn, NodeId, PrimaryMessage,
-    ReadBack, Record, RecordBody, RecordFate, SealReport, ServerId, Session, SessionId, Timestamp, mutation,
+    Acknowledgment, Append, BootId, Confirmation, ControlRequest, DigestAudience, EpochHistory, FollowerMessage, Lsn,
+    NodeId, PrimaryMessage, ReadBack, Record, RecordBody, RecordFate, SealReport, ServerId, Session, SessionId,
+    Timestamp, mutation,
 };
 
 use crate::hedged_reads::HedgedReads;
@@ -51,6 +52,14 @@ pub(crate) struct Follower {
 /// The only session whose appends extend this replica's log.
 fn get_current_session(local: &LocalState) -> Session {
     local.coverage.session.max(Session { epoch: local.header.matched_epoch, id: SessionId(0) })
+}
+
+/// Returns whether a log that ends at `last_lsn` has every record that a boot before `boot_id` may have acknowledged.
+fn confirms_log(confirmation: Option<Confirmation>, boot_id: BootId, last_lsn: Lsn) -> bool {
+    confirmation.is_none_or(|confirmation| {
+        (confirmation.boot_id == Some(boot_id) || mutation::is_enabled(Mutation::ConfirmLogOfAnyBoot))
+            && (last_lsn >= confirmation.required_lsn || mutation::is_enabled(Mutation::ConfirmLogAtCommitLsn))
+    })
 }
 
 impl Follower {
@@ -246,7 +255,7 @@ impl Follower {
         local.log.commit_through(append.commit_lsn);
         let is_epoch_committed = local.log.get_position(local.log.get_commit_lsn()).epoch == upstream.session.epoch;
         if is_epoch_committed && local.log.get_last_lsn() >= append.commit_lsn {
-            local.is_confirmed = true;
+            local.is_confirmed |= confirms_log(append.confirmation, context.server.boot_id, local.log.get_last_lsn());
             local.confirm_import_end(context);
         }
         self.released_lsn = self.released_lsn.max(append.released_lsn);

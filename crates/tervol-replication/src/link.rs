@@ -10,8 +10,8 @@ use std::time::Duration;
 use tervol_flow::ThroughputWindow;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Acknowledgment, Append, BootId, EvictionCause, Fenced, Lane, Lsn, MAX_TRANSFER_BYTES, Message, NodeId,
-    PrimaryMessage, Record, RecordBody, ReplicaId, ReplicaLocation, ServerId, Session, Timestamp, VolumeId,
+    Acknowledgment, Append, BootId, Confirmation, EvictionCause, Fenced, Lane, Lsn, MAX_TRANSFER_BYTES, Message,
+    NodeId, PrimaryMessage, Record, RecordBody, ReplicaId, ReplicaLocation, ServerId, Session, Timestamp, VolumeId,
 };
 
 use self::absence::Absence;
@@ -98,6 +98,10 @@ pub(crate) struct FollowerLink {
     pub confirmed_probe_sequence: u64,
     /// `None` before the first acknowledgment.
     pub boot_id: Option<BootId>,
+    /// See [`Confirmation::required_lsn`].
+    confirmation_lsn: Lsn,
+    /// The follower has restarted, and no append has named its new `boot_id`.
+    is_confirmation_due: bool,
     /// The connection has ended since the follower's last message.
     pub is_disconnected: bool,
     absence: Option<Absence>,
@@ -161,6 +165,8 @@ impl FollowerLink {
             sent_lsn: log.get_backlog_floor().lsn,
             acknowledged_lsn: log.get_backlog_floor().lsn,
             boot_id: None,
+            confirmation_lsn: Lsn(0),
+            is_confirmation_due: false,
             is_disconnected: false,
             absence: None,
             acknowledged_bytes: 0,
@@ -310,7 +316,11 @@ impl FollowerLink {
 
     pub fn handle_acknowledgment(&mut self, log: &Log, server: &mut ServerState, acknowledgment: Acknowledgment) {
         let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
-        self.boot_id = acknowledgment.boot_id;
+        if self.boot_id != acknowledgment.boot_id {
+            self.is_confirmation_due = self.boot_id.is_some();
+            self.boot_id = acknowledgment.boot_id;
+            self.confirmation_lsn = log.get_last_lsn();
+        }
         self.base_lane_count = acknowledgment.base_lane_count;
         self.is_copy_paused = acknowledgment.is_copy_paused;
         self.digest_step_count = Some(acknowledgment.digest_step_count);
@@ -466,6 +476,7 @@ impl FollowerLink {
         if self.announcement.is_heartbeat
             || self.announcement.probe_sequence > self.sent_probe_sequence
             || is_commit_urgent
+            || self.is_confirmation_due
         {
             self.send_append(log, context, Vec::new());
         }
@@ -486,6 +497,7 @@ impl FollowerLink {
         self.sent_lsn = Lsn(previous_lsn.0 + records.len() as u64);
         self.sent_commit_lsn = log.get_commit_lsn().min(self.sent_lsn);
         self.sent_probe_sequence = self.announcement.probe_sequence;
+        self.is_confirmation_due = false;
         let append = Append {
             previous_lsn,
             records,
@@ -496,6 +508,7 @@ impl FollowerLink {
             probe_sequence: self.sent_probe_sequence,
             is_reply_requested: std::mem::take(&mut self.announcement.is_heartbeat),
             is_replay: self.is_kept(),
+            confirmation: Some(Confirmation { boot_id: self.boot_id, required_lsn: self.confirmation_lsn }),
         };
         self.endpoint.send(context, self.get_send_lane(), PrimaryMessage::Append(append));
     }

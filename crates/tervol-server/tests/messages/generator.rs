@@ -197,6 +197,8 @@ impl<'a> Generator<'a> {
                 probe_sequence: self.choose_below(8),
                 is_reply_requested: self.choose_flag(),
                 is_replay: self.choose_index(16) == 1,
+                confirmation: (self.choose_index(4) == 1)
+                    .then(|| tervol_protocol::Confirmation { boot_id: None, required_lsn: self.choose_lsn() }),
             }),
             4 | 5 => PrimaryMessage::MatchLog {
                 history: [Position::default()].into_iter().chain(self.generate_list(Self::choose_position)).collect(),

@@ -306,6 +306,13 @@ define_mutation_tests! {
         (kept_members::pins::ignore_pin_of_earlier_epoch, SavedWriteLost { .. });
     }
     remove_pin_boot_check: AcceptPinOfEarlierBoot {
+        besides ConfirmLogOfAnyBoot:
         (kept_members::pins::ignore_pin_after_undetected_rollback, SavedWriteLost { .. });
+    }
+    remove_confirmation_boot_check: ConfirmLogOfAnyBoot {
+        (old_disks::lost_tails::ignore_confirmation_of_earlier_boot, SavedWriteLost { .. });
+    }
+    remove_confirmation_lsn_check: ConfirmLogAtCommitLsn {
+        (old_disks::lost_tails::confirm_no_log_before_late_acknowledgment, SavedWriteLost { .. });
     }
 }

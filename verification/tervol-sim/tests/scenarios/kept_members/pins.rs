@@ -162,10 +162,11 @@ pub fn ignore_pin_after_undetected_rollback(seed: u64) -> Outcome {
         simulation.deliver_message(envelope);
         simulation.run_for(SETTLE_DURATION / 100)?;
     }
-    assert!(simulation.get_replica(b).is_confirmed && !simulation.get_replica(b).header.is_suspect);
+    assert!(!simulation.get_replica(b).header.is_suspect);
+    let pinned_epoch = simulation.get_replica(b).pinned_epoch;
     simulation.resume_node(Controller);
     simulation.run_for(ELECTION_DURATION)?;
-    assert_eq!(simulation.find_primary(0), None);
+    assert_eq!((simulation.find_primary(0), pinned_epoch), (None, None));
     simulation.finish().map(drop)
 }
 

@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use tervol_api::ServerMode;
-use tervol_sim::{Address, Client, CrashKind, LinkFault, Simulation, SimulationConfig, WriteId};
+use tervol_protocol::{ControlRequest, Fenced, Message, PrimaryMessage};
+use tervol_sim::{
+    Address, Client, CrashKind, LinkFault, MessageKind, RuleAction, Simulation, SimulationConfig, WriteId,
+};
 
 use crate::support::*;
 
 define_tests!(
     wait_for_paused_holder_in_set_of_three,
     wait_for_crashed_holder_in_set_of_two,
+    ignore_confirmation_of_earlier_boot,
+    confirm_no_log_before_late_acknowledgment,
     wait_for_holder_that_starts_without_its_disk,
     elect_after_removal,
     elect_after_removal_of_server_with_new_disk,
@@ -47,11 +52,77 @@ pub fn wait_for_paused_holder_in_set_of_three(seed: u64) -> Outcome {
     check_wait_for_holder(simulation, expected)
 }
 
-fn wait_for_crashed_holder_in_set_of_two(seed: u64) -> Outcome {
+fn start_set_of_two(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
     let (mut simulation, client, [a, b, c]) =
         start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
     simulation.crash_server(c, CrashKind::Process);
     simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    Ok((simulation, client, [a, b, c]))
+}
+
+/// B gets late copies of the appends that preceded its lost write.
+pub fn ignore_confirmation_of_earlier_boot(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_set_of_two(seed)?;
+    let copy_rule = simulation.add_rule(RuleAction::Copy, move |envelope| {
+        envelope.destination == Address::Server(b) && envelope.get_kind() == MessageKind::Append
+    });
+    simulation.write_block(client, 1)?;
+    simulation.disable_rule(copy_rule);
+    let expected = roll_back_saved_write(&mut simulation, client, b)?;
+    simulation.pause_node(Address::Server(a));
+    simulation.start_server(b);
+    simulation.wait_until(TIMEOUT, "B runs its replica", |simulation| simulation.inspect_replica(b, 0).is_some())?;
+    simulation.release_messages(copy_rule);
+    check_wait_for_holder(simulation, expected)
+}
+
+/// A has heard B's new boot, and has resent one of two lost writes, when the earlier boot's acknowledgment of both arrives.
+pub fn confirm_no_log_before_late_acknowledgment(seed: u64) -> Outcome {
+    // Each write fills an append.
+    const WRITE_BYTES: u64 = 128 << 10;
+    let (mut simulation, client, [a, b, _]) = start_set_of_two(seed)?;
+    simulation.write_block(client, 1)?;
+    let base_lsn = simulation.get_replica(b).last_position.lsn;
+    let (first_lsn, second_lsn) = (base_lsn.next(), base_lsn.next().next());
+    let heartbeat_rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        let Message::ControlRequest(request) = &envelope.message else { return false };
+        envelope.source == Address::Server(b) && matches!(**request, ControlRequest::Heartbeat(_))
+    });
+    let snapshot = simulation.snapshot_disk(b);
+    let hold_rule = simulation.add_rule(RuleAction::Hold, |envelope| matches!(envelope.message, Message::Follower(_)));
+    simulation.submit_write(client, WRITE_BYTES..2 * WRITE_BYTES);
+    simulation
+        .wait_until(TIMEOUT, "B has one write", |simulation| simulation.get_replica(b).durable_lsn == first_lsn)?;
+    let operation = simulation.submit_write(client, 0..WRITE_BYTES);
+    simulation
+        .wait_until(TIMEOUT, "B has both writes", |simulation| simulation.get_replica(b).durable_lsn == second_lsn)?;
+    simulation.run_for(Duration::from_millis(10))?;
+    simulation.disable_rule(hold_rule);
+    let append_rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        let Message::Primary(Fenced { body: PrimaryMessage::Append(append), .. }) = &envelope.message else {
+            return false;
+        };
+        let names_earlier_boot = append.confirmation.is_some_and(|confirmation| confirmation.required_lsn <= base_lsn);
+        append.records.iter().any(|record| names_earlier_boot || record.position.lsn == second_lsn)
+    });
+    simulation.restore_disk(b, &snapshot);
+    simulation.disable_rule(heartbeat_rule);
+    simulation.start_server(b);
+    simulation.wait_until(TIMEOUT, "B has the first write again", |simulation| {
+        simulation.inspect_replica(b, 0).is_some_and(|replica| replica.durable_lsn == first_lsn)
+    })?;
+    simulation.run_for(Duration::from_millis(200))?;
+    simulation.cut_link(Address::Server(a), Address::Server(b), LinkFault::Drop);
+    simulation.release_messages(hold_rule);
+    simulation.wait_for_success(TIMEOUT, operation)?;
+    simulation.pause_node(Address::Server(a));
+    simulation.restart_gateway();
+    simulation.disable_rule(append_rule);
+    check_wait_for_holder(simulation, operation.get_write_id())
+}
+
+fn wait_for_crashed_holder_in_set_of_two(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_set_of_two(seed)?;
     let expected = roll_back_saved_write(&mut simulation, client, b)?;
     simulation.crash_server(a, CrashKind::Process);
     [b, c].into_iter().for_each(|server| simulation.start_server(server));
