@@ -213,3 +213,29 @@ fn read_the_blocks_that_clones_share_once_and_only_for_their_version() {
         assert_eq!(driver.resolve_future(read).err(), Some(ReadError::Damaged { blocks: 15..16 }));
     }
 }
+
+#[test]
+fn serve_no_shared_block_from_an_earlier_version_at_the_same_address() {
+    let options = StoreOptions { cache_bytes: 1 << 20, ..StoreOptions::new_tiny() };
+    let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
+    create_complete_replica(&driver.store, REPLICA);
+    let mut source = Volume { id: REPLICA, content: Content::from_records(&[]) };
+    let mut locations = std::collections::BTreeSet::new();
+    for generation in 0..6 {
+        let id = SnapshotId(generation);
+        source.commit_record(&mut driver, |lsn| create_write(lsn, 0..20));
+        source.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::CreateSnapshot { id }));
+        let clones = [100, 101].map(|first_id| source.create_clone(&mut driver, first_id + 2 * generation, id.into()));
+        driver.run_for(SECOND);
+        locations.insert(locate_block(&mut driver, 0));
+        // The first read loads the table page, and the second fills the cache.
+        for clone in clones.iter().cycle().take(4) {
+            let payload = driver.resolve_future(driver.store.read_blocks(clone.id, 0..20));
+            assert!(payload == Ok(clone.content.head.read_blocks(0..20)), "generation={generation}");
+        }
+        clones.iter().for_each(|clone| _ = driver.store.delete_replica(clone.id));
+        source.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::DeleteSnapshot { id: id.into() }));
+        driver.run_for(10 * SECOND);
+    }
+    assert!(locations.len() < 6, "no address was reused: locations={locations:?}");
+}

@@ -180,3 +180,62 @@ fn discard_prepared_frames_when_a_damaged_group_is_replaced() {
     write_checkpoint(&mut fixture.driver);
     fixture.verify_after_restart();
 }
+
+#[test]
+fn keep_all_writes_when_the_disk_fills_during_a_rewrite() {
+    crate::check_seeds(8, |seed| {
+        let mut fixture = Fixture::with_hanging_rewrite(seed);
+        fixture.write_uniformly(768, 4, 2);
+        let Fixture { driver, records } = &mut fixture;
+        driver.disk.set_capacity(driver.disk.get_used_bytes() + driver.rng.random_range(0..8) * BLOCK_BYTES);
+        driver.select_fault = |_| Fault::None;
+        let checkpoint = driver.spawn_future(driver.store.checkpoint(REPLICA));
+        (0..driver.rng.random_range(0..200)).for_each(|_| driver.run_step(0.7));
+        driver.disk.set_capacity(u64::MAX);
+        if seed / 2 % 2 == 0 {
+            driver.wait_until(|driver| checkpoint.borrow().is_some() && !has_first_index_file(driver));
+            verify_content(driver, REPLICA, &Content::from_records(records));
+        }
+        fixture.verify_after_restart();
+    });
+}
+
+#[test]
+fn leave_no_file_of_a_replica_that_is_deleted_during_a_rewrite() {
+    crate::check_seeds(8, |seed| {
+        let Fixture { mut driver, .. } = Fixture::with_hanging_rewrite(seed);
+        let ticket = driver.store.delete_replica(REPLICA);
+        driver.wait_for_ticket(ticket);
+        // The new replica must inherit nothing from the rewrite.
+        create_complete_replica(&driver.store, REPLICA);
+        let mut fixture = Fixture { driver, records: Vec::new() };
+        fixture.write_blocks([3, 300 * BLOCKS_PER_REGION]);
+        fixture.driver.select_fault = |_| Fault::None;
+        let step_count = fixture.driver.rng.random_range(0..40);
+        (0..step_count).for_each(|_| fixture.driver.run_step(0.7));
+        if seed / 2 % 2 == 0 {
+            fixture.driver.wait_until(|driver| !driver.disk.list_files().contains(&NEXT_INDEX_FILE));
+        }
+        fixture.verify_after_restart();
+    });
+}
+
+/// The frames are prepared before these records, and enter the manifest after them.
+#[test]
+fn keep_trims_and_rollbacks_that_follow_the_capture_of_a_rewrite() {
+    crate::check_seeds(8, |seed| {
+        let mut fixture = Fixture::with_hanging_rewrite(seed);
+        for _ in 0..40 {
+            let lsn = fixture.records.len() as u64 + 1;
+            fixture.records.push(generate_record(&mut fixture.driver.rng, lsn));
+            commit_record(&mut fixture.driver, &fixture.records[lsn as usize - 1]);
+        }
+        fixture.driver.select_fault = |_| Fault::None;
+        fixture.driver.wait_until(|driver| !has_first_index_file(driver));
+        fixture.verify_after_restart();
+    });
+}
+
+fn has_first_index_file(driver: &Driver) -> bool {
+    driver.disk.list_files().contains(&FileName::Index { replica_id: REPLICA, generation: 0 })
+}

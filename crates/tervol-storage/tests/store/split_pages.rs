@@ -126,3 +126,38 @@ fn repair_a_split_page_with_damage_in_either_part() {
         verify_content(&mut driver.restart_randomly(), REPLICA, &content);
     }
 }
+
+/// Each round leaves a branch, and there are more of them than a split page has hidden ranges.
+#[test]
+fn read_each_branch_after_many_rollbacks() {
+    const ROUND_COUNT: u64 = 24;
+    for cache_bytes in [0, 1 << 20] {
+        let options = StoreOptions { cache_bytes, max_plain_page_count: 0, ..create_options() };
+        let mut driver = Driver::open_with_options(MemoryDisk::default(), SPLIT_SEED, options).unwrap();
+        create_complete_replica(&driver.store, REPLICA);
+        let mut records = Vec::new();
+        for round in 0..ROUND_COUNT {
+            let (base_id, branch_id) = (SnapshotId(2 * round), SnapshotId(2 * round + 1));
+            let bodies = [
+                create_write(2 * round, ROUND_COUNT..ROUND_COUNT + 1).body.clone(),
+                RecordBody::CreateSnapshot { id: base_id },
+                create_write(2 * round + 1, round..round + 1).body.clone(),
+                RecordBody::CreateSnapshot { id: branch_id },
+                RecordBody::Rollback { id: base_id },
+            ];
+            commit_bodies(&mut driver, &mut records, bodies);
+            // No merge follows these rollbacks, so the page keeps the head versions of `base_id`.
+            for id in [base_id, branch_id, base_id] {
+                records.push(create_record(records.len() as u64 + 1, RecordBody::Rollback { id }));
+                commit_record(&mut driver, &records[records.len() - 1]);
+                let content = Content::from_records(&records);
+                for block in (0..=round).rev() {
+                    let expected = content.head.read_blocks(block..block + 1);
+                    assert!(read_blocks(&mut driver, block..block + 1) == Ok(expected), "id={id:?} block={block}");
+                }
+            }
+        }
+        assert!(!list_split_pages(&mut driver).is_empty());
+        verify_content(&mut driver, REPLICA, &Content::from_records(&records));
+    }
+}
