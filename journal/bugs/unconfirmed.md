@@ -25,6 +25,13 @@ Model testers and model fixers noted these. None has a test.
 - Twice, after a benchmark had been killed at its time limit, a `backup` command of the next run exited with 1, and its message was lost. A full disk is a guess.
 - In one simulation on an unmerged commit, a set of two elected no primary for 150 s, after its primary had restarted with an older disk during a change of the controllers' leader.
   A volume lock is the likely cause. Seed 71001090 no longer produces that run.
+- Migrated seed 92 never became healthy on an unmerged commit that still [converted online](../offline-conversion.md). Its `UnconfirmedMismatch` concerned a former member with injected table damage.
+  The other former member had copied the five writes that it had missed, but crashed before its watermark was durable. The sole member restarted in the phase `Comparing`, and then withheld all data above that watermark.
+  The checker probably refused the forced recovery because that disk lacked no version. A volume in that phase now takes no writes and sends no data to a former member, and the seed passes, with another run.
+  The primary still decides by the watermark and the checker by the stored versions, so they could disagree again.
+- Seed 286 lost a saved write on an unmerged commit. In a set of two, the backup's disk dropped flushed WAL writes, and all nodes lost power. After the backup's restart, the simulator delivered old appends of the
+  primary, which was still down. `handle_append` sets `is_confirmed` on any append whose commit LSN the log reaches, however old, so the backup was elected alone. That needs a disk which ignores flushes, and
+  messages that outlive both processes of their connection. No test covers it.
 
 ## By reading
 
@@ -55,4 +62,6 @@ Model testers and fixers noted these, from reading unless stated.
 
 A model's review found these gaps in the checks:
 
+- No ordinary test has a distant primary with a packet loss of 1%. The expected failure `hide_primary_with_rare_packet_loss_among_distant_servers` ends at the first of its 20 seeds that fails, so it would not notice if all did.
+  The share of failing seeds was not compared before and after [the table's changes](../table-format.md).
 - Two tests may race, although neither has failed: `refuse_unforced_revocation_that_takes_the_quorum` with a change of the leader, and `send_to_revoked_gateway_before_closing_but_receive_nothing` with a stall of 2 s.
