@@ -29,9 +29,6 @@ Model testers and model fixers noted these. None has a test.
   The other former member had copied the five writes that it had missed, but crashed before its watermark was durable. The sole member restarted in the phase `Comparing`, and then withheld all data above that watermark.
   The checker probably refused the forced recovery because that disk lacked no version. A volume in that phase now takes no writes and sends no data to a former member, and the seed passes, with another run.
   The primary still decides by the watermark and the checker by the stored versions, so they could disagree again.
-- Seed 286 lost a saved write on an unmerged commit. In a set of two, the backup's disk dropped flushed WAL writes, and all nodes lost power. After the backup's restart, the simulator delivered old appends of the
-  primary, which was still down. `handle_append` sets `is_confirmed` on any append whose commit LSN the log reaches, however old, so the backup was elected alone. That needs a disk which ignores flushes, and
-  messages that outlive both processes of their connection. No test covers it.
 
 ## By reading
 
