@@ -372,6 +372,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Throttled volumes with mixed request sizes stalled another volume](bugs/mixed-request-sizes-bypass-throttled-share.md)
 - [The procedure that keeps a server's name made the new server exit](bugs/name-reuse-procedure.md)
 - [Debian 12's `nbd-client` could not connect over TLS](bugs/nbd-client-needed-tls-1-2.md)
+- [A new cluster started at version 5](bugs/new-cluster-started-at-old-version.md)
 - [An unforced `volume attach --token-only` fenced its own gateway](bugs/new-token-fenced-its-own-gateway.md)
 - [The creation of a volume made the status say "unavailable"](bugs/new-volume-made-cluster-unavailable.md)
 - [A returning backup was never readmitted on full disks](bugs/no-catch-up-on-full-disks.md)

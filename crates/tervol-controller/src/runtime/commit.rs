@@ -37,7 +37,7 @@ fn requires_authority(command: &Command) -> bool {
 
 /// A new cluster starts at the newest version. The log shows whether it is new, because the state may not be applied yet.
 pub(super) fn build_first_batch(context: &Context) -> Arc<Batch> {
-    let is_new = context.log_store.get().is_some_and(|log_store| !log_store.has_commands());
+    let is_new = context.log_store.get().is_some_and(|log_store| !log_store.is_cluster_initialized());
     let mut commands =
         Vec::from_iter(is_new.then(|| Command::FinalizeUpgrade { version: VersionRange::get_supported().max }));
     commands.push(Command::InitializeCluster { cluster_id: ClusterId(rand::random()) });

@@ -80,6 +80,16 @@ impl Batch {
         Ok(())
     }
 
+    /// Whether the cluster exists after this batch, whatever precedes it.
+    pub fn initializes_cluster(&self) -> bool {
+        match self {
+            Self::Commands(commands) => {
+                commands.iter().any(|command| matches!(command, Command::InitializeCluster { .. }))
+            }
+            Self::Legacy(_) | Self::ConvertedState(_) => true,
+        }
+    }
+
     /// A controller that stored the finalization of an unsupported version would count toward its quorum.
     fn validate_version(self) -> Result<Self, UnsupportedVersion> {
         if let Self::Commands(commands) = &self {

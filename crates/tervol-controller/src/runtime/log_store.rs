@@ -73,11 +73,14 @@ impl LogStore {
         cache.entries.last_key_value().map(|(_, entry)| entry.log_id).or(cache.last_purged)
     }
 
-    /// Includes the purged entries.
-    pub fn has_commands(&self) -> bool {
+    /// Includes the purged entries. Other batches, such as a joining member's barrier, can precede `InitializeCluster`.
+    pub fn is_cluster_initialized(&self) -> bool {
         let cache = self.lock_cache();
         cache.last_purged.is_some()
-            || cache.entries.values().any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
+            || cache.entries.values().any(|entry| match &entry.payload {
+                EntryPayload::Normal(batch) => batch.initializes_cluster(),
+                EntryPayload::Blank | EntryPayload::Membership(_) => false,
+            })
     }
 
     pub fn find_last_membership(&self) -> Option<StoredMembershipOf<TypeConfig>> {

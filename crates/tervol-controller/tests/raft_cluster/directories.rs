@@ -36,6 +36,35 @@ async fn check_start_refused(cluster: &Cluster, name: &str, expected: &str) {
     assert!(result.as_ref().is_err_and(|error| error.to_string().contains(expected)), "result={result:?}");
 }
 
+/// A joining controller can request its barrier between the first election and the leader's first batch.
+#[tokio::test]
+async fn start_at_newest_version_after_a_barrier_before_the_first_batch() {
+    const BLANK_PAYLOAD: &[u8] = &[0x82, 0, 0x80];
+    const EMPTY_BATCH_PAYLOAD: &[u8] = &[0x82, 1, 0x81, 0x82, 0, 0x81, 0x80];
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    wait_for_all_members(&client).await;
+    NAMES.into_iter().for_each(|name| cluster.stop_controller(name));
+    for name in NAMES {
+        let database = open_database(cluster.get_directory(name));
+        let transaction = database.begin_write().unwrap();
+        let mut table = transaction.open_table(LOG_TABLE).unwrap();
+        // Index 0 has the membership, and index 1 the first leader's blank entry.
+        table.retain(|index, _| index <= 1).unwrap();
+        let entry = table.get(1).unwrap().unwrap().value().to_vec();
+        table.insert(1, &*[entry.strip_suffix(BLANK_PAYLOAD).unwrap(), EMPTY_BATCH_PAYLOAD].concat()).unwrap();
+        drop(table);
+        transaction.commit().unwrap();
+    }
+    // The second start would refuse a directory below cluster version 7.
+    for _ in 0..2 {
+        NAMES.into_iter().for_each(|name| cluster.start_controller(name));
+        let version = client.get_status().await.unwrap().cluster_version;
+        assert_eq!(version, tervol_protocol::VersionRange::get_supported().max.0);
+        NAMES.into_iter().for_each(|name| cluster.stop_controller(name));
+    }
+}
+
 #[tokio::test]
 async fn refuse_log_with_flipped_bit() {
     let (cluster, leader) = build_stopped_cluster().await;
