@@ -124,6 +124,14 @@ fn check_main_series(series: &[Series], expected_label: &str, min_value: f64) ->
     Ok(())
 }
 
+/// Returns a Unix time in seconds that passes `check_time`, and whose samples are all stored.
+fn wait_for_past_time(check_time: impl Fn(f64) -> Result<()>) -> Result<f64> {
+    wait_until(STEP_TIMEOUT, || {
+        let time = get_unix_seconds() - 2.0;
+        check_time(time).map(|()| time)
+    })
+}
+
 #[test]
 fn attribute_past_slowdowns_with_the_queries_of_the_dashboard() -> Result<()> {
     let cluster = start_cluster(FaultOptions { has_faulty_disks: true, ..FaultOptions::default() })?;
@@ -133,35 +141,35 @@ fn attribute_past_slowdowns_with_the_queries_of_the_dashboard() -> Result<()> {
     let writer = std::thread::spawn(move || while client.write_at(0, &[1; 32 << 10]).is_ok() {});
     let query_panel = |title, time| prometheus.query_series(&list_dashboard_queries(title)[0], time);
     let check_part = |part, time| check_main_series(&query_panel("Mean latency of the selected", time)?, part, 0.095);
-    // Returns a time whose samples are all stored.
-    let wait_for_part = |part| {
-        wait_until(STEP_TIMEOUT, || {
-            let time = get_unix_seconds() - 2.0;
-            check_part(part, time).map(|()| time)
-        })
-    };
+    let check_throttled_share = |time| check_main_series(&query_panel("Share of time throttled", time)?, "limit", 0.4);
 
     cluster.run_tervol(&["volume", "limits", VOLUME, "--max-iops", "5"])?;
-    let limit_time = wait_for_part("queueing")?;
+    // A mean over requests can pass while the limit covers little of the rate interval, and a share of time cannot.
+    let limit_time =
+        wait_for_past_time(|time| check_part("queueing", time).and_then(|()| check_throttled_share(time)))?;
     cluster.run_tervol(&["volume", "limits", VOLUME, "--max-iops", "unlimited"])?;
     cluster.throttle_node("gateway-1", 200 << 10)?;
-    let link_time = wait_for_part("network")?;
+    let link_time = wait_for_past_time(|time| check_part("network", time))?;
     cluster.unthrottle_node("gateway-1")?;
     let primary = cluster.find_server(VOLUME, Role::Primary)?;
     let backups = Vec::from_iter(cluster.list_node_names("server")?.into_iter().filter(|server| *server != primary));
     backups.iter().for_each(|server| cluster.get_disk(server).slow_transfers(100 << 20, Duration::from_millis(100)));
-    let disk_time = wait_for_part("disk")?;
+    let check_slow_disks = |time| {
+        let disks = query_panel("Slowest disks", time)?;
+        let is_slow = |series: &&Series| series.parse_value().is_ok_and(|seconds| seconds > 0.05);
+        let slow_servers = Vec::from_iter(disks.iter().filter(is_slow).map(|series| &series.labels["instance"]));
+        ensure!(backups.iter().all(|server| slow_servers.contains(&server)), "disks={disks:?}");
+        Ok(())
+    };
+    let disk_time = wait_for_past_time(|time| check_part("disk", time).and_then(|()| check_slow_disks(time)))?;
     backups.iter().for_each(|server| cluster.get_disk(server).clear_faults());
 
     for (part, time) in [("queueing", limit_time), ("network", link_time), ("disk", disk_time)] {
         check_part(part, time)?;
         println!("part={part} series={:?}", query_panel("Mean latency of the selected", time)?);
     }
-    check_main_series(&query_panel("Share of time throttled", limit_time)?, "limit", 0.4)?;
-    let disks = query_panel("Slowest disks", disk_time)?;
-    let is_slow = |series: &&Series| series.parse_value().is_ok_and(|seconds| seconds > 0.05);
-    let slow_servers = Vec::from_iter(disks.iter().filter(is_slow).map(|series| &series.labels["instance"]));
-    assert!(backups.iter().all(|server| slow_servers.contains(&server)), "disks={disks:?}");
+    check_throttled_share(limit_time)?;
+    check_slow_disks(disk_time)?;
 
     for query in list_dashboard_queries("") {
         // The load has no reads.
