@@ -75,3 +75,7 @@ Version 0.3.1 ran first on the same machines, and never reached the fault. The f
 With pacing off, three volumes were still degraded 70 s later, so the run was abandoned. On other machines of this kind it had rebuilt 4 of 51 replicas in 215 s.
 
 Two faults of the tool showed here. It accepted a rebuild within the reference phases, and it reported the busiest volume's backlog as a stall of 90 s. Both are corrected, and the table is from the corrected report.
+
+## After the admission rule
+
+**The questions.** Does pacing by the guests' round trip leave the floor on a network with milliseconds of jitter? And what happens with slow links, when a second host fails during the rebuild?
