@@ -17,6 +17,8 @@ pub enum Violation {
     FencedOperationSucceeded { operation: OperationId },
     #[error("second writer: {operation} succeeded, although another writer had superseded its writer with {successor}")]
     SupersededWriter { operation: OperationId, successor: OperationId },
+    #[error("displaced writer: the process that holds the volume has lost it to another one")]
+    DisplacedWriter,
     #[error("unexpected guest error: {operation}: {error}")]
     UnexpectedError { operation: OperationId, error: IoError },
     #[error("not durable: volume_id={volume_id} {position:?} was acknowledged while flushed only on {holders:?}")]

@@ -115,16 +115,16 @@ define_mutation_tests! {
         (writers::fail_earlier_tls_connection, SupersededWriter { .. });
     }
     admit_unrecorded_writer: AdmitUnrecordedWriter {
-        (writers::admit_no_process_before_its_record, SupersededWriter { .. });
+        (writers::admit_no_process_before_its_record, SupersededWriter { .. } | DisplacedWriter);
     }
     forget_disconnected_writer: ForgetDisconnectedWriter {
-        (writers::keep_volume_for_process_with_lost_connection, SupersededWriter { .. });
+        (writers::keep_volume_for_process_with_lost_connection, SupersededWriter { .. } | DisplacedWriter);
     }
     release_reconnected_writer: ReleaseReconnectedWriter {
-        (writers::keep_volume_for_process_with_lost_connection, SupersededWriter { .. });
+        (writers::keep_volume_for_process_with_lost_connection, SupersededWriter { .. } | DisplacedWriter);
     }
     remove_writer_version_check: SkipWriterVersionCheck {
-        (writers::ignore_late_writer_update, SupersededWriter { .. });
+        (writers::ignore_late_writer_update, SupersededWriter { .. } | DisplacedWriter);
     }
     admit_writer_on_handoff_source: AdmitWriterOnHandoffSource {
         (writers::refuse_new_writer_on_partitioned_handoff_source, SupersededWriter { .. });

@@ -78,7 +78,10 @@ fn check_sole_writer(simulation: &mut Simulation, guest: GuestId) -> Outcome {
         simulation.write_block(client, 0)?;
         simulation.release_client(client);
     }
-    assert!(connect_and_write(simulation, guest)? && other_client.is_none());
+    if !connect_and_write(simulation, guest)? {
+        return Err(tervol_sim::Violation::DisplacedWriter);
+    }
+    assert!(other_client.is_none());
     Ok(())
 }
 
@@ -210,7 +213,10 @@ pub fn admit_no_process_before_its_record(seed: u64) -> Outcome {
     simulation.disable_rule(rule);
     let (_, other_client) = start_writer(simulation, 0, GuestKind::Process)?;
     simulation.release_client(other_client);
-    assert!(connect_and_write(simulation, guest)? && !has_written);
+    if !connect_and_write(simulation, guest)? {
+        return Err(tervol_sim::Violation::DisplacedWriter);
+    }
+    assert!(!has_written);
     Ok(())
 }
 
