@@ -22,6 +22,8 @@ The balancer lowers the largest of those greedily, from the eviction on, so the 
 - **The first build had no effect in the simulator,** whose gateways sent no reports. They do now.
 - Disk load is not predicted: every member stores every write, so a handover moves only reads.
 
+A kept member is no learner, so the first build with kept members began its handovers only at the placement. A simulated p99 then rose to 2.1 s. A volume with a kept member now counts as degraded, and may hand over.
+
 ### Which handovers help
 
 On [47 machines](storm-on-machines.md), whose links were 19% used, each election was compared with the volume's writes in the 10 s before and after it. The figures are medians.

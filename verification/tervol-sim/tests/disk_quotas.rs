@@ -11,6 +11,7 @@ use tervol_storage::{DiskQuota, QuotaUnit};
 const MIB: u64 = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 const SERVER_COUNT: usize = 4;
+const CRASHED_SERVER: usize = 0;
 const VOLUME_COUNT: usize = 8;
 const VOLUME_BYTES: u64 = 16 * MIB;
 const QUOTA: DiskQuota = DiskQuota { direction: None, unit: QuotaUnit::Requests, rate: 100 };
@@ -39,7 +40,7 @@ fn start_degraded_cluster() -> Result<(Simulation, Vec<Client>)> {
         clients.push(client);
     }
     (0..SERVER_COUNT).for_each(|server| simulation.set_disk_quota(server, QUOTA));
-    simulation.crash_server(0, CrashKind::Process);
+    simulation.crash_server(CRASHED_SERVER, CrashKind::Process);
     Ok((simulation, clients))
 }
 
@@ -59,7 +60,12 @@ fn list_event_details(simulation: &Simulation, kind: EventKind) -> Vec<&str> {
 }
 
 fn list_degraded_volumes(simulation: &Simulation) -> Vec<usize> {
-    (0..VOLUME_COUNT).filter(|volume| simulation.list_members(*volume).len() < 3).collect()
+    (0..VOLUME_COUNT).filter(|volume| list_running_members(simulation, *volume).len() < 3).collect()
+}
+
+/// The crashed server stays a member until its replacement is promoted.
+fn list_running_members(simulation: &Simulation, volume: usize) -> Vec<usize> {
+    simulation.list_members(volume).into_iter().filter(|server| *server != CRASHED_SERVER).collect()
 }
 
 fn ensure_no_timeout(simulation: &Simulation) -> Result<()> {
@@ -88,7 +94,7 @@ fn keep_session_whose_reset_waits_for_the_merges_of_the_previous_one() -> Result
     let (mut simulation, clients) = start_degraded_cluster()?;
     run_guests(&mut simulation, &clients, 12 * SECOND)?;
     for volume in list_degraded_volumes(&simulation) {
-        let mut members = simulation.list_members(volume).into_iter();
+        let mut members = list_running_members(&simulation, volume).into_iter();
         let backup = members.find(|server| simulation.find_primary(volume) != Some(*server));
         ensure!(simulation.request_handover(volume, backup.expect("the volume has two members")));
         run_guests(&mut simulation, &clients, SECOND)?;

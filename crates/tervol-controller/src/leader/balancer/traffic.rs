@@ -12,6 +12,7 @@ use tervol_protocol::{REPLICA_COUNT, ServerId, Timestamp, VolumeId};
 
 use super::{Fleet, Handover, MAX_EXAMINED_COUNT};
 use crate::leader::handover::iter_candidates;
+use crate::leader::view::VolumeView;
 
 /// In bytes per second. A server that sends less keeps its primaries.
 const MIN_EGRESS_RATE: u64 = 2_000_000;
@@ -51,8 +52,10 @@ impl TrafficBalancer {
             }
             fleet.now - *time < timeouts.balancing_interval * PINNED_ROUND_COUNT
         });
-        // An evicted replica is a learner too.
-        if fleet.iter_servers().all(|(_, record, _)| record.load.learner_count == 0) {
+        // An evicted replica is a learner too, and a kept one is still a member.
+        if fleet.iter_servers().all(|(_, record, server)| {
+            record.load.learner_count == 0 && (server.is_online() || record.load.volumes.is_empty())
+        }) {
             self.handover_times.clear();
             return Vec::new();
         }
@@ -64,7 +67,8 @@ impl TrafficBalancer {
             let rate = io.rates.read_bytes_per_second + (REPLICA_COUNT as u64 - 1) * io.rates.write_bytes_per_second;
             let server = servers.entry(server_id).or_default();
             server.egress_rate += rate;
-            server.has_degraded_volume |= !record.config.learners.is_empty();
+            server.has_degraded_volume |=
+                !record.config.learners.is_empty() || count_kept_members(&fleet.build_view(volume_id)) > 0;
             volumes.push((Reverse(rate), volume_id, server_id));
         }
         volumes.retain(|(Reverse(rate), _, server_id)| {
@@ -96,11 +100,15 @@ impl TrafficBalancer {
     }
 }
 
+fn count_kept_members(view: &VolumeView) -> usize {
+    view.iter_voters().filter(|voter| view.is_replaying(voter)).count()
+}
+
 /// Returns the server of the backup that sends the least, if the volume can hand over without a risk of a long election.
 fn find_target(fleet: &Fleet, volume_id: VolumeId, get_rate: impl Fn(ServerId) -> u64) -> Option<ServerId> {
     let view = fleet.build_view(volume_id);
     let is_confirmed = |voter| !view.get_server(voter).unconfirmed_volumes.contains(&volume_id);
-    let is_movable = view.count_in_sync() == view.config.members.len()
+    let is_movable = view.count_in_sync() + count_kept_members(&view) == view.config.members.len()
         && view.iter_voters().all(is_confirmed)
         && view.config.held_regions.is_empty()
         && !(fleet.is_volume_busy)(volume_id);
