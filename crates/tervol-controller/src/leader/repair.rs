@@ -125,7 +125,11 @@ impl Repair {
         let mut retained_servers: Vec<_> = members.map(|member| member.location.server_id).collect();
         if retained_servers.len() >= REPLICA_COUNT {
             self.placement_error = None;
-            return None;
+            // A mass outage retains a kept member again after its replacement was placed. That copy continues.
+            let has_session = config.learners.iter().any(|learner| learner.session_id.is_some());
+            let learner = self.choose_learner(view, &Vec::from_iter(&config.learners));
+            let learner = learner.filter(|_| !has_session && survivor_count < REPLICA_COUNT)?;
+            return build_admission(view, learner, survivor_count);
         }
         if survivor_count >= 2
             && let Some(step) = self.replace_slow_learner(view, &retained_servers, survivor_count)

@@ -141,6 +141,29 @@ fn replace_kept_member_after_the_replacement_delay_unless_it_returns() {
     }
 }
 
+/// The mass outage postpones new placements, and both lost servers are still members.
+#[test]
+fn resume_rebuild_of_kept_member_during_mass_outage() {
+    for is_pinned_member_lost in [false, true] {
+        let (mut fixture, [primary, pinned, kept]) = create_cluster(30);
+        (0..30).for_each(|index| drop(fixture.create_volume(&format!("other-{index}")).unwrap()));
+        fixture.kill_server(kept);
+        report_backlog(&mut fixture, &[kept], &[kept], pinned);
+        fixture.run_for(REPLACEMENT_DELAY);
+        let (target, first_session) = fixture.find_session().unwrap();
+        let others = fixture.servers.keys().copied().filter(|id| ![primary, pinned, kept, target].contains(id));
+        let mut lost_servers = Vec::from_iter(others.take(10));
+        lost_servers.extend(is_pinned_member_lost.then_some(pinned));
+        lost_servers.into_iter().for_each(|server_id| fixture.kill_server(server_id));
+        report_backlog(&mut fixture, &[kept, pinned][..1 + usize::from(is_pinned_member_lost)], &[kept], pinned);
+        fixture.run_for(TIMEOUT * 3);
+        fixture.end_session(SessionEndReason::Interrupted);
+        fixture.run_for(TIMEOUT * 5);
+        let (server_id, session) = fixture.find_session().expect("the rebuild has resumed");
+        assert!(server_id == target && session != first_session);
+    }
+}
+
 #[test]
 fn replace_kept_member_whose_server_keeps_failing() {
     let (mut fixture, [_, pinned, kept]) = create_cluster(5);
