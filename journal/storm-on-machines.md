@@ -79,3 +79,58 @@ Two faults of the tool showed here. It accepted a rebuild within the reference p
 ## After the admission rule
 
 **The questions.** Does pacing by the guests' round trip leave the floor on a network with milliseconds of jitter? And what happens with slow links, when a second host fails during the rebuild?
+
+One run each, on a new cluster of the same size. The build was a merge of unfinished branches: the first [admission rule](rebuild-admission.md), before the fix of its collapse, with kept members and a default of three shards that was later withdrawn.
+The load was 20,000 requests/s instead of 35,000, so that the busiest volume is not overloaded, and the steal was a sixth of the earlier run's. **So the two runs do not show a gain of the code by itself.**
+Plain TCP carried 102 to 366 MB/s per server, and 218 in the median.
+
+| Part | Measure | Result |
+|---|---|---|
+| **Run** | Size | Separate machines: 40 servers in hosts of 5, with links of 218 MB/s, and 4 gateways. The 5 killed servers held 53 replicas of 1024 MiB. Guests sent 20000 requests/s, and every read was checked. All 140.00 GiB of the volumes were read back, and their replicas compared |
+| | Time | **66.6 s, or 6.27 times the limit**, from the first placement until full redundancy. Before it, the configured replacement delay took 36.1 s |
+| | Limit | **10.6 s**, the highest of disk_reads 2.2 s, disk_writes 1.5 s, egress 7.7 s, ingress 10.6 s. Ingress: the bytes of one target over the link rate that guests leave it, for the slowest target. Egress: all bytes over the rate that guests leave all survivors. CPU time is not counted |
+| | Noise | **Invalid for p99 ratios:** aa_ratio>1.15, steal_fraction>0.02. CPU steal 3.5% |
+| | Events since the kill | 22 `election_started`, 22 `primary_elected`, 53 `eviction`, 53 `promotion`, 55 `learner_placed`, 53 `learner_removed`, 55 `session_started`, 2 `move_started`, 1 `stale_session_refused` |
+| **Since the kill, s** | Detection and election of a new primary | 18 replicas: half 0.22, 90% 0.30, last 0.30, tail 0.00<br>15 servers: half 0.26, 90% 0.30, last 0.30, tail 0.00 |
+| | Eviction of the lost replica | 53 replicas: half 76.10, 90% 95.37, last 102.72, tail 7.35<br>35 servers: half 73.87, 90% 98.87, last 102.72, tail 3.85 |
+| **Since the first placement, s** | Waiting for a session | 53 replicas: half 0.08, 90% 0.16, last 0.16, tail 0.00<br>35 servers: half 0.12, 90% 0.16, last 0.16, tail 0.00 |
+| | Copy | 53 replicas: half 41.50, 90% 59.24, last 66.59, tail 7.35<br>35 servers: half 37.75, 90% 62.74, last 66.59, tail 3.85 |
+| | Catch-up | No phase of its own: new writes stream during the copy. The largest reported backlog of a rebuild was 1.96 MiB |
+| | Proof | 53 replicas: half 41.50, 90% 59.24, last 66.59, tail 7.35<br>35 servers: half 37.75, 90% 62.74, last 66.59, tail 3.85 |
+| | Promotion | 53 replicas: half 41.71, 90% 59.33, last 66.64, tail 7.31<br>35 servers: half 37.93, 90% 62.85, last 66.64, tail 3.79 |
+| **Guests' requests, ms** | Before the fault | Writes: median 4.07, slowest 1% from 11.47 to 175.4<br>Reads: median 3.66, slowest 1% from 10.57 to 92.3 |
+| | First 3 s after the kill | Writes: median 4.11, slowest 1% from 9.54 to 81.9<br>Reads: median 3.67, slowest 1% from 8.81 to 69.4 |
+| | Degraded, without a rebuild | Writes: median 3.91, slowest 1% from 11.14 to 94.0<br>Reads: median 3.48, slowest 1% from 10.04 to 56.6 |
+| | During the rebuild | Writes: median 5.08, slowest 1% from 18.36 to 999.3<br>Reads: median 4.46, slowest 1% from 15.95 to 75.2 |
+| **Volumes' write p99** | The worst of 30 groups | **2.76 times**: 19.53 ms during the rebuild, 7.06 ms before the fault, and 6.92 ms (0.98 times) while degraded. volume-13 pooled with 1 more, affected |
+| | The median group | **1.56 times**: 15.49 ms during the rebuild, 9.94 ms before the fault, and 7.73 ms (0.78 times) while degraded. volume-57 pooled with 5 more, unaffected |
+| | Any group | Up to 1.22 times while degraded, and up to 2.16 between two phases before the fault. The longest stall after the failover was 990 ms |
+| **Until 90% were promoted** | Computing: all cores, with polling | **23%** of the time; by server from 14 to 28% |
+| | Computing: the shard's thread, with polling | **20%** of the time; by server from 8 to 36% |
+| | That thread waiting for a core | **23%** of the time; by server from 6 to 39% |
+| | The cores that process its packets, with all their work | **61%** of the time; by server from 40 to 74% |
+| | Its cores withheld by a hypervisor | **4%** of the time; by server from 1 to 13% |
+| | Sending | **15%** of the time; by server from 3 to 27% |
+| | Receiving | **16%** of the time; by server from 11 to 24% |
+| | On disk: a request is in flight | **22%** of the time; by server from 13 to 32% |
+| | What the servers waited for, as targets | copy limited by `network` 68%, the other servers 30% |
+| | What the unfinished replicas waited for | copy limited by `network` 98%, session start or first report 1% |
+| **Why the last were last** | The last tenth of the replicas | volume-89 from server-2 to server-40: a slower session. It waited 0.0 s for a session and then took 66.6 s<br>volume-121 from server-24 to server-36: a slower session. It waited 0.1 s for a session and then took 66.4 s<br>volume-59 from server-2 to server-32: a slower session. It waited 0.1 s for a session and then took 64.4 s<br>volume-140 from server-16 to server-40: a slower session. It waited 0.2 s for a session and then took 63.6 s<br>volume-38 from server-10 to server-2: a slower session. It waited 0.1 s for a session and then took 62.6 s<br>volume-70 from server-40 to server-19: a slower session. It waited 0.2 s for a session and then took 59.1 s |
+| | Medians of all replicas | Waited 0.1 s, and then took 41.4 s |
+| | The last server | server-40: done at 66.6 s with 2 replicas. Guests used 3% of its ingress, and all traffic 18% until then. Its shard ran 19% of that time, with 4% steal. Waits: copy limited by `network` 99%, session start or first report 1% |
+| | The servers before it | server-36: done at 66.6 s with 2 replicas. Guests used 3% of its ingress, and all traffic 18% until then. Its shard ran 29% of that time, with 5% steal. Waits: copy limited by `network` 99%, session start or first report 1%<br>server-32: done at 64.5 s with 2 replicas. Guests used 2% of its ingress, and all traffic 18% until then. Its shard ran 17% of that time, with 1% steal. Waits: copy limited by `network` 99%, session start or first report 1%<br>server-2: done at 62.9 s with 2 replicas. Guests used 2% of its ingress, and all traffic 18% until then. Its shard ran 8% of that time, with 5% steal. Waits: copy limited by `network` 99%, session start or first report 1%<br>server-19: done at 59.3 s with 2 replicas. Guests used 6% of its ingress, and all traffic 24% until then. Its shard ran 28% of that time, with 5% steal. Waits: copy limited by `network` 99%, session start or first report 1% |
+
+- **The machines still mostly waited, for the window.** Links were a sixth used, and a rebuild ran at about 25 MB/s. The last six ran at 33 MB/s each on an otherwise idle network.
+- **The tail is short,** and there were 22 elections instead of 177, after [fewer handovers](rebuild-planning.md#which-handovers-help).
+- Three volumes had a write that waited 0.9 to 1 s at one moment, without any event. That was not traced.
+
+### Links of 50 MB/s, and a second host
+
+A second host died 20 s into the rebuild, so that 15 volumes had one replica left. The run did not finish, so it has no time table and no read-back. No request had failed when it was abandoned.
+
+- **Six volumes stayed unavailable.** Their pinned backup was elected alone within 20 ms, but the election had ended the learner's session. Ten of 40 servers are a mass outage, so both dead members counted as retained again,
+  and nothing started another session. Release 0.3.1 had evicted the first one by then. A placed learner now continues: `resume_rebuild_of_kept_member_during_mass_outage`. The fix has not run on these machines.
+- The other nine served again after 30 to 60 s. **Their copies ran at 9 to 40 MB/s although their guests waited,** and their proofs lagged far behind.
+- The second host's other replicas wait for the 30 minutes of a mass outage. A finished run needs over 40 servers, or smaller hosts.
+- `status` predicted 7 to 10 minutes for copies that ended in 3.
+- A slow flag started ten moves while 53 volumes waited for their replacement delay.
