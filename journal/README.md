@@ -223,6 +223,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`volume delete` and `volume detach` were refused just after the guest had exited](bugs/deletion-overtook-release.md)
 - [Changes of other volumes delayed a detach](bugs/detach-waited-for-other-volumes.md)
 - [The CSI driver could grow a later volume of the same name](bugs/csi-resized-later-volume.md)
+- [A rate-limited rebuild read up to 8 MiB ahead](bugs/rate-limited-rebuild-read-far-ahead.md)
 - [The repeated start of an import with a larger size timed out](bugs/repeated-import-start-timed-out.md)
 - [A superseded process wrote through a handoff's destination with a stale config](bugs/stale-standby-admitted-superseded-process.md)
 - [At a shutdown, two threads raced for a nested mount](bugs/threads-raced-for-nested-mount.md)

@@ -24,6 +24,8 @@ use crate::{Context, Job, JobOutput, JobTag, ServerState};
 /// The low bits of a sequence count the chunks of its lane. The others identify the lane.
 const CHUNK_INDEX_BITS: u32 = 36;
 const MAX_BUFFERED_REGIONS: usize = 8;
+/// Beyond two regions, a lane reads ahead at most what the operator's limit lets it send in this time.
+const MAX_READ_AHEAD_MILLISECONDS: u64 = 250;
 /// The learner writes the regions with less data together, unless the operator's limit delays the next one.
 const MIN_SEPARATE_REGION_BYTES: u64 = 64 << 10;
 const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
@@ -46,6 +48,13 @@ struct Buffer {
     unsent: Option<BlockVersions>,
     /// Where the region's next read must start, until it has started.
     continuation_block: Option<u64>,
+}
+
+/// Reads far ahead of the network or of the operator's limit would only take memory, and delay the read-backs that other rebuilds
+/// to this server wait for. A window can grow to its maximum under any `max_bytes_per_second`, so it is no bound on the rate.
+fn compute_read_ahead_bytes(window_bytes: u64, max_bytes_per_second: Option<u64>) -> u64 {
+    let rate_limited_bytes = max_bytes_per_second.map_or(u64::MAX, |rate| rate / 1000 * MAX_READ_AHEAD_MILLISECONDS);
+    2 * REGION_BYTES + rate_limited_bytes.min(4 * window_bytes)
 }
 
 pub(crate) struct BaseLane {
@@ -207,8 +216,7 @@ impl BaseLane {
 
     /// A region that is allocated after the cursor has passed it holds only log-lane blocks.
     fn start_reads(&mut self, context: &mut Context) {
-        // Reads far ahead of the network would only delay the read-backs that other rebuilds to this server wait for.
-        let ahead_bytes = 2 * REGION_BYTES + 4 * self.window_bytes;
+        let ahead_bytes = compute_read_ahead_bytes(self.window_bytes, context.server.settings.max_bytes_per_second);
         let max_buffer_count =
             MAX_BUFFERED_REGIONS.min((ahead_bytes / self.last_read_bytes.clamp(1, REGION_BYTES)) as usize);
         while self.buffers.len() < max_buffer_count
@@ -319,6 +327,25 @@ impl BaseLane {
                 self.written_bytes += chunks.map(|(_, chunk)| chunk.byte_count).sum::<u64>();
             }
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bound_the_read_ahead_by_the_window_and_by_the_rate_limit() {
+        for (window_bytes, max_bytes_per_second, expected_region_count) in [
+            (REGION_BYTES, None, 6),
+            (REGION_BYTES, Some(u64::MAX), 6),
+            (PathWindow::MAX_SIZE_BYTES, Some(10 * REGION_BYTES), 4),
+            (PathWindow::MAX_SIZE_BYTES, Some(REGION_BYTES), 2),
+            (PathWindow::MAX_SIZE_BYTES, Some(0), 2),
+        ] {
+            let region_count = compute_read_ahead_bytes(window_bytes, max_bytes_per_second) / REGION_BYTES;
+            assert_eq!(region_count, expected_region_count, "max_bytes_per_second={max_bytes_per_second:?}");
         }
     }
 }
