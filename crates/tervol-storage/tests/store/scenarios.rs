@@ -301,7 +301,11 @@ fn report_only_the_block_of_a_bad_sector_as_damaged() {
         }
         _ => Fault::None,
     };
-    assert_eq!(read_blocks(&mut driver, 8..40), Err(ReadError::Damaged { blocks: 20..21 }));
+    // A read of at most 16 blocks has its own path.
+    for blocks in [8..40, 16..32, 19..21, 20..22, 20..21] {
+        let result = read_blocks(&mut driver, blocks.clone());
+        assert_eq!(result, Err(ReadError::Damaged { blocks: 20..21 }), "blocks={blocks:?}");
+    }
 }
 
 #[test]
