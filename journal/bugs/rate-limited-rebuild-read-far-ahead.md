@@ -12,4 +12,5 @@ the path's window had grown between the two measurements.
 
 **Cost.** A lane under a limit below 4 MiB/s has two reads in flight. If a read takes over 0.5 s, it stays below that limit.
 
-**Test.** `bound_the_read_ahead_by_the_window_and_by_the_rate_limit`, and the unchanged test above.
+**Test.** `bound_the_read_ahead_by_the_window_and_by_the_rate_limit`. The unchanged test above then passed 7 of 7 runs. The sources grew by 5 to 13 MB and the learner by 8 to 14 MB,
+against a limit of 16.8 MB. The cause of that remaining growth is unknown.
