@@ -116,8 +116,9 @@ impl VolumeState {
                 ensure!(!proof.digest.trim_matches('0').is_empty(), "the proof has no digest");
                 self.promoted_lsn = self.promoted_lsn.max(proof.target_lsn);
             }
-            // A reservation has no generation, and a handoff has one only at its takeover.
+            // A reservation and a lifted fence have no generation, and a handoff has one only at its takeover.
             "attached" if event.detail.starts_with("reserved for") => {}
+            "attached" if event.detail.starts_with("lifted the fence of") => {}
             "handoff" if !event.detail.contains("took over") => {}
             "attached" | "handoff" => {
                 let generation = event.parse_field("generation")?;

@@ -117,6 +117,18 @@ fn accept_digest_mismatch_only_with_corruption() {
 }
 
 #[test]
+fn require_generation_of_attachment_but_not_of_lifted_fence() {
+    let convert_to_attached_event = |events: &mut Vec<Event>, detail: &str| {
+        events[3].kind = "attached".into();
+        events[3].detail = detail.into();
+    };
+    let mut events = create_valid_log();
+    convert_to_attached_event(&mut events, "lifted the fence of gateway=g");
+    check_events(events, false).unwrap();
+    assert_rejected("has no generation", |events| convert_to_attached_event(events, "gateway=g"));
+}
+
+#[test]
 fn reject_missing_and_rewritten_events() {
     assert_rejected("sequence=4 is missing", |events| _ = events.remove(3));
     assert_rejected("rewritten", |events| events.push(Event { sequence: 1, ..events[1].clone() }));
