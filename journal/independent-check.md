@@ -474,3 +474,29 @@ At b94d5be2, every segment had acknowledged writes, and no current writer reconn
 
 Not checked: separate machines, full disks, controller and forced recoveries, and every promise about rates or latency. The workload is shaped to cause compactions
 and erasures, but no metric counts them. Two further verifications were ended after 15 s, without a result.
+
+## Kept members and the verification after a start
+
+A model that wrote none of the changes ran the external recorder on a development build of d8fa47bb, with three to six runnable threads per core. The last three rows lasted
+nine minutes each. Its self-test rejected all 111 damaged records. **No read was wrong, no acknowledged write was lost, and no exported replica differed.**
+
+| Faults | Requests | Acknowledged writes | Fault count | Reports |
+|---|---|---|---|---|
+| Six short runs of the kinds below, in which writes of a backlog failed | 267,244 | 158,118 | 60 | 13 |
+| Three servers with polling: flapping, 11 second faults during an absence and 25 during a replay | 133,162 | 85,111 | 39 | 0 |
+| Five servers: 17 such second faults, delay and jitter, loss, resets, drains and outages | 118,742 | 83,754 | 64 | 0 |
+| Four servers: a wiped or rolled-back disk during another server's absence, and bit flips before a restart | 158,460 | 91,034 | 23 | 0 |
+
+The last three runs completed at least 1,076 replays, which read 3.7 GB of backlogs, and 37,288 of their writes were acknowledged during an absence. In every 30 s, each had acknowledged writes on at least four volumes.
+Three intervals of 10 s had none, around overlapping failures. The longest request took 20 s, and none waited over 8.7 s after the faults had ended.
+
+| Finding | Cause |
+|---|---|
+| Seven refusals of a token | The recorder used one token on the socket and over TLS, which the binding to a credentials name forbids |
+| Six refusals of `VOLUME+read-only` on the gateway that held the volume | That gateway was fenced, and a token-only `volume attach` lifts no fence |
+| The first runs reported nothing about replays, and read no backlog | The recorder's file system failed writes to an unlinked file, so the absent member was evicted. Only `backlog_bytes_read` showed it |
+| `scripts/check-history` rejected the event of a lifted fence | It has the kind `attached` and no generation. The check now accepts it |
+| `force_recovery` named a survivor that had been replaced | It now recovers from the replacement. Three forced recoveries passed, two of them in that way |
+
+Not checked: separate machines, full disks, mixed versions, backlogs near their time limit, and every promise about rates or latency. After the bit flips, 22 runs of `volume verify` found no damage,
+and nine were ended after 15 s without a result.
