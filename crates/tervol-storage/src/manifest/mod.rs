@@ -157,6 +157,7 @@ impl Manifest {
     }
 
     /// Returns whether a replay reads batches that a release before 0.3.0 has written.
+    #[cfg(feature = "conversion")]
     pub fn needs_unsalted_batches(&self) -> bool {
         let has_batches = |segment: &WalSegment| segment.positions.end > segment.positions.start.max(self.wal_tail);
         self.wal_segments.iter().any(|segment| segment.boot_id.is_none() && has_batches(segment))
