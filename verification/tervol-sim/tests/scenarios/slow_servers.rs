@@ -94,6 +94,13 @@ fn hide_a_slow_primary_among_distant_servers(seed: u64) -> Outcome {
 }
 
 fn check_distant_primary(seed: u64, slowdown: Slowdown) -> Outcome {
+    let (p99, normal_p99) = measure_distant_primary(seed, slowdown)?;
+    assert!(p99 <= 2 * normal_p99, "{slowdown:?}: p99={p99:?} normal_p99={normal_p99:?}");
+    Ok(())
+}
+
+/// Returns the p99 with `slowdown`, and the one before it.
+fn measure_distant_primary(seed: u64, slowdown: Slowdown) -> Outcome<(Duration, Duration)> {
     let network_latency = Duration::from_micros(1500);
     let (mut simulation, client, [a, ..]) =
         start_with_burst(SimulationConfig { network_latency, ..SimulationConfig::new(seed) })?;
@@ -101,8 +108,19 @@ fn check_distant_primary(seed: u64, slowdown: Slowdown) -> Outcome {
     simulation.slow_server(a, slowdown);
     simulation.run_steady_load(client, REQUEST_INTERVAL, 5 * SECOND)?;
     let p99 = measure_p99(&mut simulation, client)?;
-    assert!(p99 <= 2 * normal_p99, "{slowdown:?}: p99={p99:?} normal_p99={normal_p99:?}");
-    simulation.finish().map(drop)
+    simulation.finish().map(|_| (p99, normal_p99))
+}
+
+/// Bounds the share of the known failure below.
+#[test]
+fn hide_most_primaries_with_rare_packet_loss_among_distant_servers() {
+    let has_failed = |seed: &u64| {
+        let (p99, normal_p99) = measure_distant_primary(*seed, Slowdown::PacketLoss { probability: 0.01 }).unwrap();
+        p99 > 2 * normal_p99
+    };
+    let failed_seeds = Vec::from_iter((2..100).step_by(5).filter(has_failed));
+    eprintln!("failed_seeds={failed_seeds:?}");
+    assert!(failed_seeds.len() <= 5, "failed_seeds={failed_seeds:?}");
 }
 
 /// Whether a loss of 1% is hidden in time depends on which packets it hits.
