@@ -57,8 +57,21 @@ Model testers and fixers noted these, from reading unless stated.
 - A full catalog refused a snapshot once, 0.2 s after `upgrade finalize` had returned. A sole member that restarts during a conversion's comparison may withhold later writes from a former member.
 - Not tried at a shutdown: btrfs and Kubernetes pods. The device tests reach the gateway through a relay, so the kernel never holds the gateway's own socket in them.
 
+## Leads in the redesigns of 0.4.0
+
+None has an expected failure.
+
+- **Data:** during a conversion's comparison, a backup may apply `Converted` before it learns of a held region, and serve a snapshot's read from it.
+- **Data:** before the finalization, a failed save readmits a superseded TLS client, as in 0.3.1. Any `volume attach` or `volume unfence` readmits a displaced cloned machine, whichever gateway it names.
+- **Data:** above 100 volumes, `backup prune NAME` without `--scan-catalogs` removes a complete backup whose incomplete duplicate has lost its index entry.
+- A simulated disk that reads 32 KB/s was evicted during its verification. Seen.
+- Nine of 32 runs of `volume verify` after a restart with damage exceeded 15 s on an overloaded machine. Seen.
+- A CSI retry between a clone's resize and its change of pool can leave the clone behind.
+- An index rewrite after damage or a closure of gaps still runs inside a checkpoint, which would stall a replica of 4 TiB for seconds.
+
 A model's review found these gaps in the checks:
 
-- No ordinary test has a distant primary with a packet loss of 1%. The expected failure `hide_primary_with_rare_packet_loss_among_distant_servers` ends at the first of its 20 seeds that fails, so it would not notice if all did.
-  The share of failing seeds was not compared before and after [the table's changes](../table-format.md).
+- About ten process tests run only without a backlog, among them `restart_every_node_in_turn` and the leader's kills. The drawn environments do too, and their bound on the copy was relaxed after it had failed.
+- No test covers an unpaced verification, a fault of a saturated shard, the lanes that ignore saturation, or a proof's read of an image that a compaction has moved.
+- The share of seeds that fail `hide_primary_with_rare_packet_loss_among_distant_servers` is bounded, but was not compared before and after [the table's changes](../table-format.md).
 - Two tests may race, although neither has failed: `refuse_unforced_revocation_that_takes_the_quorum` with a change of the leader, and `send_to_revoked_gateway_before_closing_but_receive_nothing` with a stall of 2 s.
