@@ -150,9 +150,11 @@ fn fail_installation_unless_gateway_reloads() -> Result<()> {
 }
 
 #[test]
-fn reload_no_gateway_of_node_protocol_4() -> Result<()> {
-    let output = run_postinst("0.1.0", 1000)?;
-    assert!(output.contains("Restart all nodes together") && !output.contains("Reloading"), "output={output}");
+fn reload_no_gateway_before_release_0_3_1() -> Result<()> {
+    for version in ["0.1.0", "0.3.0"] {
+        let output = run_postinst(version, 1000)?;
+        assert!(output.contains("run tervol-migrate") && !output.contains("Reloading"), "output={output}");
+    }
     Ok(())
 }
 
