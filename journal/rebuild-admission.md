@@ -111,3 +111,13 @@ Before the search, 8 of 150 further seeds missed it, by up to 6.0, and none miss
 - The reference is fixed for as long as a server takes part in rebuilds, except that it can fall. A server without one measures its neighbors' queues into it.
 - The floor is still divided twice, and a lane still has at most 8 MiB in flight. A replay and the log lane obey the link's capacity, but have no such window.
 - The packet pacer for slow FIFO links was not built.
+
+## Alternating runs
+
+The [manual](../docs/performance.md#on-one-machine) has three runs of b8868215 and of 0.3.1. `storm-zones` now meets both targets in the median, `storm-fifo` is about as before, and **`storm-fast` has lost:** 3.38 ms against 2.72,
+for 1.3 times the rate. Nothing follows the shard's load yet. With the floor alone, the figures in milliseconds and ratios were:
+
+| Case | Build | Without a fault | During the rebuild | p99 ratio | Time ratio |
+|---|---|---|---|---|---|
+| `storm-fifo` | 1636a0f1 | 2.8, 2.6, 2.7 | 3.59, 3.68, 3.77 | 1.30, 1.41, 1.41 | 1.40, 1.39, 1.40 |
+| `storm-zones` | The first floor | 6.04, 6.14, 6.91 | 11.4, 13.2, 15.8 | 1.88, 2.14, 2.29 | 2.48, 2.46, 2.09 |
