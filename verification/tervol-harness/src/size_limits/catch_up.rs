@@ -77,8 +77,11 @@ pub fn measure_catch_ups(arguments: &Arguments) -> Result<Figures> {
 }
 
 fn measure_catch_up(arguments: &Arguments, stored_bytes: u64) -> Result<Figures> {
+    // From cluster version 8, the verification reads the skipped blocks just after the catch-up, which `read_mib` would include.
+    let version_override = crate::upgrade::VersionOverride::create(arguments.skips_old_blocks.then_some(7))?;
     let cluster = LocalCluster::start(ClusterOptions {
         server_count: 3,
+        environment: version_override.build_environment(),
         replacement_delay: Duration::from_secs(3600),
         max_backlog_bytes: Some(0),
         extra_arguments: vec![format!("--wal-size={}", arguments.wal_size.0)],
