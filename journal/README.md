@@ -69,6 +69,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [What fuzzing and mutations found](fuzzing-and-mutations.md)
 - [Restarting a gateway under its guests](gateway-restart.md)
 - [The memory of stopped clients](stopped-clients.md)
+- [Each volume's share of the gateway's memory](memory-shares.md)
 - [Gateway shards](gateway-shards.md)
 - [Gateway](gateway.md)
 - [The cost of idle replicas](idle-replicas.md)

@@ -117,9 +117,9 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | L5 | Only written blocks take space | space |
 | L6† | Freed space is returned within 4 s of idleness, and files normally stay within 1.1 times the data plus a WAL | disk-format |
 | L7 | A purged volume's files are removed, except for what clones read. **Weaker:** a deletion did that; it now keeps the data for 24 hours unless `--purge` is given | volumes, disk-format |
-| L8 | A connection has at most 1,024 requests or 32 MiB in flight, and 30 s for each option | guests |
+| L8 | A connection has at most 1,024 requests, or 32 MiB each of reads and writes, in flight, and 30 s for each option | guests |
 | L9 | The limits are listed. **Unstated:** each refusal names its limit | guarantees |
-| L10 | *New.* Requests wait at a gateway's `memory_limit`, and at 66 MiB each for a volume's writers and readers; throttled volumes leave 32 MiB to the others | guests, flow-control |
+| L10 | *New.* Requests wait at a gateway's `memory_limit`. A volume's reads and writes each have a guaranteed minimum, and at most a quarter of the request memory plus one request | sizing, flow-control |
 | L11 | *New.* A client that stalls 4 to 8 s within a write is closed if it blocks others | guests |
 | L12 | *New.* The socket and the TLS port take 1,024 connections each | guarantees |
 | L13 | *New.* The five parts of the space report sum to `du` | space |
@@ -482,7 +482,7 @@ These replace the rows and corrections above where they differ.
 | X54 | *New.* Later backups can inherit a damaged object until `create --full`, and a lost key loses all backups | BK1 | backups |
 | X55 | *New.* A controller recovery loses the groups, but not their snapshots | S13 | snapshot-groups |
 | X56 | *New.* A server that starts while no controller leads writes nothing and serves nothing until one does | D14 | upgrade |
-| X57 | *New.* If the evicted data of a stopped client cannot be read again, its connection is closed | N4, L18 | flow-control |
+| X57 | *New.* If the evicted data of a stopped client cannot be read again, or has changed within a segment that found no memory to stay in, its connection is closed | N4, L18 | flow-control |
 | X58 | *New.* A tenant sees the names of servers and of its gateways. Its role covers only the API, so gateways must confine access to the data | T1 | tenants |
 | X60 | *New.* A publish that has timed out can commit after its unpublish. The volume then stays reserved for the old node until `volume detach` | CS2 | kubernetes |
 | X61 | *New.* The CSI sidecars, their permissions and the `Containerfile` are untested | CS1 to CS6 | kubernetes |

@@ -32,4 +32,4 @@ Stopped clients that wait for memory get it in turn, so each delays the requests
 A model tester measured both: 580 MiB resident with 500 stopped connections and a limit of 256 MiB, and a read of 60 s behind 200 of them. Three ways to bound the memory were rejected.
 Reading the rest of a partly sent segment again could show half of an atomic write. Keeping its reservation lets enough stopped clients block all others. Closing the oldest one takes a paused guest's disk.
 
-The first objection does not apply to a snapshot, so [its readers keep only 16 KiB](bugs/stopped-snapshot-readers-exceeded-memory-limit.md). For volumes, `keep_no_large_segment_without_reservation` is an expected failure.
+The first objection does not apply to a snapshot, so [its readers keep only 16 KiB](bugs/stopped-snapshot-readers-exceeded-memory-limit.md). [A budget and a checksum](memory-shares.md) have since bounded those of volumes too.

@@ -18,6 +18,6 @@ They now keep their position unless they would fill half of the stream (`keep_po
 **Failed attempt.** Exempting the blocked reads from the stream's bound did not pass the test: the write still waited for its turn in the queue.
 
 **Open.** The limit of the connection remains, and so do reads that overlap no blocked one. Lifting it needs reads that give up their reservation before their data exists.
-`start_write_behind_33_mib_of_unanswered_reads` is an expected failure.
+[A queue for reads](../memory-shares.md) has since lifted it for writes.
 
 **Tests.** `send_write_while_reads_of_held_region_fill_the_window` and `send_write_beside_many_reads_of_unreadable_block`.

@@ -18,4 +18,5 @@ but one a single large request. It was reverted.
 **Cost.** Readers have 32 MiB less. Once writers hold 192 MiB instead of 288 MiB, a further volume has only one large request and 2 MiB in flight. The effect on throughput was not measured.
 
 **Tests.** `admit_write_beside_reads_of_unavailable_snapshots`, `admit_write_beside_writers_of_unavailable_volumes` and `admit_waiting_write_after_previous_one_of_its_export_while_share_is_full`.
-`admit_write_beside_largest_writes_of_six_unavailable_volumes` is an expected failure.
+
+**Replaced.** [One rule for all volumes](../memory-shares.md) has since replaced both shares.

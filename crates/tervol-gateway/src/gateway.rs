@@ -172,11 +172,6 @@ impl GatewayCore {
         self.find_client_volume(client_id).map(AttachedVolume::take_throttled_time).unwrap_or_default()
     }
 
-    /// Returns the rates at which the client's requests release their memory.
-    pub(crate) fn get_client_limits(&mut self, client_id: ClientId) -> tervol_protocol::IoLimits {
-        self.find_client_volume(client_id).map(|volume| volume.config.limits).unwrap_or_default()
-    }
-
     /// Returns the snapshots of the volume, as last heard, if the client has opened one of them.
     pub fn find_snapshot_listing(&self, client_id: ClientId) -> Option<&SnapshotListing> {
         Some(&self.readers.find_reader(client_id)?.listing)

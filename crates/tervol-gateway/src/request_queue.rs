@@ -18,8 +18,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tervol_protocol::{
-    GuestActivity, LatencyKind, LineageId, MAX_STREAM_BYTES, MAX_STREAM_REQUESTS, Operation, OperationError,
-    OperationOutput, Timestamp,
+    GuestActivity, LatencyKind, LineageId, MAX_STREAM_BYTES, MAX_STREAM_REQUESTS, MAX_TRANSFER_BYTES, Operation,
+    OperationError, OperationOutput, Timestamp,
 };
 
 pub(crate) use self::saved_state::SavedMutations;
@@ -32,6 +32,8 @@ use crate::{ClientId, IoError, IoOutput, IoRequest};
 const MAX_TRANSFER_ATTEMPTS: u32 = 16;
 /// Deferred reads leave one of this many shares of the stream's limits to the other parts.
 const STREAM_SHARE_COUNT: usize = 16;
+/// While reads are blocked, mutations may have this much in flight whatever `byte_limit` and [`MAX_STREAM_BYTES`] allow.
+const GUARANTEED_MUTATION_BYTES: u64 = 2 * MAX_TRANSFER_BYTES;
 
 struct PendingRequest {
     client_id: ClientId,
@@ -78,6 +80,10 @@ pub(crate) struct RequestQueue {
     in_flight_bytes: u64,
     /// Limit on `in_flight_bytes`.
     pub byte_limit: u64,
+    /// The part of `in_flight_bytes` that belongs to mutations.
+    in_flight_mutation_bytes: u64,
+    /// Whether `defer_overlapping_reads` has last found an old read.
+    has_blocked_reads: bool,
     /// The requests whose `arrival_time` is not set yet.
     new_request_keys: Vec<usize>,
     activity: GuestActivity,
@@ -103,7 +109,8 @@ impl RequestQueue {
     /// stream, because a backlog would otherwise starve a read of intact blocks.
     pub fn defer_overlapping_reads(&mut self, now: Timestamp, min_age: std::time::Duration) {
         let old_ranges = Vec::from_iter(self.iter_old_reads(now, min_age).map(|part| part.range.clone()));
-        if old_ranges.is_empty() {
+        self.has_blocked_reads = !old_ranges.is_empty();
+        if !self.has_blocked_reads {
             return;
         }
         for &key in &self.ready_parts {
@@ -294,20 +301,47 @@ impl RequestQueue {
         Some((request_count + u64::from(pending.part_index == 0), byte_count + pending.part.get_transfer_bytes()))
     }
 
-    /// Marks the next ready part as in flight under `sequence`, if the stream limits allow.
-    pub fn start_operation(&mut self, now: Timestamp, sequence: u64) -> Option<Operation> {
-        let part_key = *self.ready_parts.front()?;
-        let PendingPart { part, send_time, is_deferred, .. } = &mut self.parts[part_key];
-        let in_flight_bytes = self.in_flight_bytes + part.get_transfer_bytes();
+    fn can_start_part(&self, part_key: usize) -> bool {
+        let PendingPart { part, is_deferred, .. } = &self.parts[part_key];
         let share_count = STREAM_SHARE_COUNT - usize::from(*is_deferred);
         let byte_limit = self.byte_limit.min(MAX_STREAM_BYTES / STREAM_SHARE_COUNT as u64 * share_count as u64);
-        let part_limit = MAX_STREAM_REQUESTS / STREAM_SHARE_COUNT * share_count;
-        if self.in_flight_parts.len() >= part_limit || in_flight_bytes > byte_limit {
-            return None;
+        let is_guaranteed = self.has_blocked_reads
+            && part.is_mutation()
+            && self.in_flight_mutation_bytes + part.get_transfer_bytes() <= GUARANTEED_MUTATION_BYTES;
+        self.in_flight_parts.len() < MAX_STREAM_REQUESTS / STREAM_SHARE_COUNT * share_count
+            && (is_guaranteed || self.in_flight_bytes + part.get_transfer_bytes() <= byte_limit)
+    }
+
+    /// While reads are blocked, makes the oldest ready mutation the next part if it can start within
+    /// [`GUARANTEED_MUTATION_BYTES`]. Returns whether it has.
+    pub fn promote_mutation(&mut self) -> bool {
+        if !self.has_blocked_reads || self.in_flight_mutation_bytes >= GUARANTEED_MUTATION_BYTES {
+            return false;
         }
+        let index = self.ready_parts.iter().position(|key| self.parts[*key].part.is_mutation());
+        let Some(index) = index.filter(|index| self.can_start_part(self.ready_parts[*index])) else { return false };
+        let part_key = self.ready_parts.remove(index).expect("`position` has returned the index");
+        self.ready_parts.push_front(part_key);
+        true
+    }
+
+    /// Returns the key of the part that was in flight under `sequence`.
+    fn remove_in_flight_part(&mut self, sequence: u64) -> Option<usize> {
+        let part_key = self.in_flight_parts.remove(&sequence)?;
+        let part = &self.parts[part_key].part;
+        self.in_flight_bytes -= part.get_transfer_bytes();
+        self.in_flight_mutation_bytes -= if part.is_mutation() { part.get_transfer_bytes() } else { 0 };
+        Some(part_key)
+    }
+
+    /// Marks the next ready part as in flight under `sequence`, if the stream limits allow.
+    pub fn start_operation(&mut self, now: Timestamp, sequence: u64) -> Option<Operation> {
+        let part_key = self.ready_parts.front().copied().filter(|key| self.can_start_part(*key))?;
+        let PendingPart { part, send_time, .. } = &mut self.parts[part_key];
         self.ready_parts.pop_front();
         self.in_flight_parts.insert(sequence, part_key);
-        self.in_flight_bytes = in_flight_bytes;
+        self.in_flight_bytes += part.get_transfer_bytes();
+        self.in_flight_mutation_bytes += if part.is_mutation() { part.get_transfer_bytes() } else { 0 };
         *send_time = now;
         Some(part.build_operation())
     }
@@ -319,12 +353,11 @@ impl RequestQueue {
         result: Result<OperationOutput, OperationError>,
         outputs: &mut Outputs,
     ) {
-        let Some(part_key) = self.in_flight_parts.remove(&sequence) else {
+        let Some(part_key) = self.remove_in_flight_part(sequence) else {
             outputs.counters.stale_replies += 1;
             return;
         };
         let pending = &mut self.parts[part_key];
-        self.in_flight_bytes -= pending.part.get_transfer_bytes();
         if self.requests[pending.request_key].kind.is_some() {
             self.activity.round_trips.record_delay(now - pending.send_time);
         }
@@ -350,8 +383,7 @@ impl RequestQueue {
 
     /// Fails an operation that no server can answer.
     pub fn fail_operation(&mut self, now: Timestamp, sequence: u64, error: IoError, outputs: &mut Outputs) {
-        if let Some(part_key) = self.in_flight_parts.remove(&sequence) {
-            self.in_flight_bytes -= self.parts[part_key].part.get_transfer_bytes();
+        if let Some(part_key) = self.remove_in_flight_part(sequence) {
             self.finish_part(now, part_key, Err(error), outputs);
         }
     }
@@ -423,7 +455,7 @@ impl RequestQueue {
         for (_, part_key) in unanswered.into_iter().rev() {
             self.ready_parts.push_front(part_key);
         }
-        self.in_flight_bytes = 0;
+        (self.in_flight_bytes, self.in_flight_mutation_bytes) = (0, 0);
     }
 
     pub fn fail_requests(self, error: IoError, outputs: &mut Outputs) {

@@ -4,6 +4,7 @@ mod admission;
 mod eviction;
 mod payload_timer;
 pub(crate) mod peer_check;
+mod reads;
 pub(crate) mod suspension;
 
 use std::future::poll_fn;
@@ -22,9 +23,10 @@ use self::admission::Admission;
 use self::eviction::{Eviction, REREAD_TAG};
 use self::payload_timer::PayloadTimer;
 use self::peer_check::{PeerCheck, PeerSocket};
+use self::reads::WaitingReads;
 use crate::context::ContextQuery;
 use crate::handshake::{Handshake, Step};
-use crate::memory::{MAX_PAYLOAD_BYTES, Reservation};
+use crate::memory::{Direction, MAX_PAYLOAD_BYTES, Reservation};
 use crate::reply::ReplyQueue;
 use crate::request::{Header, Request, RequestParser};
 use crate::wire::{Negotiated, ProtocolError};
@@ -34,7 +36,7 @@ use crate::{Backend, Bitmap, Command, CommandError, CommandOutput, CommandResult
 const OPTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A connection is not read while this many requests are in flight or have unsent replies.
 pub const MAX_CONNECTION_REQUESTS: usize = 1024;
-/// Nor while they hold more than this many bytes. The last request admitted can add one more payload.
+/// Nor while its writes hold more than this many bytes. Its reads wait at the same limit. The last request admitted can add one more payload.
 const MAX_CONNECTION_BYTES: u64 = MAX_PAYLOAD_BYTES as u64;
 /// After this many bytes in one direction, the connection yields to other tasks.
 const BATCH_BYTES: usize = 512 << 10;
@@ -226,12 +228,15 @@ struct Transmission<S, E> {
     replies: ReplyQueue,
     /// The keys are the commands' tags. Cookies are only echoed, so a client that reuses one harms nothing.
     in_flight: Slab<StartedRequest>,
+    /// Those of `in_flight` that have no command yet.
+    waiting_reads: WaitingReads,
     admission: Admission,
     /// The memory reserved for the request that is being received.
     reservation: Option<Reservation>,
     payload_timer: PayloadTimer,
     peer_check: PeerCheck,
-    memory_bytes: u64,
+    /// That of the started requests whose replies are unsent, indexed by [`Direction`].
+    memory_bytes: [u64; 2],
     is_disconnecting: bool,
     /// Every further request fails without memory, and whatever the requests in flight.
     is_refusing: bool,
@@ -252,7 +257,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             peer_check,
             parser: RequestParser::new(negotiated, input),
             in_flight: Slab::new(),
-            memory_bytes: 0,
+            waiting_reads: WaitingReads::default(),
+            memory_bytes: [0; 2],
             is_disconnecting: false,
             is_refusing: false,
             eviction: Eviction::default(),
@@ -270,6 +276,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         // A TLS stream buffers what its socket does not take.
         let is_flushed = Pin::new(&mut self.stream).poll_flush(context)?.is_ready();
         let reply_count = self.replies.get_reply_count();
+        if self.has_read_backlog() {
+            self.start_refusing();
+        }
+        self.start_reads(context);
         if self.receive_requests(context)?.is_ready() {
             return Poll::Ready(Ok(()));
         }
@@ -307,12 +317,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         self.replies.push_reply(header, result, header.get_memory_bytes(), reservation);
     }
 
-    fn start_command(&mut self, header: Header, mut command: Command) {
+    fn start_command(&mut self, context: &mut Context<'_>, header: Header, mut command: Command) {
+        if header.is_read() {
+            let tag = self.in_flight.insert(StartedRequest { header, context_index: 0, reservation: None });
+            self.waiting_reads.tags.push_back(tag);
+            // An earlier read that still waits has registered the waker.
+            if self.waiting_reads.tags.len() == 1 {
+                self.start_reads(context);
+            }
+            return;
+        }
         let _guard = self.reservation.as_mut().and_then(Reservation::take_waiting_write_guard);
         if let Command::Write { data, .. } = &mut command {
             *data = Reservation::attach_to_data(self.reservation.take(), std::mem::take(data));
         }
-        self.memory_bytes += header.get_memory_bytes();
+        self.memory_bytes[header.get_direction() as usize] += header.get_memory_bytes();
         let request = StartedRequest { header, context_index: 0, reservation: self.reservation.take() };
         self.export.submit_command(self.in_flight.insert(request), command);
     }
@@ -335,7 +354,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Poll::Ready(byte_count) => {
                     batch_bytes += byte_count;
-                    self.memory_bytes -= self.replies.consume_bytes(byte_count);
+                    let [read_bytes, write_bytes] = self.replies.consume_bytes(byte_count);
+                    self.memory_bytes[Direction::Read as usize] -= read_bytes;
+                    self.memory_bytes[Direction::Write as usize] -= write_bytes;
                     self.admission.record_send();
                 }
             }
@@ -358,6 +379,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         if is_started {
             self.is_refusing = true;
             self.admission.cancel_wait();
+            self.refuse_waiting_reads();
         }
         is_started
     }
@@ -366,7 +388,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         if self.is_refusing {
             return self.replies.get_reply_count() >= MAX_CONNECTION_REQUESTS;
         }
-        self.get_request_count() >= MAX_CONNECTION_REQUESTS || self.memory_bytes > MAX_CONNECTION_BYTES
+        self.get_request_count() >= MAX_CONNECTION_REQUESTS
+            || self.memory_bytes[Direction::Write as usize] > MAX_CONNECTION_BYTES
     }
 
     fn check_payload_stall(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
@@ -422,7 +445,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
                 Some(Request::Valid(header, command)) => {
                     let is_first_mutation = header.is_mutation() && !std::mem::replace(&mut has_checked_mutation, true);
                     self.peer_check.check_peer(sent_bytes, is_first_mutation && self.export.has_other_clients())?;
-                    self.start_command(header, command);
+                    self.start_command(context, header, command);
                 }
                 Some(Request::Invalid(header, error)) => self.replies.push_reply(header, Err(error), 0, None),
                 Some(Request::Disconnect) => self.is_disconnecting = true,

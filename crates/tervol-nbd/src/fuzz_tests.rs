@@ -123,7 +123,7 @@ fn reply_queue_survives_partial_writes() {
             let slice_count = queue.fill_slices(&mut slices);
             let limit = *[1, 16, 5000].choose(&mut rng).unwrap();
             let bytes: Vec<u8> = slices[..slice_count].iter().flat_map(|slice| &**slice).take(limit).copied().collect();
-            memory_bytes -= queue.consume_bytes(bytes.len());
+            memory_bytes -= queue.consume_bytes(bytes.len()).iter().sum::<u64>();
             sent.extend(bytes);
         }
         assert!(sent == expected && memory_bytes == 0, "seed={seed}");

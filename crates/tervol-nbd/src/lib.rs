@@ -31,6 +31,6 @@ pub use connection::{
 pub use failing_socket::FailingSocket;
 pub use hangup::cancel_at_hangup;
 pub use listener::{ListenError, Listener, format_export_uri, format_tls_uri};
-pub use memory::{ExportMemory, MAX_PAYLOAD_BYTES, MemoryPool};
+pub use memory::{Direction, ExportMemory, MAX_PAYLOAD_BYTES, MemoryPool};
 pub use server::Server;
 pub use wire::ProtocolError;

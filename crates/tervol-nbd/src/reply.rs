@@ -2,16 +2,18 @@
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use minicbor::{Decode, Encode};
+use twox_hash::XxHash3_64;
 
 use crate::constants::*;
 use crate::context::MetaContext;
-use crate::memory::{Reservation, UNRESERVED_BYTES};
+use crate::memory::{Direction, Reservation, UNRESERVED_BYTES};
 use crate::request::Header;
 use crate::wire::truncate_message;
-use crate::{CommandError, CommandOutput, CommandResult, Extent};
+use crate::{CommandError, CommandOutput, CommandResult, ErrorCode, ExportMemory, Extent};
 
 /// Unused capacity for headers, so that most replies need no allocation.
 const HEADER_BUFFER_BYTES: usize = 4096;
@@ -19,6 +21,7 @@ const HEADER_BUFFER_BYTES: usize = 4096;
 struct UnsentReply {
     /// The value of `sent_bytes` once the reply is sent.
     end_position: u64,
+    direction: Direction,
     memory_bytes: u64,
     reservation: Option<Reservation>,
 }
@@ -40,9 +43,11 @@ enum Segment {
         offset: u64,
         data: Bytes,
     },
+    /// The remainder of a segment has a `checksum`. Newer data could show half of an atomic write, so it must not have changed.
     Evicted {
         offset: u64,
         length: u32,
+        checksum: Option<u64>,
     },
 }
 
@@ -56,14 +61,14 @@ impl Segment {
         }
     }
 
-    /// Returns the offset and length of the segment at `index`, unless it must stay in memory. The first one may be partly
-    /// sent, and reading its remainder again could show half of an atomic write.
-    fn find_evictable_range(&self, index: usize) -> Option<(u64, u32)> {
-        match *self {
-            Self::Data { offset, ref data } if index > 0 => Some((offset, data.len() as u32)),
-            Self::Evicted { offset, length } => Some((offset, length)),
-            _ => None,
-        }
+    /// Returns the segment's replacement, unless it must stay in memory. The front may be partly sent, so it stays.
+    fn build_evicted_range(&self, is_front: bool) -> Option<EvictedRange> {
+        let (offset, length, checksum) = match *self {
+            Self::Data { offset, ref data } if !is_front => (offset, data.len() as u32, None),
+            Self::Evicted { offset, length, checksum } => (offset, length, checksum),
+            _ => return None,
+        };
+        Some(EvictedRange { preceding_bytes: 0, offset, length, checksum })
     }
 }
 
@@ -77,6 +82,8 @@ pub(crate) struct EvictedRange {
     offset: u64,
     #[n(2)]
     length: u32,
+    #[n(3)]
+    checksum: Option<u64>,
 }
 
 /// Read data is referenced, not copied.
@@ -85,12 +92,14 @@ pub(crate) struct ReplyQueue {
     is_structured: bool,
     /// Whether replies are encoded so that [`Self::fail_front`] can succeed.
     has_late_errors: bool,
-    /// Whether a segment may be read again in part, because no write can change it.
+    /// Whether the remainder of a segment always matches its checksum, because no write can change it.
     has_immutable_data: bool,
     segments: VecDeque<Segment>,
     /// Encoded bytes that follow `segments`.
     tail: BytesMut,
     unsent_replies: VecDeque<UnsentReply>,
+    /// That of a front that was kept or read again, and the value of `sent_bytes` once that front is sent.
+    front_reservation: Option<(u64, Reservation)>,
     /// Total length of all segments ever queued.
     queued_bytes: u64,
     sent_bytes: u64,
@@ -137,53 +146,74 @@ impl ReplyQueue {
     }
 
     pub fn has_memory_waiters(&self) -> bool {
-        self.unsent_replies.iter().flat_map(|reply| &reply.reservation).any(Reservation::has_waiters)
+        let reservations = self.unsent_replies.iter().flat_map(|reply| &reply.reservation);
+        reservations
+            .chain(self.front_reservation.iter().map(|(_, reservation)| reservation))
+            .any(Reservation::has_waiters)
     }
 
-    /// Evicts the next segment's data beyond [`UNRESERVED_BYTES`]. The rest is copied, which frees the segment's buffer. Without a
-    /// rest, the connection would read the segment again at once.
-    fn shorten_front(&mut self) {
-        let Some(Segment::Data { offset, data }) = self.segments.front_mut() else { return };
-        let kept_length = UNRESERVED_BYTES.min(data.len() as u32);
-        let (offset, length) = (*offset + u64::from(kept_length), data.len() as u32 - kept_length);
-        *data = Bytes::copy_from_slice(&data[..kept_length as usize]);
-        if length > 0 {
-            self.segments.insert(1, Segment::Evicted { offset, length });
-        }
+    /// Keeps `reservation` until the front's data is sent.
+    fn set_front_reservation(&mut self, reservation: Option<Reservation>) {
+        let segments = self.segments.range(..=self.get_front_index());
+        let byte_count: usize = segments.filter_map(Segment::find_bytes).map(Bytes::len).sum();
+        self.front_reservation = reservation.map(|reservation| (self.sent_bytes + byte_count as u64, reservation));
     }
 
-    /// Drops all reservations, and all read data but the next segment, or the start of that if it is immutable.
-    pub fn evict_data(&mut self) {
-        if self.has_immutable_data {
-            self.shorten_front();
+    /// Keeps the front's data if it can change and `memory` can retain it. Otherwise keeps [`UNRESERVED_BYTES`], without which the
+    /// connection would read the segment again at once. The kept data is copied, which frees the segment's buffer.
+    fn reduce_front(&mut self, memory: &Arc<ExportMemory>) {
+        if self.front_reservation.as_ref().is_some_and(|(_, reservation)| reservation.is_retention()) {
+            return;
         }
-        let front_index = self.get_front_index();
-        for (index, segment) in self.segments.iter_mut().skip(front_index).enumerate() {
-            if let Some((offset, length)) = segment.find_evictable_range(index) {
-                *segment = Segment::Evicted { offset, length };
+        let index = self.get_front_index();
+        let Some(Segment::Data { offset, data }) = self.segments.get_mut(index) else { return };
+        let needs_retention = !self.has_immutable_data && data.len() > UNRESERVED_BYTES as usize;
+        let reservation = needs_retention.then(|| memory.try_retain_bytes(data.len())).flatten();
+        let kept_length = if reservation.is_some() { data.len() } else { data.len().min(UNRESERVED_BYTES as usize) };
+        let (offset, remainder) = (*offset + kept_length as u64, data.slice(kept_length..));
+        *data = Bytes::copy_from_slice(&data[..kept_length]);
+        if !remainder.is_empty() {
+            let checksum = Some(XxHash3_64::oneshot(&remainder));
+            self.segments.insert(index + 1, Segment::Evicted { offset, length: remainder.len() as u32, checksum });
+        }
+        self.set_front_reservation(reservation);
+    }
+
+    /// Drops all reservations that a request can wait for, and all read data but what [`Self::reduce_front`] keeps.
+    pub fn evict_data(&mut self, memory: &Arc<ExportMemory>) {
+        self.reduce_front(memory);
+        let next_index = self.get_front_index() + 1;
+        for segment in self.segments.iter_mut().skip(next_index) {
+            if let Some(EvictedRange { offset, length, checksum, .. }) = segment.build_evicted_range(false) {
+                *segment = Segment::Evicted { offset, length, checksum };
             }
         }
-        self.unsent_replies.iter_mut().for_each(|reply| reply.reservation = None);
+        for reply in &mut self.unsent_replies {
+            reply.reservation.take_if(|reservation| !reservation.is_retention());
+        }
     }
 
     /// Returns the offset and length of the data that [`Self::refill_front`] must supply before the next send.
     pub fn find_evicted_front(&self) -> Option<(u64, u32)> {
-        self.segments.get(self.get_front_index())?.find_evictable_range(0)
+        let range = self.segments.get(self.get_front_index())?.build_evicted_range(true)?;
+        Some((range.offset, range.length))
     }
 
-    pub fn refill_front(&mut self, segments: Vec<Bytes>) {
+    /// Fails, and leaves the front evicted, if `segments` differ from the remainder of a partly sent segment.
+    pub fn refill_front(&mut self, segments: Vec<Bytes>, reservation: Option<Reservation>) -> Result<(), CommandError> {
         let index = self.get_front_index();
-        let Some(Segment::Evicted { offset, length }) = self.segments.remove(index) else {
+        let Segment::Evicted { offset, length, checksum } = self.segments[index] else {
             panic!("no segment is evicted")
         };
-        let byte_count: usize = segments.iter().map(Bytes::len).sum();
-        assert_eq!(byte_count, length as usize, "the backend returned data of another length");
-        let mut offset = offset + u64::from(length);
-        for data in segments.into_iter().rev() {
-            offset -= data.len() as u64;
-            let segment = if self.has_immutable_data { Segment::Data { offset, data } } else { Segment::Encoded(data) };
-            self.segments.insert(index, segment);
+        let data = if let [data] = segments.as_slice() { data.clone() } else { segments.concat().into() };
+        assert_eq!(data.len(), length as usize, "the backend returned data of another length");
+        if checksum.is_some_and(|checksum| checksum != XxHash3_64::oneshot(&data)) {
+            let message = format!("length={length} bytes were overwritten while the client had stopped within them");
+            return Err(CommandError { code: ErrorCode::Io, message });
         }
+        self.segments[index] = Segment::Data { offset, data };
+        self.set_front_reservation(reservation);
+        Ok(())
     }
 
     /// Ends the reply of the evicted front with `error`. Returns `error` if the sent part of that reply has reported success.
@@ -235,7 +265,8 @@ impl ReplyQueue {
             Err(error) => self.put_error(header, &error),
         }
         let end_position = self.queued_bytes + self.tail.len() as u64;
-        self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes, reservation });
+        let direction = header.get_direction();
+        self.unsent_replies.push_back(UnsentReply { end_position, direction, memory_bytes, reservation });
     }
 
     fn put_error(&mut self, header: Header, error: &CommandError) {
@@ -293,26 +324,28 @@ impl ReplyQueue {
     }
 
     /// Queues the result of [`Self::copy_output`] in an empty queue, as one reply. Returns its `memory_bytes`.
-    pub fn restore_output(&mut self, mut output: Bytes, ranges: Vec<EvictedRange>) -> u64 {
-        for EvictedRange { preceding_bytes, offset, length } in ranges {
+    pub fn restore_output(&mut self, mut output: Bytes, ranges: Vec<EvictedRange>, memory: &Arc<ExportMemory>) -> u64 {
+        let reservation = (output.len() > UNRESERVED_BYTES as usize).then(|| memory.try_retain_bytes(output.len()));
+        for EvictedRange { preceding_bytes, offset, length, checksum } in ranges {
             self.push_segment(output.split_to(preceding_bytes));
-            self.segments.push_back(Segment::Evicted { offset, length });
+            self.segments.push_back(Segment::Evicted { offset, length, checksum });
             self.queued_bytes += u64::from(length);
         }
         self.push_segment(output);
         let memory_bytes = self.queued_bytes;
         if memory_bytes > 0 {
-            self.unsent_replies.push_back(UnsentReply { end_position: memory_bytes, memory_bytes, reservation: None });
+            let (end_position, direction, reservation) = (memory_bytes, Direction::Read, reservation.flatten());
+            self.unsent_replies.push_back(UnsentReply { end_position, direction, memory_bytes, reservation });
         }
         memory_bytes
     }
 
-    /// Returns the unsent bytes that [`Self::evict_data`] would keep, and the ranges between them.
+    /// Returns the unsent bytes without the read data behind the front, and the ranges of that data.
     pub fn copy_output(&self) -> (Vec<Bytes>, Vec<EvictedRange>) {
         let (mut output, mut ranges, mut byte_count) = (Vec::new(), Vec::new(), 0);
         for (index, segment) in self.segments.iter().enumerate() {
-            if let Some((offset, length)) = segment.find_evictable_range(index) {
-                ranges.push(EvictedRange { preceding_bytes: std::mem::take(&mut byte_count), offset, length });
+            if let Some(range) = segment.build_evicted_range(index == self.get_front_index()) {
+                ranges.push(EvictedRange { preceding_bytes: std::mem::take(&mut byte_count), ..range });
             } else if let Some(data) = segment.find_bytes() {
                 byte_count += data.len();
                 output.push(data.clone());
@@ -333,8 +366,8 @@ impl ReplyQueue {
         slice_count
     }
 
-    /// Removes sent bytes, and returns the memory of the replies that they completed.
-    pub fn consume_bytes(&mut self, mut byte_count: usize) -> u64 {
+    /// Removes sent bytes, and returns the memory of the replies that they completed, indexed by [`Direction`].
+    pub fn consume_bytes(&mut self, mut byte_count: usize) -> [u64; 2] {
         self.sent_bytes += byte_count as u64;
         while let Some(
             Segment::Encoded(data)
@@ -354,9 +387,10 @@ impl ReplyQueue {
         if let Some(Segment::Data { offset, .. }) = self.segments.front_mut() {
             *offset += byte_count as u64;
         }
-        let mut memory_bytes = 0;
+        self.front_reservation.take_if(|(end_position, _)| *end_position <= self.sent_bytes);
+        let mut memory_bytes = [0; 2];
         while let Some(reply) = self.unsent_replies.pop_front_if(|reply| reply.end_position <= self.sent_bytes) {
-            memory_bytes += reply.memory_bytes;
+            memory_bytes[reply.direction as usize] += reply.memory_bytes;
         }
         memory_bytes
     }
@@ -395,50 +429,4 @@ impl ReplyQueue {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn send_same_bytes_after_repeated_evictions_of_immutable_data() {
-        let content = Bytes::from_iter((0..3u32 << 20).map(|index| (index % 251) as u8));
-        let read_segments = |offset: u64, length: u32| {
-            Vec::from_iter(content[offset as usize..][..length as usize].chunks(700_000).map(Bytes::copy_from_slice))
-        };
-        for max_send_bytes in [7_001, 16 + UNRESERVED_BYTES as usize, 300_000, 700_016] {
-            let (mut queue, mut header) = (ReplyQueue::new(false).with_immutable_data(true), Header::default());
-            (header.offset, header.length) = (7, 2 << 20);
-            queue.push_reply(header, Ok(CommandOutput::Data(read_segments(header.offset, header.length))), 0, None);
-            let mut output = Vec::<u8>::new();
-            while queue.get_reply_count() > 0 {
-                if let Some((offset, length)) = queue.find_evicted_front() {
-                    queue.refill_front(read_segments(offset, length));
-                }
-                let mut slices = [IoSlice::new(&[]); 8];
-                let (slice_count, previous_length) = (queue.fill_slices(&mut slices), output.len());
-                output.extend(slices[..slice_count].iter().flat_map(|slice| slice.iter()).take(max_send_bytes));
-                queue.consume_bytes(output.len() - previous_length);
-                queue.evict_data();
-                let kept_bytes: usize = queue.segments.iter().filter_map(Segment::find_bytes).map(Bytes::len).sum();
-                assert!(kept_bytes <= UNRESERVED_BYTES as usize, "kept_bytes={kept_bytes}");
-            }
-            assert!(output[16..] == content[7..][..2 << 20], "max_send_bytes={max_send_bytes}");
-        }
-    }
-
-    /// The data of a volume can change, so its segment must not be read again in part.
-    #[test]
-    #[should_panic(expected = "a stopped client keeps unreserved_bytes=1048575")]
-    fn keep_no_large_segment_without_reservation() {
-        let (mut queue, mut header) = (ReplyQueue::new(false), Header::default());
-        header.length = 2 << 20;
-        queue.push_reply(header, Ok(CommandOutput::Data(vec![vec![0; 1 << 20].into(); 2])), 0, None);
-        // The socket takes the reply's header and one byte of its data.
-        queue.consume_bytes(16 + 1);
-        queue.evict_data();
-        let unreserved_bytes: usize = queue.copy_output().0.iter().map(Bytes::len).sum();
-        assert!(
-            unreserved_bytes <= UNRESERVED_BYTES as usize,
-            "a stopped client keeps unreserved_bytes={unreserved_bytes}"
-        );
-    }
-}
+mod tests;

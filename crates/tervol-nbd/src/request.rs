@@ -5,7 +5,7 @@ use minicbor::{Decode, Encode};
 
 use crate::constants::*;
 use crate::context::MAX_SELECTED_CONTEXT_COUNT;
-use crate::memory::MAX_PAYLOAD_BYTES;
+use crate::memory::{Direction, MAX_PAYLOAD_BYTES};
 use crate::wire::{Negotiated, ProtocolError};
 use crate::{Command, CommandError, ErrorCode, RequestKind};
 
@@ -47,6 +47,15 @@ impl Header {
 
     pub fn is_mutation(&self) -> bool {
         self.is_write() || self.command_type == CMD_TRIM
+    }
+
+    pub fn get_direction(&self) -> Direction {
+        if self.is_mutation() { Direction::Write } else { Direction::Read }
+    }
+
+    /// Whether it needs memory only for its reply.
+    pub fn is_read(&self) -> bool {
+        !self.is_mutation() && self.get_memory_bytes() > 0
     }
 
     /// Returns the command that executes this valid request again, from `contexts[context_index]`. `None` for a mutation.

@@ -104,7 +104,12 @@ impl AttachedVolume {
                 self.flow.limit_deadline = Some(self.flow.limiter.get_ready_time());
                 break;
             }
-            let Some(operation) = self.queue.start_operation(now, *request_count + 1) else { break };
+            let Some(operation) = self.queue.start_operation(now, *request_count + 1) else {
+                if self.queue.promote_mutation() {
+                    continue;
+                }
+                break;
+            };
             self.flow.limiter.charge_operation(now, charged_count, charged_bytes);
             self.flow.last_send_time = now;
             *request_count += 1;

@@ -380,7 +380,6 @@ pub(super) struct VolumeExport {
     pub client_id: ClientId,
     pub size_bytes: u64,
     is_read_only: bool,
-    memory: OnceLock<Arc<ExportMemory>>,
     meter: Option<Arc<VolumeMeter>>,
 }
 
@@ -389,15 +388,7 @@ impl VolumeExport {
     fn new(backend: &VolumeBackend, shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
         let (ledger_file, earlier_tokens) = (backend.ledger_file.clone(), backend.earlier_tokens.clone());
         let guard = Arc::new(ClientGuard { shared: shared.clone(), ledger_file, earlier_tokens, client_id });
-        Self {
-            guard,
-            shared: shared.clone(),
-            client_id,
-            size_bytes: 0,
-            is_read_only: true,
-            memory: OnceLock::new(),
-            meter: None,
-        }
+        Self { guard, shared: shared.clone(), client_id, size_bytes: 0, is_read_only: true, meter: None }
     }
 
     /// `client_id` is one that the core has restored.
@@ -436,13 +427,8 @@ impl Export for VolumeExport {
     }
 
     fn get_memory(&self) -> Arc<ExportMemory> {
-        let mut state = self.shared.lock_state();
-        let key = state.core.find_export_key(self.client_id, self.is_read_only);
-        let memory = self.memory.get_or_init(|| self.shared.memory_pool.get_export_memory(key.unwrap_or_default()));
-        let limits = state.core.get_client_limits(self.client_id);
-        memory.set_rate_limits(limits.max_iops, limits.max_bytes_per_second);
-        memory.set_read_only(self.is_read_only);
-        memory.clone()
+        let key = self.shared.lock_state().core.find_export_key(self.client_id, self.is_read_only);
+        self.shared.memory_pool.get_export_memory(key.unwrap_or_default())
     }
 
     fn is_read_only(&self) -> bool {
@@ -490,11 +476,6 @@ impl Export for VolumeExport {
         self.shared.update_state(|state| {
             if state.is_stopping {
                 return;
-            }
-            // The volume's limits can change at any time.
-            if let Some(memory) = self.memory.get() {
-                let limits = state.core.get_client_limits(self.client_id);
-                memory.set_rate_limits(limits.max_iops, limits.max_bytes_per_second);
             }
             if let Some((kind, mailbox)) = latency_kind.zip(state.mailboxes.get_mut(&self.client_id)) {
                 mailbox.arrival_times.insert(tag as u64, (kind, self.shared.get_time()));

@@ -359,6 +359,28 @@ fn send_write_beside_many_reads_of_unreadable_block() {
 }
 
 #[test]
+fn send_writes_behind_reads_of_different_unreadable_blocks() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    for index in 0..64 {
+        scenario.gateway.submit_request(client_id, index, IoRequest::Read { offset: index * MIB, length: MIB });
+    }
+    let mut count_sent_writes = |write_index: u64, duration| {
+        scenario.gateway.submit_request(client_id, 64 + write_index, build_write((64 + write_index) * MIB, 1 << 20, 1));
+        let (deadline, mut write_count) = (scenario.now + duration, 0);
+        while scenario.now < deadline {
+            let requests = scenario.take_requests();
+            let operations = get_operations(&requests);
+            write_count += operations.iter().filter(|operation| matches!(operation, Operation::Write { .. })).count();
+            scenario.now = scenario.now + FAILURE_TIMEOUT / 10;
+        }
+        write_count
+    };
+    assert_eq!(count_sent_writes(0, std::time::Duration::from_secs(2)), 1);
+    assert_eq!(count_sent_writes(1, FAILURE_TIMEOUT / 10), 1);
+    assert_eq!(count_sent_writes(2, FAILURE_TIMEOUT), 0, "the unanswered writes have used their 2 MiB");
+}
+
+#[test]
 fn drop_only_unsent_writes_of_revoked_client() {
     let (mut scenario, revoked_id) = Scenario::create_attached();
     let other_id = scenario.attach_volume("db", false).unwrap();

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use super::peer_check::PeerCheck;
 use super::{ConnectionError, OpenExport, StartedRequest, Transmission, negotiate_export};
 use crate::handshake::Handshake;
+use crate::memory::Direction;
 use crate::reply::EvictedRange;
 use crate::request::{Header, InvalidWrite};
 use crate::socket::ClientSocket;
@@ -95,19 +96,24 @@ impl<E: Export> IdleConnection<E> {
         let export = OpenExport { export, negotiated: state.negotiated, input: Bytes::from(state.input).into() };
         let mut connection = Self::new(socket, export)?;
         let (transmission, requests) = (&mut connection.transmission, state.requests);
-        transmission.memory_bytes = transmission.replies.restore_output(state.output.into(), requests.evicted_ranges);
+        transmission.memory_bytes[Direction::Read as usize] =
+            transmission.replies.restore_output(state.output.into(), requests.evicted_ranges, &memory);
         transmission.parser.restore_invalid_write(requests.invalid_write);
         transmission.is_disconnecting = requests.is_disconnecting;
         let restore_request = |(tag, header, context_index): (usize, Header, usize)| {
-            if let Some(command) = header.build_repeated_command(transmission.parser.get_negotiated(), context_index) {
+            let (negotiated, mut reservation) = (transmission.parser.get_negotiated(), None);
+            if header.is_read() {
+                transmission.waiting_reads.tags.push_back(tag);
+            } else if let Some(command) = header.build_repeated_command(negotiated, context_index) {
                 transmission.export.submit_command(tag, command);
+            } else {
+                transmission.memory_bytes[Direction::Write as usize] += header.get_memory_bytes();
+                reservation = Some(memory.force_write_reservation(header.get_memory_bytes() as u32));
             }
-            transmission.memory_bytes += header.get_memory_bytes();
-            // The request has been admitted, so it continues even if this process has less memory.
-            let reservation = memory.try_reserve_bytes(header.get_memory_bytes() as u32);
             (tag, StartedRequest { header, context_index, reservation })
         };
         transmission.in_flight = requests.in_flight.into_iter().map(restore_request).collect();
+        transmission.start_reads(&mut Context::from_waker(Waker::noop()));
         Ok(connection)
     }
 

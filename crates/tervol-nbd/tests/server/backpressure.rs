@@ -38,9 +38,17 @@ async fn close_export_at_hangup_without_a_timer() {
 
 /// The primary answers a read of an unreadable block only after 30 s.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the write waits behind the reads")]
 async fn start_write_behind_33_mib_of_unanswered_reads() {
-    const READ_COUNT: usize = 33;
+    check_write_behind_unanswered_reads(33).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_write_behind_1000_mib_of_unanswered_reads() {
+    check_write_behind_unanswered_reads(1000).await;
+}
+
+async fn check_write_behind_unanswered_reads(read_count: usize) {
+    const STARTED_READ_COUNT: usize = 33;
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("nbd.sock");
     let backend = MemoryBackend::new(2 << 20);
@@ -48,13 +56,14 @@ async fn start_write_behind_33_mib_of_unanswered_reads() {
     tokio::spawn(Server::serve_listener(Listener::bind(&path).await.unwrap(), Arc::new(backend.clone())));
     let mut stream = UnixStream::connect(path).await.unwrap();
     stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x02db").await.unwrap();
-    let reads = encode_request(CMD_READ, 0, 0, 1 << 20).repeat(READ_COUNT);
+    let reads = encode_request(CMD_READ, 0, 0, 1 << 20).repeat(read_count);
     stream.write_all(&[reads, encode_request(CMD_WRITE, 0, 1 << 20, 1), vec![1]].concat()).await.unwrap();
     let deadline = std::time::Instant::now() + Duration::from_secs(60);
-    while backend.lock_disk().command_count < READ_COUNT {
+    while backend.lock_disk().command_count < STARTED_READ_COUNT {
         assert!(std::time::Instant::now() < deadline, "the reads have not started");
         yield_now().await;
     }
     tokio::time::sleep(Duration::from_secs(10)).await;
-    assert!(backend.lock_disk().command_count > READ_COUNT, "the write waits behind the reads");
+    let disk = backend.lock_disk();
+    assert_eq!((disk.read_bytes(1 << 20, 1), disk.command_count), (vec![1], STARTED_READ_COUNT + 1));
 }

@@ -38,6 +38,10 @@ impl Disk {
         self.memory_pool.as_ref().map_or(0, MemoryPool::get_wait_count)
     }
 
+    pub fn get_memory(&mut self) -> Arc<ExportMemory> {
+        self.memory_pool.get_or_insert_with(|| MemoryPool::new(256 << 20)).get_export_memory(self.memory_key)
+    }
+
     pub fn resume_completions(&mut self) {
         self.is_stalled = false;
         self.stalled_wakers.drain(..).for_each(Waker::wake);
@@ -168,8 +172,7 @@ impl Export for MemoryExport {
     }
 
     fn get_memory(&self) -> Arc<ExportMemory> {
-        let Disk { memory_pool, memory_key, .. } = &mut *self.disk.lock().unwrap();
-        memory_pool.get_or_insert_with(|| MemoryPool::new(256 << 20)).get_export_memory(*memory_key)
+        self.disk.lock().unwrap().get_memory()
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tervol_nbd::{ConnectionError, serve_connection};
+use tervol_nbd::{ConnectionError, Direction, serve_connection};
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::task::JoinHandle;
 
@@ -9,8 +9,8 @@ use crate::raw_client::*;
 
 const SIZE_BYTES: u64 = 1 << 30;
 const READ_BYTES: u32 = 2 << 20;
-/// So many reads fill the 66 MiB that an export has for requests above 128 KiB.
-const ADMITTED_READ_COUNT: usize = 33;
+/// So many reads fill an export's share, a quarter of the pool.
+const ADMITTED_READ_COUNT: usize = 32;
 const WRITE_BYTES: u32 = 132 << 10;
 /// Gives a new client the time to overtake a dead one.
 const OVERTAKE_DELAY: Duration = Duration::from_millis(200);
@@ -27,9 +27,15 @@ fn start_stalled_reads(server: &TestServer, client_count: usize) -> Vec<RawClien
     clients
 }
 
+/// Takes the memory of the export's writes until the result is dropped. That counts as one wait.
+fn fill_write_memory(server: &TestServer) -> impl Sized + use<> {
+    let memory = server.lock_disk().get_memory();
+    Vec::from_iter(std::iter::from_fn(|| memory.try_reserve_bytes(Direction::Write, WRITE_BYTES)))
+}
+
 /// Once a write waits for memory, connects and writes a 2 at offset 0. Returns when all connections have closed.
 fn write_from_new_connection(server: &TestServer, close_other_connections: impl FnOnce()) {
-    server.wait_until(|disk| disk.get_memory_wait_count() == 1);
+    server.wait_until(|disk| disk.get_memory_wait_count() == 2);
     std::thread::scope(|scope| {
         scope.spawn(|| {
             let mut client = RawClient::open_export(server, false);
@@ -59,31 +65,31 @@ fn bound_the_memory_of_all_connections_and_still_serve_a_small_request() {
 #[test]
 fn waiting_writes_of_a_dead_client_never_overwrite_later_writes() {
     let server = TestServer::start(SIZE_BYTES);
-    let readers = start_stalled_reads(&server, ADMITTED_READ_COUNT);
+    let reservations = fill_write_memory(&server);
     let write = [encode_request(CMD_WRITE, 0, 0, WRITE_BYTES), vec![1; WRITE_BYTES as usize]].concat();
     let mut dead_client = RawClient::open_export(&server, false);
     dead_client.send_bytes(&[write, encode_request(CMD_WRITE, 0, 0, 1), vec![1]].concat());
     dead_client.shut_down_receiving();
-    write_from_new_connection(&server, || drop(readers));
+    write_from_new_connection(&server, || drop(reservations));
     let disk = server.lock_disk();
-    assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![2], ADMITTED_READ_COUNT + 2));
+    assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![2], 2));
 }
 
 /// The kernel of a dead TCP client keeps sending its last write, which can take longer than its successor's handshake.
 #[test]
 fn waiting_write_with_a_late_payload_never_overwrites_later_writes() {
     let server = TestServer::start(SIZE_BYTES);
-    let readers = start_stalled_reads(&server, ADMITTED_READ_COUNT);
+    let reservations = fill_write_memory(&server);
     let mut dead_client = RawClient::open_export(&server, false);
     dead_client.send_bytes(&encode_request(CMD_WRITE, 0, 0, WRITE_BYTES));
     write_from_new_connection(&server, || {
-        drop(readers);
+        drop(reservations);
         std::thread::sleep(OVERTAKE_DELAY);
         dead_client.shut_down_receiving();
         dead_client.send_bytes(&vec![1; WRITE_BYTES as usize]);
     });
     let disk = server.lock_disk();
-    assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![2], ADMITTED_READ_COUNT + 2));
+    assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![2], 2));
 }
 
 /// A client on tokio's paused clock.
@@ -113,7 +119,7 @@ impl Writer {
     }
 }
 
-/// Returns two stalled writers that hold all of the export's memory for requests above 2 MiB.
+/// Returns two stalled writers that hold the share of the export's writes.
 async fn start_stalled_writers(backend: &MemoryBackend) -> [Writer; 2] {
     let writers = [Writer::start_write(backend, 32 << 20, 1).await, Writer::start_write(backend, 32 << 20, 1).await];
     assert!(writers.iter().all(|writer| !writer.server_task.is_finished()));
@@ -144,14 +150,13 @@ async fn close_a_stalled_writer_for_which_a_new_connection_waits() {
 #[test]
 fn waiting_writes_of_a_closed_connection_never_overwrite_later_writes() {
     let server = TestServer::start(SIZE_BYTES);
-    let readers = start_stalled_reads(&server, ADMITTED_READ_COUNT);
+    let reservations = fill_write_memory(&server);
     let write = [encode_request(CMD_WRITE, 0, 0, WRITE_BYTES), vec![1; WRITE_BYTES as usize]].concat();
     RawClient::open_export(&server, false).send_bytes(&[write, encode_request(CMD_WRITE, 0, 0, 1), vec![1]].concat());
-    server.wait_until(|disk| disk.open_count == ADMITTED_READ_COUNT);
-    drop(readers);
     server.wait_until(|disk| disk.open_count == 0);
+    drop(reservations);
     let disk = server.lock_disk();
-    assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![0], ADMITTED_READ_COUNT));
+    assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![0], 0));
 }
 
 #[test]

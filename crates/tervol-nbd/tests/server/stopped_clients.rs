@@ -1,18 +1,24 @@
 //! Clients that receive no replies while other requests need their memory.
 
-use tervol_nbd::client::{Command, NbdClient, ReplyReceiver, RequestSender};
+use std::time::Duration;
 
-use crate::memory_backend::TestServer;
+use tervol_nbd::client::{Command, NbdClient, ReplyReceiver, RequestSender};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+use crate::closed_clients::ScriptedConnection;
+use crate::memory_backend::{MemoryBackend, TestServer};
+use crate::raw_client::{CMD_READ, encode_request};
 
 const READ_BYTES: u32 = 32 << 20;
 
 /// Returns a client whose read at `offset` has lost its memory to the reads of later clients.
 fn start_evicted_read(server: &TestServer, offset: u64) -> (RequestSender, ReplyReceiver) {
+    // The export's memory fits two reads. The last two keep it until they close, so the first two must both be evicted.
     let [first_client, ..] = [1, 2, 3, 4].map(|command_count| {
         let (mut sender, receiver) = NbdClient::connect(&server.get_uri("db")).unwrap().split();
         sender.send_request(1, Command::Read { offset, length: READ_BYTES }).unwrap();
         server.wait_until(|disk| disk.command_count == command_count);
-        // The export's memory fits two reads. The last two keep it, so the first two must both be evicted.
         server.lock_disk().stalled_read_bytes = (2..4).contains(&command_count).then_some(READ_BYTES);
         (sender, receiver)
     });
@@ -41,4 +47,32 @@ fn close_connection_whose_evicted_data_is_unreadable() {
     server.lock_disk().failing_offset = Some(9 << 20);
     assert!(receiver.receive_reply().is_err());
     server.wait_until(|disk| disk.open_count == 0);
+}
+
+/// On tokio's paused clock. The stopped readers get their memory in turn, which takes 6 s.
+#[tokio::test(start_paused = true)]
+async fn answer_read_behind_200_stopped_readers_and_then_theirs() {
+    const LENGTH: u32 = 4 << 20;
+    let backend = MemoryBackend::new(LENGTH.into());
+    let expected = Vec::from_iter((0..LENGTH).map(|index| (index % 251) as u8));
+    backend.lock_disk().write_bytes(0, &expected);
+    let mut connections = Vec::new();
+    for _ in 0..201 {
+        connections.push(ScriptedConnection::open_export(&backend, false).await);
+    }
+    let (running_reader, stopped_readers) = connections.split_first_mut().unwrap();
+    for reader in stopped_readers.iter_mut() {
+        reader.stream.write_all(&encode_request(CMD_READ, 0, 0, LENGTH)).await.unwrap();
+    }
+    sleep(Duration::from_millis(100)).await;
+    running_reader.stream.write_all(&encode_request(CMD_READ, 0, 0, LENGTH)).await.unwrap();
+    let mut reply = vec![0; 16 + LENGTH as usize];
+    timeout(Duration::from_secs(1), running_reader.stream.read_exact(&mut reply)).await.unwrap().unwrap();
+    assert!(reply[16..] == expected);
+    sleep(Duration::from_secs(60)).await;
+    // Only 32 of them have retained their segments.
+    for reader in stopped_readers.iter_mut().step_by(10) {
+        reader.stream.read_exact(&mut reply).await.unwrap();
+        assert!(reply[16..] == expected);
+    }
 }

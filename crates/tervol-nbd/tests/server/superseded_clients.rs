@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_nbd::{Backend, Export, MAX_PAYLOAD_BYTES};
+use tervol_nbd::{Backend, Direction, Export, MAX_PAYLOAD_BYTES};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::sleep;
 
@@ -12,13 +12,18 @@ use crate::raw_client::*;
 
 const EIO: u32 = 5;
 
-/// Makes two of the largest requests wait for the export's memory until the connections have released theirs.
+/// Makes the largest requests wait for the export's memory until the connections have released theirs.
 async fn supersede_clients(backend: &MemoryBackend) {
     advance_clock().await;
     backend.lock_disk().is_superseded = true;
     let memory = backend.open_export("db").await.unwrap().get_memory();
-    let reserve_bytes = || memory.clone().reserve_bytes(MAX_PAYLOAD_BYTES, false);
-    tokio::join!(reserve_bytes(), reserve_bytes());
+    let reserve_bytes = |direction| memory.clone().reserve_bytes(direction, MAX_PAYLOAD_BYTES, false);
+    for direction in [Direction::Read, Direction::Write] {
+        // A third request waits even if the share fits the first two beside those of the connections.
+        let reservations = tokio::join!(reserve_bytes(direction), reserve_bytes(direction));
+        let _ = tokio::time::timeout(Duration::from_secs(10), reserve_bytes(direction)).await;
+        drop(reservations);
+    }
 }
 
 /// Returns the error code of the next structured reply, or 0.
@@ -103,4 +108,20 @@ async fn notice_end_of_superseded_connection_whose_requests_wait() {
         tokio::time::timeout(Duration::from_secs(10), end_connection).await.expect("the connection stays open");
         assert_eq!(backend.lock_disk().command_count, read_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fail_waiting_reads_of_superseded_client() {
+    let backend = MemoryBackend::new(1 << 30);
+    backend.lock_disk().is_stalled = true;
+    let mut connection = ScriptedConnection::open_export(&backend, true).await;
+    connection.stream.write_all(&encode_request(CMD_READ, 0, 0, MAX_PAYLOAD_BYTES).repeat(4)).await.unwrap();
+    advance_clock().await;
+    backend.lock_disk().is_superseded = true;
+    backend.lock_disk().resume_completions();
+    backend.lock_disk().is_stalled = true;
+    for _ in 0..2 {
+        assert_eq!(receive_structured_reply(&mut connection.stream).await, EIO);
+    }
+    assert_eq!(backend.lock_disk().command_count, 2);
 }

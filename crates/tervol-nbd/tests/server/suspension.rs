@@ -196,7 +196,11 @@ async fn reserve_memory_for_restored_requests() {
     let connection = &server.get_idle_connections()[0];
     let export = MemoryBackend::new(READ_BYTES.into()).open_export("db").await.unwrap();
     let memory = export.get_memory();
-    let count_admitted_reads = || std::iter::from_fn(|| memory.try_reserve_bytes(READ_BYTES)).collect::<Vec<_>>().len();
+    let count_admitted_reads = || {
+        std::iter::from_fn(|| memory.try_reserve_bytes(tervol_nbd::Direction::Read, READ_BYTES))
+            .collect::<Vec<_>>()
+            .len()
+    };
     let socket = connection.get_socket().try_clone_to_owned().unwrap();
     let restored_connection = IdleConnection::restore(socket, export, connection.save_state()).unwrap();
     assert_eq!(count_admitted_reads(), 1);
@@ -208,4 +212,36 @@ async fn reserve_memory_for_restored_requests() {
     let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
     server.suspend_connections(PAUSE_DURATION).await;
     assert!(minicbor::to_vec(server.get_idle_connections()[0].save_state()).unwrap().len() < 2 << 20);
+}
+
+#[tokio::test]
+async fn start_no_waiting_read_at_a_restore_and_answer_all() {
+    const READ_BYTES: u32 = 1 << 20;
+    let directory = tempfile::tempdir().unwrap();
+    let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(READ_BYTES.into())));
+    let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend.clone(), Vec::new());
+    backend.lock_disk().is_stalled = true;
+    let client = spawn_blocking(move || {
+        let (mut sender, mut receiver) = NbdClient::connect(&format_export_uri(&path, "db")).unwrap().split();
+        (0..50)
+            .for_each(|cookie| sender.send_request(cookie, Command::Read { offset: 0, length: READ_BYTES }).unwrap());
+        sender.send_request(50, Command::Flush).unwrap();
+        std::collections::BTreeSet::from_iter((0..=50).map(|_| receiver.receive_reply().unwrap().cookie))
+    });
+    // The first 33 reads and the flush.
+    while backend.lock_disk().command_count < 34 {
+        let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
+    }
+    server.suspend_connections(PAUSE_DURATION).await;
+    let (connection, next_backend) = (&server.get_idle_connections()[0], MemoryBackend::new(READ_BYTES.into()));
+    let socket = connection.get_socket().try_clone_to_owned().unwrap();
+    let export = next_backend.open_export("db").await.unwrap();
+    let connection = IdleConnection::restore(socket, export, connection.save_state()).unwrap();
+    assert_eq!(next_backend.lock_disk().command_count, 34);
+    let listener = Listener::bind(&directory.path().join("next.sock")).await.unwrap();
+    let mut next_server = Server::new(listener, Arc::new(next_backend), vec![connection]);
+    tokio::select! {
+        never = next_server.serve_connections() => match never {},
+        cookies = client => assert!(cookies.unwrap().into_iter().eq(0..=50)),
+    }
 }
