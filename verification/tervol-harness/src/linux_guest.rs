@@ -16,6 +16,9 @@ use crate::process::{ChildGuard, locate_binary, run_command};
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(300);
 const EXIT_STATUS_PREFIX: &str = "guest-exit-status=";
 const MAX_QUEUED_LINE_COUNT: usize = 4096;
+/// Without `no_timer_check`, the kernel panics if a busy host delays its first timer interrupts.
+pub const KERNEL_ARGUMENTS: &str =
+    "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests TERVOL_CONFIG=/tmp/cluster/client.toml";
 
 #[derive(Clone, Copy)]
 pub enum Kernel {
@@ -49,7 +52,7 @@ impl LinuxGuest {
     /// Returns when the guest accepts commands. `disk` is an NBD URI or a path.
     pub fn boot(disk: &str, extra_arguments: &[&str]) -> Result<Self> {
         let mut guest = Self::spawn(disk, extra_arguments)?;
-        guest.read_output().context("the guest did not boot")?;
+        guest.wait_for_boot()?;
         Ok(guest)
     }
 
@@ -77,7 +80,7 @@ impl LinuxGuest {
         let arguments = ["-m", "3072", "-smp", "4", "-cpu", "Westmere"].iter().chain(extra_arguments);
         let arguments = Vec::from_iter(arguments.map(ToString::to_string));
         let mut guest = Self::spawn_emulator(&image_directory, initramfs.path(), &arguments)?;
-        guest.read_output().context("the guest did not boot")?;
+        guest.wait_for_boot()?;
         // Kernel messages would appear in the output of commands.
         guest.run_command("dmesg -n 1")?;
         Ok(guest)
@@ -88,19 +91,23 @@ impl LinuxGuest {
         // With a thread per vCPU, QEMU 7.2 can keep a stale translation of code that the kernel has patched, and the guest hangs.
         command.args(["-accel", "tcg,thread=single"]);
         command.args(["-nodefaults", "-display", "none", "-no-reboot", "-serial", "stdio"]);
-        command
-            // Without `no_timer_check`, the kernel panics if a busy host delays its first timer interrupts.
-            .arg("-append")
-            .arg(
-                "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests TERVOL_CONFIG=/tmp/cluster/client.toml",
-            );
+        command.args(["-append", KERNEL_ARGUMENTS]);
         command.arg("-kernel").arg(image_directory.join("vmlinuz")).arg("-initrd").arg(initramfs_path).args(arguments);
+        Self::connect_console(&mut command)
+    }
+
+    /// The standard input and output of `command` are the guest's serial port. It exits when the guest powers off.
+    pub fn connect_console(command: &mut Command) -> Result<Self> {
         let mut process = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
         let console_input = process.stdin.take().expect("stdin is piped");
         let console_output = BufReader::new(process.stdout.take().expect("stdout is piped"));
         let (sender, console_lines) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
         thread::spawn(move || console_output.lines().map_while(Result::ok).try_for_each(|line| sender.send(line)));
         Ok(Self { process, console_input, console_lines })
+    }
+
+    pub fn wait_for_boot(&mut self) -> Result<()> {
+        self.read_output().map(drop).context("the guest did not boot")
     }
 
     /// Runs one line of BusyBox shell and returns its output. A non-zero exit status is an error.

@@ -3,6 +3,7 @@
 mod block_devices;
 mod encryption;
 mod failover;
+mod libvirt;
 mod linux_guest;
 mod migration;
 mod nbd_tools;
