@@ -33,6 +33,17 @@ A received payload cannot be evicted, so enough unavailable volumes still delay 
 | One request may exceed the pool once it has been overtaken by a pool's worth | A request of 32 MiB completes beside a thousand saturating volumes. A barrier would instead let an unavailable volume's waiter stop everybody |
 | The kept segments of stopped clients have a budget. Beyond it, a segment's remainder is replaced by its checksum | They no longer exceed the limit. The cost is a closed connection if over 48 clients have stopped and that remainder is overwritten |
 
+## Measurements
+Development builds on a busy machine with 32 cores, so only large ratios count.
+
+| | Before | Now |
+|---|--:|--:|
+| A read of 4 MiB behind 200 stopped readers with 32 MiB each; with 4 MiB each | 55 s; 5.2 s | 0.21 s; 0.05 s |
+| The gateway's peak memory in those runs | 328 MiB | 170 MiB |
+| One volume, 4 KiB at depth 128: the gateway's CPU time per read; per write | 12.2–13.2 µs; 14.4–17.8 µs | 11.8–13.9 µs; 14.6–17.3 µs |
+
+The last row is of six simultaneous pairs, whose rates differed by up to 9% in either direction, also with requests of 1 MiB.
+
 ## Wrong guess
 Reads were first limited to 30 of the stream's 32 MiB, to leave room for writes. That shrinks every volume's largest window for a rare case, so writes exceed the stream's bytes instead.
 
