@@ -381,6 +381,22 @@ fn send_writes_behind_reads_of_different_unreadable_blocks() {
 }
 
 #[test]
+#[should_panic(expected = "the read waits behind the blocked ones")]
+fn send_read_behind_reads_of_different_unreadable_blocks() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    for index in 0..=32 {
+        scenario.gateway.submit_request(client_id, index, IoRequest::Read { offset: index * MIB, length: MIB });
+    }
+    let (deadline, mut read_count) = (scenario.now + std::time::Duration::from_secs(25), 0);
+    while scenario.now < deadline {
+        read_count += get_operations(&scenario.take_requests()).len();
+        scenario.now = scenario.now + FAILURE_TIMEOUT / 10;
+    }
+    assert!(read_count >= 32, "read_count={read_count}");
+    assert!(read_count > 32, "the read waits behind the blocked ones");
+}
+
+#[test]
 fn drop_only_unsent_writes_of_revoked_client() {
     let (mut scenario, revoked_id) = Scenario::create_attached();
     let other_id = scenario.attach_volume("db", false).unwrap();

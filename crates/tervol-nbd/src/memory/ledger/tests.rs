@@ -37,6 +37,13 @@ fn admit_write_beside_writers_of_unavailable_volumes() {
     assert!(fill_beside_unavailable_volumes(1000, 4096, 8192) >= 8);
 }
 
+/// A payload that the gateway has received cannot be evicted.
+#[test]
+#[should_panic(expected = "the healthy volume's write waits")]
+fn admit_write_beside_equal_writes_of_hundred_unavailable_volumes() {
+    assert!(fill_beside_unavailable_volumes(100, 4 * MIB, 4 * MIB) > 0, "the healthy volume's write waits");
+}
+
 #[test]
 fn admit_largest_write_beside_three_throttled_volumes_with_least_memory() {
     let mut ledger = Ledger::new(CAPACITIES[1]);
