@@ -238,6 +238,9 @@ pub struct Acknowledgment {
     /// See [`crate::VerificationReport`]. `None` from a follower of release 0.3.1.
     #[serde(with = "crate::wire::field_since_v8")]
     pub is_verified: Option<bool>,
+    /// Of the follower's config of the volume. `None` from a follower of release 0.3.1.
+    #[serde(with = "crate::wire::field_since_v8")]
+    pub config_revision: Option<crate::Revision>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -402,6 +402,7 @@ impl Follower {
                 unconverted_region_count: if is_converting { context.io.count_unconverted_regions() } else { 0 },
                 boot_id: Some(context.server.boot_id),
                 is_verified: Some(local.is_verified),
+                config_revision: Some(local.config.revision),
             };
             upstream.send(local, context, FollowerMessage::Acknowledge(acknowledgment));
         }

@@ -114,6 +114,8 @@ pub(crate) struct FollowerLink {
     pub unconverted_region_count: Option<u64>,
     /// As of the last acknowledgment.
     pub is_verified: bool,
+    /// See [`Acknowledgment::config_revision`]. Zero before the first acknowledgment.
+    pub config_revision: Option<tervol_protocol::Revision>,
     pub is_disk_full: bool,
     pub is_trim_reserve_exhausted: bool,
     pub is_wal_exhausted: bool,
@@ -176,6 +178,7 @@ impl FollowerLink {
             digest_step_count: None,
             unconverted_region_count: None,
             is_verified: false,
+            config_revision: Some(tervol_protocol::Revision(0)),
             is_disk_full: false,
             is_trim_reserve_exhausted: false,
             is_wal_exhausted: false,
@@ -326,6 +329,7 @@ impl FollowerLink {
         self.digest_step_count = Some(acknowledgment.digest_step_count);
         self.unconverted_region_count = Some(acknowledgment.unconverted_region_count);
         self.is_verified = acknowledgment.is_verified == Some(true);
+        self.config_revision = acknowledgment.config_revision;
         self.is_disk_full = acknowledgment.is_disk_full;
         self.is_trim_reserve_exhausted = acknowledgment.is_trim_reserve_exhausted;
         self.is_wal_exhausted = acknowledgment.is_wal_exhausted;

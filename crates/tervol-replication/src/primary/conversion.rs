@@ -59,8 +59,7 @@ impl ConversionDriver {
         if is_comparison_required && !self.is_comparison_finished {
             self.advance_comparison(local, context, peers, retries);
         }
-        // The next primary must know the held regions.
-        if (self.is_comparison_finished || !is_comparison_required) && local.header.unreported_regions.is_empty() {
+        if (self.is_comparison_finished || !is_comparison_required) && are_held_regions_known(local, peers) {
             self.comparison = None;
             self.set_phase(local, context, ChecksumPhase::Converted);
         }
@@ -87,6 +86,16 @@ impl ConversionDriver {
         self.comparison = None;
         self.is_comparison_finished = outcome != VerifyOutcome::Interrupted;
     }
+}
+
+/// The next primary gets the held regions from the controllers. Each backup needs them before it applies
+/// `ChecksumPhase::Converted`, because it then serves snapshots.
+fn are_held_regions_known(local: &LocalState, peers: &[Peer]) -> bool {
+    let config = &local.config;
+    let mut backups = peers.iter().filter(|peer| config.find_member(peer.link.endpoint.replica_id).is_some());
+    local.header.unreported_regions.is_empty()
+        && (config.held_regions.is_empty()
+            || backups.all(|peer| peer.link.config_revision.is_none_or(|revision| revision >= config.revision)))
 }
 
 /// A forced recovery and a resolution accept the content of the replica that they keep.

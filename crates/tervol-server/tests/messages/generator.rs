@@ -256,6 +256,7 @@ impl<'a> Generator<'a> {
                 digest_step_count: 1,
                 unconverted_region_count: self.choose_near(0),
                 is_verified: Some(true),
+                config_revision: None,
                 base_lane_count: 0,
                 is_copy_paused: self.choose_index(16) == 1,
                 probe_sequence: self.choose_below(8),

@@ -2,7 +2,7 @@
 
 use tervol_api::{BaseSource, ServerMode, WriteLoss};
 use tervol_controller::SnapshotCommandKind;
-use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion, REGION_BYTES};
+use tervol_protocol::{BLOCKS_PER_REGION, ChecksumConversion, Message, PrimaryMessage, REGION_BYTES};
 use tervol_sim::{
     Address, Client, CrashKind, MessageKind, OperationId, RuleAction, RuleId, Simulation, SimulationConfig,
     SnapshotQuery, Violation,
@@ -27,6 +27,7 @@ define_tests!(
     repair_damage_that_the_conversion_finds,
     serve_volume_beside_block_that_is_damaged_on_all_members,
     refuse_stale_block_of_snapshot,
+    refuse_stale_block_of_snapshot_on_backup_that_has_missed_the_hold,
     read_unconverted_snapshot_once_a_second_member_returns,
     keep_drained_member_that_differs_before_its_conversion,
     hold_stale_block_before_promoting_its_copy,
@@ -249,12 +250,41 @@ fn refuse_stale_block_of_snapshot(seed: u64) -> Outcome {
     let (mut simulation, _, [a, ..], rule) = start_uncompared_cluster(seed)?;
     simulation.inject_crc_collision(a, 0, 0);
     allow_comparison(&mut simulation, rule)?;
-    let outcome = simulation.read_back_snapshots(0);
+    assert_snapshot_refused(simulation.read_back_snapshots(0));
+    Ok(())
+}
+
+/// B gets neither the primary's `HoldRegions` nor the config with the hold, and is the only member that gets the read.
+fn refuse_stale_block_of_snapshot_on_backup_that_has_missed_the_hold(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, b, _], comparison_rule) = start_uncompared_cluster(seed)?;
+    simulation.inject_crc_collision(b, 0, 0);
+    simulation.convert_checksums(b, 0)?;
+    simulation.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.destination != Address::Server(b)
+            && matches!(&envelope.message, Message::ReaderRequest(request) if !request.tag.is_confirmation())
+    });
+    simulation.start_reader(0, 0, "base", vec![SnapshotQuery::Read(0..1)]);
+    simulation.run_for(TIMEOUT / 30)?;
+    simulation.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.destination == Address::Server(b)
+            && matches!(&envelope.message, Message::Primary(fenced) if matches!(fenced.body, PrimaryMessage::HoldRegions(_)))
+    });
+    let config_rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.destination == Address::Server(b) && envelope.get_kind() == MessageKind::Config
+    });
+    simulation.disable_rule(comparison_rule);
+    wait_for_held_regions(&mut simulation, 0, &[0])?;
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.disable_rule(config_rule);
+    assert_snapshot_refused(simulation.run_for(TIMEOUT));
+    Ok(())
+}
+
+fn assert_snapshot_refused(outcome: Outcome) {
     let expected = tervol_gateway::IoError::Unreadable.to_string();
     let is_refused =
         matches!(&outcome, Err(Violation::SnapshotDiffers { difference, .. }) if difference.ends_with(&expected));
     assert!(is_refused, "outcome={outcome:?}");
-    Ok(())
 }
 
 /// Nothing can confirm the blocks of a sole member.
