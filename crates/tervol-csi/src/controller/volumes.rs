@@ -167,13 +167,19 @@ pub async fn create_volume(service: ControllerService, request: CreateVolumeRequ
     let mut result = grow_volume(&service, &volume, &sizes).await;
     // A clone starts in the pool of its source, and is usable while it moves. This update must follow the resize: see
     // `is_unfinished_clone`.
-    if let Some(pool) = pool.filter(|pool| result.is_ok() && *pool != volume.pool) {
-        result = service.api.set_pool(&volume_id, &pool).await.map_err(convert_error).and(result);
+    let new_pool = pool.filter(|pool| result.is_ok() && *pool != volume.pool);
+    if let Some(pool) = &new_pool {
+        result = service.api.set_pool(&volume_id, pool).await.map_err(convert_error).and(result);
     }
     // No call has returned this clone, so nobody else would delete it.
     // Release 0.3.0 has returned clones without an update, so that of an earlier call stays restorable.
     if (is_new_volume || volume.update_id.is_some() && is_unfinished_clone(&volume)) && is_refused(&result) {
         service.api.delete_volume(&volume_id, false, is_new_volume).await.map_err(convert_error)?;
+    } else if new_pool.is_some()
+        && let Err(status) = &result
+    {
+        // An earlier call may have returned this clone, so it stays. After a final error, the orchestrator would forget it.
+        return Err(Status::unavailable(status.message()));
     }
     let capacity_bytes = result?;
     let content_source = request.volume_content_source;

@@ -361,6 +361,20 @@ async fn delete_clone_of_interrupted_call_after_refused_growth() -> Result<()> {
     fixture.cluster.close()
 }
 
+/// After a final error, the orchestrator would forget the clone.
+#[tokio::test]
+async fn return_no_final_error_while_resized_clone_waits_for_its_pool() -> Result<()> {
+    let mut fixture = Fixture::start().await?;
+    fixture.create_volume(build_create_request("db", 2 * MIB, "none", None)).await?;
+    // This leaves the state of a call that is interrupted between its resize and its change of the pool.
+    let mut request = build_create_request("clone", 4 * MIB, "none", Some("csi.db"));
+    fixture.create_volume(request.clone()).await?;
+    request.parameters.insert("pool".into(), "absent".into());
+    assert_status(fixture.controller.create_volume(request).await, Code::Unavailable, "no server is in pool");
+    assert_eq!(fixture.cluster.list_volume_statuses()?.len(), 2);
+    fixture.cluster.close()
+}
+
 #[tokio::test]
 async fn reserve_no_volume_in_late_publish_after_unpublish_beside_plain_client() -> Result<()> {
     let mut fixture = Fixture::start().await?;
