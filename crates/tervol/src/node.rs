@@ -85,7 +85,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     let memory_limit = config.memory_limit.unwrap_or_else(|| choose_memory_limit(&config, &data_path));
     config.memory_limit = Some(memory_limit);
     let (mut store, limits) = resolve_storage_settings(&config)?;
-    store.requires_converted_checksums = !config.data_directory.join(tervol_storage::CONVERSION_MARKER_FILE).exists();
+    store.requires_converted_checksums = !data_path.join(tervol_storage::CONVERSION_MARKER_FILE).exists();
     let shards = resolve_shard_options(&config)?;
     let disk_quotas = resolve_disk_quotas(&config)?;
     let affordable_shard_count = count_affordable_shards(&config)?;

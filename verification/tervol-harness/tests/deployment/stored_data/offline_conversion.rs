@@ -18,15 +18,17 @@ pub fn convert_directories(cluster: &LocalCluster) -> Result<()> {
         .try_for_each(|node| run_command(Command::new(&program).arg("--directory").arg(&node.data_directory)).map(drop))
 }
 
-/// Changes each nonzero block at `block_index` of a chunk file, and keeps its CRC32C.
-fn corrupt_blocks_with_equal_crc(data_directory: &Path, block_index: u64) -> Result<()> {
-    const CRC_POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+/// As a mask, it keeps a block's CRC32C.
+const CRC_POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+
+/// XORs `mask` into the start of each nonzero block at `block_index` of a chunk file.
+fn corrupt_blocks(data_directory: &Path, block_index: u64, mask: &[u8]) -> Result<()> {
     for entry in fs::read_dir(data_directory)? {
         let path = entry?.path();
         let (offset, mut block) = (block_index * 4096, [0; 4096]);
         let file = fs::File::options().read(true).write(true).open(&path)?;
         if path.to_string_lossy().ends_with(".data.0") && file.read_at(&mut block, offset)? > 0 && block != [0; 4096] {
-            block.iter_mut().zip(CRC_POLYNOMIAL).for_each(|(byte, term)| *byte ^= term);
+            block.iter_mut().zip(mask).for_each(|(byte, term)| *byte ^= term);
             file.write_all_at(&block, offset)?;
         }
     }
@@ -45,7 +47,7 @@ fn hold_stale_blocks_that_have_been_converted_offline() -> Result<()> {
     };
     let servers = ["server-1", "server-2", "server-3"];
     for (server, block_index) in servers.into_iter().zip(0..) {
-        corrupt_blocks_with_equal_crc(&cluster.get_node(server)?.data_directory, block_index)?;
+        corrupt_blocks(&cluster.get_node(server)?.data_directory, block_index, &CRC_POLYNOMIAL)?;
     }
     assert_error(cluster.start_node("server-1"), "`tervol-migrate --directory");
     convert_directories(&cluster)?;
@@ -61,6 +63,24 @@ fn hold_stale_blocks_that_have_been_converted_offline() -> Result<()> {
     ensure!(client.read_at(0, 3 * 4096).is_err(), "a wrong block was read");
     assert_error(run_line(&cluster, "volume verify db"), "differ");
     ensure!(client.read_at(8 << 20, 4096)? == expected[8 << 20..][..4096], "an intact region has other content");
+    cluster.close();
+    Ok(())
+}
+
+/// The local cluster's `data_directory` is relative to its configuration file, and not to the server's working directory.
+#[test]
+fn repair_damaged_block_that_the_conversion_has_left() -> Result<()> {
+    let (cluster, _) = extract_fixture(&locate_fixture("stored-data-ca7fcc2"))?;
+    corrupt_blocks(&cluster.get_node("server-1")?.data_directory, 0, &[1])?;
+    convert_directories(&cluster)?;
+    cluster.start_all_nodes()?;
+    wait_for_conversion(&cluster)?;
+    run_lines_with_retries(&cluster, &["volume verify db"])?;
+    wait_until(TIMEOUT, || {
+        let metrics = cluster.fetch_metrics("server-1")?;
+        ensure!(metrics.contains("\ntervol_server_unconverted_regions 0\n"), "metrics={metrics}");
+        Ok(())
+    })?;
     cluster.close();
     Ok(())
 }
