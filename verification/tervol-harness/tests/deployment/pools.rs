@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use tervol_harness::process::run_command;
+use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::upgrade::VersionOverride;
 use tervol_harness::{CheckedVolume, ClusterOptions, Load, LoadOptions, LocalCluster, wait_until};
 use tervol_transport::Role;
@@ -127,6 +127,30 @@ fn keep_pools_through_restores_restarts_and_controller_recovery() -> Result<()> 
         cluster.wait_until_healthy(name, TIMEOUT)?;
         check_placement(&cluster, name, pool)?;
     }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn resume_restore_only_in_its_pool() -> Result<()> {
+    let cluster = start_pools()?;
+    let directory = cluster.get_scratch_directory().display().to_string();
+    let repository = format!("--repository {directory}/repository --key-file {directory}/key");
+    cluster.create_volume("db", 16 * MIB)?.fill()?;
+    run_line(&cluster, &format!("backup init {repository}"))?;
+    run_line(&cluster, &format!("backup create db --name first {repository}"))?;
+    let restore_line = format!("backup restore first copy {repository}");
+    let arguments = format!("{restore_line} --pool fast --max-rate 100kB");
+    let command = ChildGuard::spawn(cluster.create_tervol_command().args(arguments.split(' ')))?;
+    wait_until(TIMEOUT, || {
+        let volume = show_volume(&cluster, "copy")?;
+        ensure!(volume["used_bytes"].as_u64() > Some(0), "volume={volume}");
+        Ok(())
+    })?;
+    drop(command);
+    assert_error(run_line(&cluster, &format!("{restore_line} --pool default")), r#"in pool "fast", not in "default""#);
+    run_line(&cluster, &restore_line)?;
+    check_placement(&cluster, "copy", "fast")?;
     cluster.close();
     Ok(())
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tervol_api::client::ClientError;
 use tervol_api::{AbortImportQuery, ApiError, FinishImportRequest, FinishedImport};
 use tervol_backup::{Backup, DamagedObject, NbdTarget, RemovedBackup, Repository, UnreadableObject, VolumeBackup};
-use tervol_protocol::AttachmentGeneration;
+use tervol_protocol::{AttachmentGeneration, PoolName};
 
 use super::protection::Protection;
 use crate::admin::Client;
@@ -30,8 +30,9 @@ pub struct RestoreCommand {
     no_protection: bool,
     #[command(flatten)]
     rate: RateArgument,
-    #[command(flatten)]
-    placement: crate::admin::pool::PoolArgument,
+    /// The pool whose servers store the new volumes [default: that of an interrupted restore, or `default`]
+    #[arg(long, value_name = "NAME")]
+    pool: Option<PoolName>,
     /// A gateway of the client configuration [default: the first]
     #[arg(long, value_name = "NAME")]
     gateway: Option<String>,
@@ -51,6 +52,8 @@ struct Target {
     /// The same in every attempt.
     import_token: u64,
     state: TargetState,
+    /// `None` for `TargetState::Absent`.
+    pool: Option<PoolName>,
 }
 
 impl RestoreCommand {
@@ -64,7 +67,7 @@ impl RestoreCommand {
         let targets = self.inspect_targets(&repository, backup, client).await?;
         let names = Vec::from_iter(targets.iter().map(|target| target.name.as_str())).join(", ");
         let are_complete = targets.iter().all(|target| target.state == TargetState::Complete);
-        let mut result = create_targets(&targets, &self.placement.pool, client).await;
+        let mut result = create_targets(&targets, &self.choose_pool(&targets)?, client).await;
         let identity = client.api.get_volume_identity(&targets[0].name, None).await;
         let mut protection = match identity {
             Ok(identity) => Some(Protection::new(&repository, backup, &names, &identity.cluster_id, socket_path)),
@@ -141,6 +144,23 @@ impl RestoreCommand {
         Ok(backup.volumes.iter().zip(self.targets.iter().map(String::as_str)).collect())
     }
 
+    /// Fails if an interrupted attempt has left a volume outside the requested pool.
+    fn choose_pool(&self, targets: &[Target]) -> Result<PoolName> {
+        let Some(pool) = &self.pool else {
+            return Ok(targets.iter().find_map(|target| target.pool.clone()).unwrap_or_default());
+        };
+        for target in targets.iter().filter(|target| target.state == TargetState::Incomplete) {
+            if let Some(other_pool) = target.pool.as_ref().filter(|other_pool| *other_pool != pool) {
+                bail!(
+                    "an interrupted restore has left volume {:?} in pool {other_pool:?}, not in {pool:?}: omit --pool to \
+                     resume there, or delete the volume",
+                    target.name
+                );
+            }
+        }
+        Ok(pool.clone())
+    }
+
     /// Fails if a volume exists that no interrupted attempt of this restore has created, unless all exist and are complete.
     async fn inspect_targets(&self, repository: &Repository, backup: &Backup, client: &Client) -> Result<Vec<Target>> {
         let mut targets = Vec::new();
@@ -148,13 +168,13 @@ impl RestoreCommand {
         for (source, name) in self.select_volumes(backup)? {
             ensure!(names.insert(name), "the new volume {name:?} is named twice");
             let import_token = repository.derive_restore_token(backup, &format!("{}={name}", source.name));
-            let state = match client.api.get_volume(name).await {
-                Err(ClientError::Api(ApiError::UnknownVolume { .. })) => TargetState::Absent,
+            let (state, pool) = match client.api.get_volume(name).await {
+                Err(ClientError::Api(ApiError::UnknownVolume { .. })) => (TargetState::Absent, None),
                 Err(error) => bail!(error),
-                Ok(volume) if volume.is_incomplete => TargetState::Incomplete,
-                Ok(_) => TargetState::Complete,
+                Ok(volume) if volume.is_incomplete => (TargetState::Incomplete, Some(volume.pool)),
+                Ok(volume) => (TargetState::Complete, Some(volume.pool)),
             };
-            targets.push(Target { source: source.clone(), name: name.into(), import_token, state });
+            targets.push(Target { source: source.clone(), name: name.into(), import_token, state, pool });
         }
         if targets.iter().all(|target| target.state == TargetState::Complete) {
             return Ok(targets);
@@ -216,7 +236,7 @@ impl RestoreCommand {
     }
 }
 
-async fn create_targets(targets: &[Target], pool: &tervol_protocol::PoolName, client: &Client) -> Result<()> {
+async fn create_targets(targets: &[Target], pool: &PoolName, client: &Client) -> Result<()> {
     for Target { source, name, import_token, .. } in targets.iter().filter(|target| target.state == TargetState::Absent)
     {
         match client.api.create_incomplete_volume(name, source.size_bytes, pool, *import_token).await {
