@@ -27,6 +27,10 @@ It applies no record, because it cannot know which are committed, and leaves `Ch
 The tests crash two fixtures at every disk operation, kill the program after growing delays, and start a cluster on each converted fixture. One gives each server another wrong block with
 the right CRC32C. The converter gives all three valid checksums, the read fails, and the region is held.
 
+A model tester also ran four fixtures under release 0.3.1 with new writes, killed the nodes, and converted each directory through up to 28 kills. All 138 exports of a replica equaled those
+that release 0.3.1 had made before. The tests of `tervol-migrate` itself cannot make that comparison, because no current program reads an unconverted directory: they compare a killed conversion with
+an uninterrupted one, and leave the content to the harness's `expected.json`.
+
 ### Speed
 
 A server of 5c46859 was killed under load with 1.1 GiB of data, a third of it from random writes of 4 KiB. These are `dev` builds on a shared disk at a load of 90, run alternately, so only the ratio counts.
@@ -57,6 +61,8 @@ Wrong guesses, which the scenarios showed:
 
 - Withholding data from all learners made the leader place four of them in turn beside a sole member, and left the data on one disk. Only a former member can confirm a block, so only its copy waits.
 - The damage that the comparison had found on a backup was never repaired, because no repair may start then. Those regions are now compared again afterwards.
+- It was not enough that the controllers know a hold. A backup that had missed both `HoldRegions` and the config applied `Converted`, and served a stale block of a snapshot.
+  The primary now waits until each backup has acknowledged its config. Only a volume with a held region waits, and not for a backup of release 0.3.1, which names no config.
 
 A server refuses an unfinished conversion of 0.3.1, although it would be safe: the comparison would read all data during the outage, and a misdirected write could still hit a block with only a CRC32C.
 The manifest refuses unknown fields, so a file marks a directory whose remaining regions need peers.

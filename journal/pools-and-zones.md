@@ -45,6 +45,9 @@ machine, so only large ratios count. The small pool has 6 servers.
 
 On a local cluster of six servers in memory, three runs of `volume set-pool` took 0.24 to 0.44 s for 4 MiB of random data, and 1.7 to 2.0 s for 256 MiB.
 
+A model tester moved 1,000 empty volumes between two pools of six servers in 10 s, with a kill of the leader. With nine servers and 20 loaded volumes, the loss of each zone in turn,
+with its controller, failed no request and stalled none for over 1.3 s. The replicas were separated again 70 s after a killed zone's return.
+
 `place_no_replica_outside_its_pool` runs random creations, clones, moves, drains, failures, changes of servers' pools and changes of the leader against the core.
 Its 400 seeds placed 35,902 replicas, none outside its pool, and every volume ended in three zones. The simulator has only the default pool and zone.
 

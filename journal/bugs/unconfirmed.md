@@ -61,12 +61,9 @@ Model testers and fixers noted these, from reading unless stated.
 
 None has an expected failure.
 
-- **Data:** during a conversion's comparison, a backup may apply `Converted` before it learns of a held region, and serve a snapshot's read from it.
 - **Data:** before the finalization, a failed save readmits a superseded TLS client, as in 0.3.1. Any `volume attach` or `volume unfence` readmits a displaced cloned machine, whichever gateway it names.
-- **Data:** above 100 volumes, `backup prune NAME` without `--scan-catalogs` removes a complete backup whose incomplete duplicate has lost its index entry.
 - A simulated disk that reads 32 KB/s was evicted during its verification. Seen.
 - Nine of 32 runs of `volume verify` after a restart with damage exceeded 15 s on an overloaded machine. Seen.
-- A CSI retry between a clone's resize and its change of pool can leave the clone behind.
 - An index rewrite after damage or a closure of gaps still runs inside a checkpoint, which would stall a replica of 4 TiB for seconds.
 
 A model's review found these gaps in the checks:

@@ -278,6 +278,25 @@ fn keep_a_complete_backup_whose_duplicate_has_no_entry_in_an_unforced_prune() ->
 }
 
 #[test]
+fn keep_a_complete_backup_whose_duplicate_has_no_entry_in_an_unforced_prune_of_a_large_repository() -> Result<()> {
+    let fixture = Fixture::create()?;
+    let start_backup = |name: &str, volume_id| {
+        fixture.repository.start_backup(Some(name), 0, &[VolumeBackup { volume_id, ..Default::default() }], &[])
+    };
+    start_backup("monday", 1)?;
+    fs::remove_file(&fixture.list_backup_entries()[0])?;
+    let complete = fixture.create_group_backup("monday", &[2], &build_content(0..1))?;
+    (3..=101).try_for_each(|volume_id| start_backup(&format!("other-{volume_id}"), volume_id).map(drop))?;
+    let request = PruneRequest { backup_names: vec!["monday".into()], ..Default::default() };
+    let result = fixture.repository.prune_backups(&request, &ProgressBar::hidden());
+    let is_kept = fixture.list_backups()?.contains(&complete);
+    tervol_known_issue::expect_known_failure("the complete backup was removed", || {
+        anyhow::ensure!(result.is_err() && is_kept, "the complete backup was removed");
+        Ok(())
+    })
+}
+
+#[test]
 fn list_no_backup_before_its_name_entry_exists() -> Result<()> {
     let fixture = Fixture::create()?;
     fixture.create_group_backup("monday", &[1], &Content::new())?;
