@@ -27,7 +27,7 @@ It applies no record, because it cannot know which are committed, and leaves `Ch
 The tests crash two fixtures at every disk operation, kill the program after growing delays, and start a cluster on each converted fixture. One gives each server another wrong block with
 the right CRC32C. The converter gives all three valid checksums, the read fails, and the region is held.
 
-A model tester also ran four fixtures under release 0.3.1 with new writes, killed the nodes, and converted each directory through up to 28 kills. All 138 exports of a replica equaled those
+A model tester also ran four fixtures under release 0.3.1 with new writes, killed the nodes, and converted each directory through up to 28 kills. All 125 compared exports of a replica equaled those
 that release 0.3.1 had made before. The tests of `tervol-migrate` itself cannot make that comparison, because no current program reads an unconverted directory: they compare a killed conversion with
 an uninterrupted one, and leave the content to the harness's `expected.json`.
 
