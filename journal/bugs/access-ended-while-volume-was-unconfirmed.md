@@ -36,8 +36,10 @@ the first one forgot its unreported servers. And a removed server that still ran
 **Fifth fix.** A removed server that started again just for a recovery took the place of an absent one. The count is now a roster: the count and the sum of the IDs. A report counts only toward its own roster,
 unless the reported IDs add up to the only largest one. Counting all removed servers was rejected, because every cluster with a dead one would wait. So was a list of their IDs, which grows without a bound.
 
-**Limits.** The highest count wins, so a server that has missed a removal or a replacement can cause a needless wait. It can also end the wait too early: if two removed servers return, the larger roster of one is complete without a server that was added later.
-A roster would need the revision of its last change, so that the newest wins. If no reporting server has a count, nothing waits after `recovery finish`.
+**Sixth fix.** The highest count won. If two removed servers returned, the larger roster of one was complete without a server that had been added later. A roster now has the revision of its last change,
+and the newest wins. Reports of the same servers count together, because each new leader publishes them with a higher revision. `await_server_that_the_larger_roster_of_removed_servers_lacks` tests it.
+
+**Limits.** A removed server that returns beside a server which has missed a change causes a needless wait. A server whose addition no reporting server has seen is not awaited. If no reporting server has a count, nothing waits after `recovery finish`.
 `wait_for_unreported_volume_after_recovery_has_finished` and `confirm_removal_after_operator_has_omitted_unreported_servers` test it.
 
 **Tests.** `restore_no_holder_that_has_lost_its_access_while_the_volume_was_unconfirmed`, and `wait_for_unreported_volume_before_acknowledging_grant_removal` on real processes.

@@ -14,6 +14,8 @@ pub(super) struct ServerCounter {
     /// Includes the servers that only the directory of a recovery has listed.
     known_roster: ServerRoster,
     removed_ids: Vec<ServerId>,
+    /// Its revision changes only with its servers, because every node stores each change.
+    published_roster: ServerRoster,
 }
 
 impl ServerCounter {
@@ -34,6 +36,10 @@ impl ServerCounter {
                 records.iter().filter(|(_, record)| record.mode == ServerMode::Removed).map(|(id, _)| *id).collect();
         }
         let stopped_ids = self.removed_ids.iter().filter(|id| !servers.get_observation(**id).is_online());
-        Some(stopped_ids.copied().fold(self.known_roster, ServerRoster::remove_server))
+        let roster = stopped_ids.copied().fold(self.known_roster, ServerRoster::remove_server);
+        if !roster.has_same_servers(&self.published_roster) {
+            self.published_roster = roster.with_revision(state.get_revision());
+        }
+        Some(self.published_roster)
     }
 }

@@ -1,7 +1,7 @@
 //! What the inventories show about the servers of the lost controllers.
 //!
-//! A report counts only toward the roster that its server has stored. That roster contains the server, so a removed server
-//! cannot count in place of an absent one.
+//! The recovery waits for the newest roster that any server has stored. A report counts only toward a roster with the servers
+//! of its own. That roster contains the server, so a removed server cannot count in place of an absent one.
 
 use std::collections::BTreeSet;
 
@@ -11,9 +11,9 @@ use tervol_protocol::{ServerId, ServerRoster};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct FormerServers {
-    /// The distinct rosters with the highest `server_count`, each with the number of servers that have reported it.
+    /// The distinct sets of servers, each with its highest revision and the number of servers that have reported it.
     #[n(0)]
-    largest_rosters: Vec<(ServerRoster, usize)>,
+    rosters: Vec<(ServerRoster, usize)>,
     /// The servers that have reported any roster. A new server or an empty disk has none.
     #[n(1)]
     reported_ids: BTreeSet<ServerId>,
@@ -24,22 +24,24 @@ pub(super) struct FormerServers {
 
 impl FormerServers {
     pub(super) fn new(awaited_roster: Option<ServerRoster>) -> Self {
-        Self { largest_rosters: Vec::from_iter(awaited_roster.map(|roster| (roster, 0))), ..Self::default() }
+        Self { rosters: Vec::from_iter(awaited_roster.map(|roster| (roster, 0))), ..Self::default() }
     }
 
-    /// Returns the largest roster with the most reports, unless it is complete.
+    /// Two rosters of one revision differ only in the removed servers that still run.
+    fn find_newest_roster(&self) -> Option<(ServerRoster, usize)> {
+        let get_rank = |(roster, report_count): &(ServerRoster, usize)| (roster.revision, roster.server_count, *report_count);
+        self.rosters.iter().copied().max_by_key(get_rank)
+    }
+
+    /// Returns the newest roster, unless it is complete.
     pub(super) fn find_awaited_roster(&self) -> Option<ServerRoster> {
-        let (roster, _) = self.largest_rosters.iter().max_by_key(|(_, report_count)| report_count)?;
-        (self.count_unreported() > 0).then_some(*roster)
+        self.find_newest_roster().filter(|_| self.count_unreported() > 0).map(|(roster, _)| roster)
     }
 
     pub(super) fn count_unreported(&self) -> usize {
-        // A server that was absent during an expansion has a smaller roster, but the sum of the IDs shows that it belongs.
-        if self.largest_rosters.iter().all(|(roster, _)| *roster == self.reported_roster) {
-            return 0;
-        }
-        let counts = self.largest_rosters.iter().map(|(roster, count)| roster.server_count.saturating_sub(*count));
-        counts.min().unwrap_or_default()
+        // A server that has missed a change has an older roster, but the sum of the IDs shows that it belongs.
+        let incomplete = self.find_newest_roster().filter(|(roster, _)| !roster.has_same_servers(&self.reported_roster));
+        incomplete.map_or(0, |(roster, report_count)| roster.server_count.saturating_sub(report_count))
     }
 
     pub(super) fn record_report(&mut self, server_id: ServerId, roster: ServerRoster) {
@@ -47,52 +49,72 @@ impl FormerServers {
             return;
         }
         self.reported_roster = self.reported_roster.add_server(server_id);
-        let rosters = &mut self.largest_rosters;
-        rosters.retain(|(other, _)| other.server_count >= roster.server_count);
-        if let Some((_, report_count)) = rosters.iter_mut().find(|(other, _)| *other == roster) {
-            *report_count += 1;
-        } else if rosters.iter().all(|(other, _)| other.server_count == roster.server_count) {
-            rosters.push((roster, 1));
+        match self.rosters.iter_mut().find(|(known, _)| known.has_same_servers(&roster)) {
+            Some((known, report_count)) => {
+                known.revision = known.revision.max(roster.revision);
+                *report_count += 1;
+            }
+            None => self.rosters.push((roster, 1)),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tervol_protocol::Revision;
+
     use super::*;
 
-    /// Each report is a server's name, and the names in its roster.
-    fn count_unreported(reports: &[(char, &str)]) -> usize {
+    /// Each report is a server's name, and the names and the revision of its roster. The result must not depend on their order.
+    fn count_unreported(reports: &[(char, &str, u64)]) -> usize {
         let get_id = |name: char| ServerId::from_name(&name.to_string());
-        let mut servers = FormerServers::default();
-        reports
-            .iter()
-            .for_each(|(name, names)| servers.record_report(get_id(*name), names.chars().map(get_id).collect()));
-        servers.count_unreported()
+        let count_in_order = |reports: &[(char, &str, u64)]| {
+            let mut servers = FormerServers::default();
+            for &(name, names, revision) in reports {
+                let roster = ServerRoster::from_iter(names.chars().map(get_id)).with_revision(Revision(revision));
+                servers.record_report(get_id(name), roster);
+            }
+            servers.count_unreported()
+        };
+        let expected = count_in_order(reports);
+        for first_index in 0..reports.len() {
+            let mut reordered = [&reports[first_index..], &reports[..first_index]].concat();
+            assert_eq!(count_in_order(&reordered), expected, "reports={reordered:?}");
+            reordered.reverse();
+            assert_eq!(count_in_order(&reordered), expected, "reports={reordered:?}");
+        }
+        expected
     }
 
     #[test]
     fn count_no_removed_server_in_place_of_an_absent_one() {
-        assert_eq!(count_unreported(&[('r', "abr"), ('a', "abn"), ('b', "abn")]), 1);
-        assert_eq!(count_unreported(&[('a', "abn"), ('r', "ar"), ('n', "abn")]), 1);
-        assert_eq!(count_unreported(&[('a', "abn"), ('a', "abn"), ('b', "abn")]), 1);
+        assert_eq!(count_unreported(&[('r', "abr", 1), ('a', "abn", 2), ('b', "abn", 2)]), 1);
+        assert_eq!(count_unreported(&[('a', "abn", 2), ('r', "ar", 1), ('n', "abn", 2)]), 1);
+        assert_eq!(count_unreported(&[('a', "abn", 2), ('a', "abn", 2), ('b', "abn", 2)]), 1);
     }
 
-    /// A known issue. `r` and `s` are removed, and have stopped before the addition of `n`.
+    /// `r` and `s` are removed, and have stopped before the addition of `n`.
     #[test]
-    #[should_panic(expected = "server n counts as reported")]
     fn await_server_that_the_larger_roster_of_removed_servers_lacks() {
-        let reports = [('r', "abrs"), ('s', "abs"), ('a', "abn"), ('b', "abn")];
-        assert_eq!(count_unreported(&reports), 1, "server n counts as reported");
+        let reports = [('r', "abrs", 1), ('s', "abs", 2), ('a', "abn", 3), ('b', "abn", 3), ('n', "abn", 3)];
+        assert_eq!(count_unreported(&reports[..4]), 1, "server n counts as reported");
+        assert_eq!(count_unreported(&reports), 0);
     }
 
     #[test]
     fn complete_roster_beside_a_removed_server() {
-        assert_eq!(count_unreported(&[('r', "abr"), ('a', "abn"), ('b', "abn"), ('n', "abn")]), 0);
+        assert_eq!(count_unreported(&[('r', "abr", 1), ('a', "abn", 2), ('b', "abn", 2), ('n', "abn", 2)]), 0);
     }
 
     #[test]
-    fn count_server_that_has_missed_an_expansion() {
-        assert_eq!(count_unreported(&[('a', "ab"), ('b', "abn"), ('n', "abn")]), 0);
+    fn count_server_that_has_missed_an_expansion_or_a_removal() {
+        assert_eq!(count_unreported(&[('a', "ab", 1), ('b', "abn", 2), ('n', "abn", 2)]), 0);
+        assert_eq!(count_unreported(&[('a', "abr", 1), ('b', "ab", 2)]), 0);
+    }
+
+    /// A new leader publishes the same servers with a higher revision.
+    #[test]
+    fn count_reports_of_the_same_servers_together() {
+        assert_eq!(count_unreported(&[('a', "abn", 1), ('r', "abnr", 2), ('b', "abn", 3), ('n', "abn", 4)]), 0);
     }
 }

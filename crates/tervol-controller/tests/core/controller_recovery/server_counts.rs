@@ -68,3 +68,21 @@ fn count_removed_server_while_it_runs() {
     fixture.run_for(TIMEOUT * 3);
     assert_eq!(count_servers(&mut fixture), Some(3));
 }
+
+#[test]
+fn raise_revision_of_roster_only_with_a_change_of_its_servers() {
+    let (mut fixture, members) = Fixture::with_volume(4);
+    let first = fixture.core.compute_server_roster().unwrap();
+    fixture.create_volume("other").unwrap();
+    assert_eq!(fixture.core.compute_server_roster(), Some(first));
+    let spare = *fixture.servers.keys().find(|server_id| !members.contains(server_id)).unwrap();
+    fixture.kill_server(spare);
+    fixture.commit(Command::SetServerMode {
+        server_id: spare,
+        previous_mode_revision: fixture.core.get_state().get_servers()[&spare].mode_revision,
+        mode: ServerMode::Removed,
+    });
+    fixture.run_for(TIMEOUT * 3);
+    let second = fixture.core.compute_server_roster().unwrap();
+    assert!(second.server_count == 3 && second.revision > first.revision, "first={first:?} second={second:?}");
+}
