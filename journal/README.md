@@ -7,6 +7,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Running the tests concurrently](test-runner.md)
 - [Where the time of a storm goes](where-time-goes.md)
 - [Revocation by generation](revocation-generations.md)
+- [The controllers order a replacement, and a client asks all of them](ordering-of-credentials.md)
 - [The backup repository](backup-repository.md)
 - [One backup catalog per volume](backup-partitions.md)
 - [Listing a snapshot's changes](listing-changes.md)

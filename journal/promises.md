@@ -454,7 +454,7 @@ These replace the rows and corrections above where they differ.
 | X25 | A rollback discards saved writes once it is purged | P2 | volumes |
 | X26 | A half-built survivor mixes block ages, and a plan covers 4,096 damaged ranges | F1, F4 | volumes |
 | X27 | Some 3,800 to 4,100 rollbacks in its history end a volume's snapshots | S4 | guarantees |
-| X28 | A node or client that has not reached the leader since a revocation still trusts a revoked controller, and an `nbd-client` is revoked manually | G6, G7 | security |
+| X28 | A new node that has not reached the leader, or a client that reaches no other controller, still trusts a revoked controller, and an `nbd-client` is revoked manually | G6, G7 | security |
 | X29 | A partitioned replica enforces a grant's removal only when it reconnects | G4 | security |
 | X30 | Disks and streams are unencrypted, and metrics unauthenticated | G1 | security, snapshots |
 | X31 | A TLS client or a handshake of 60 s fails a reload, which only the log and a package installation show; the step from a release before 0.3.0 is no rolling restart | O8, U5 | operations |

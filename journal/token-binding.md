@@ -53,4 +53,7 @@ Only the chosen options were built. The others were rejected by argument.
 
 - `ClientLedger` has the rules for local processes, and the simulator runs it across restarts of a gateway. The runtime only stores it and proves exits.
 - `ExportRequest::is_forced` remains for the simulator's scenarios. The controllers need it as long as a gateway of release 0.3.1 may have `force_attach`.
-- Before the finalization, a failed save still readmits a superseded client with its successor's name, as in release 0.3.1.
+- Before the finalization, a connection that supersedes an open one is refused while the gateway cannot save its file. Release 0.3.1 admitted it, and a restart then readmitted the first. A token's first
+  connection is still admitted, so that an unwritable directory stops no guest during the upgrade. The next process then admits any one name.
+- Every `volume attach` and `volume unfence` readmitted the original of a cloned machine, because the record did not name its gateway. From cluster version 8 it does, and only a command that admits
+  that gateway's plain names readmits it. `readmit_displaced_machine_only_with_the_plain_names_of_its_gateway` tests that.

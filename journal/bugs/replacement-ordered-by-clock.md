@@ -8,9 +8,9 @@ A model tester rotated credentials on a machine whose clock was ahead, and issue
 
 **Rejected.** Starting a generation for each replacement would order them, but a later `revoke` that knows nothing of an unused replacement would miss it. The controllers cannot decide either: a certificate from a fast clock equals one that was really issued later. For the same reason, two copies of the log that have diverged still depend on their clocks.
 
-**Test.** `refuse_replacement_that_serial_log_cannot_order`.
+**Test.** `order_replacement_by_serial_log_before_finalization` and `order_rotation_by_read_only_serial_log`.
 
-## An outdated log: open
+## An outdated log
 
 **No fix exists while issuance is offline.** Take two copies of the log. In one run, the first copy issues X on Monday with a clock that says Friday, and the second issues the replacement Y on Tuesday.
 In another, Y is issued on Tuesday, and X on Friday with a right clock. From Friday on, all files and certificates are equal, yet Y must revoke X only in the first run.
@@ -18,4 +18,6 @@ In another, Y is issued on Tuesday, and X on Friday with a right clock. From Fri
 Asking the leader for the name's highest serial would miss credentials that it has not seen, which include those of every `nbd-client`, and issuance must work without a cluster.
 A counter of replacements in the serial would let Y win in both runs, unless X is a replacement too: both copies then choose the same value, and the clocks decide again.
 A leader that has seen X before its date knows that its clock was ahead, but a revocation is one minimum per name, so it cannot refuse X and accept Y.
-`credentials revoke` has no such gap. `order_replacement_after_credentials_that_its_serial_log_lacks` is an expected failure.
+`credentials revoke` has no such gap.
+
+From cluster version 8, [the controllers reserve a generation](../ordering-of-credentials.md) for each replacement. `order_replacement_after_credentials_that_its_serial_log_lacks` tests that.

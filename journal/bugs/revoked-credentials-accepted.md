@@ -17,7 +17,7 @@ Model testers found three cases on release 0.1.0.
 **Tests.** In `raft_cluster`: `refuse_revoked_admin_during_restart`, `exclude_revoked_follower_from_quorum`,
 `revoke_used_credentials_from_a_fast_clock`.
 
-## A process that has not reached the leader: open
+## A process that has not reached the leader
 
 **No fix keeps the other promises.** A process that has received nothing since a revocation is in the same state as in a run without it. To refuse the credentials in the first run, it must refuse them in both.
 
@@ -27,5 +27,5 @@ Model testers found three cases on release 0.1.0.
 | A client asks a majority of the controllers first | Its configuration may have one address, and one who can redirect its traffic answers for all of them with a single revoked certificate, unless each address is bound to a name |
 | The command waits for every process | It already waits for the nodes, and fails otherwise. Clients are issued offline, so no list of them exists |
 
-None was built. Rotating the authority excludes the credentials on every machine that gets the new file.
-`refuse_revoked_controller_in_client_that_has_not_reached_the_leader` is an expected failure.
+A client now [asks all controllers](../ordering-of-credentials.md) without requiring their answers. `refuse_revoked_controller_in_client_that_has_not_reached_the_leader` tests that against a false leader.
+For a process that reaches no other controller, only a rotation of the authority excludes the credentials.

@@ -45,7 +45,6 @@ Model testers and fixers noted these, from reading unless stated.
 - `tervol-devices.service` starts after the local servers, whose start has no timeout, and before the kubelet and libvirt. A server that hangs at a boot may therefore delay those. The shutdown needs that order.
 - At a shutdown, a loop device or an overlay above a mapped device is not removed. Its cached data is written, but its file system then needs its journal. A stop job of LVM that waits for a stalled device delays the removal by up to 15 minutes.
 - `recovery discard ID` deletes the replicas that are listed when it runs, so also one whose server has reported since the operator read `recovery status`.
-- A plain repetition of a revocation that has timed out also revokes the credentials that were issued in between. The error advises `--older-than`. Seen on real processes.
 - With one controller dead and flushes of 3 s on another, the first command after the election took over 60 s in 2 of 9 runs.
 - An emptied founder whose three servers are emptied too, and that reaches no other node, forms a new cluster.
 - A `backup restore` that follows a killed one at once can race with that one's creation of the volume. It then fails with "already exists", and asks for another repetition. Seen once on real processes.
@@ -61,7 +60,6 @@ Model testers and fixers noted these, from reading unless stated.
 
 None has an expected failure.
 
-- **Data:** before the finalization, a failed save readmits a superseded TLS client, as in 0.3.1. Any `volume attach` or `volume unfence` readmits a displaced cloned machine, whichever gateway it names.
 - A simulated disk that reads 32 KB/s was evicted during its verification. Seen.
 - Nine of 32 runs of `volume verify` after a restart with damage exceeded 15 s on an overloaded machine. Seen.
 - An index rewrite after damage or a closure of gaps still runs inside a checkpoint, which would stall a replica of 4 TiB for seconds.

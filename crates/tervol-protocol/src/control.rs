@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttachmentGeneration, BootId, ClusterId, ConfigVersion, Digest, DiskId, Epoch, Lsn, Position, RebuildSettings,
-    ReplicaId, Revision, Session, VolumeConfig, VolumeId,
+    ReplicaId, Revision, Revocation, Session, VolumeConfig, VolumeId,
 };
 
 pub const BYPASS_DURATION: std::time::Duration = std::time::Duration::from_secs(4);
@@ -901,19 +901,6 @@ pub enum AttachError {
         #[n(0)]
         name: String,
     },
-}
-
-/// The credentials of `holder` with a serial below `min_serial` are refused.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Revocation {
-    /// `<name>.<role>`
-    #[n(0)]
-    pub holder: String,
-    #[n(1)]
-    pub min_serial: u64,
-    /// The version of the list in which this entry last changed.
-    #[n(2)]
-    pub version: u64,
 }
 
 impl ControlRequest {

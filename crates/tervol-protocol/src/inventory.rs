@@ -81,6 +81,20 @@ pub struct Inventory {
     /// The stored `ClusterInfo::server_roster`. The leader removes it below cluster version 8.
     #[cbor(n(4), skip_if = "crate::encoding::is_default")]
     pub server_roster: Option<crate::ServerRoster>,
+    /// Like `revocations`, with each `Revocation::reserved_serial`.
+    #[cbor(n(5), default, skip_if = "Vec::is_empty")]
+    pub reserved_serials: Vec<(String, u64)>,
+}
+
+impl Inventory {
+    pub fn record_revocations(&mut self, revocations: &[crate::Revocation]) {
+        let list_serials = |get_serial: fn(&crate::Revocation) -> u64| {
+            let entries = revocations.iter().map(|entry| (entry.holder.clone(), get_serial(entry)));
+            entries.filter(|(_, serial)| *serial > 0).collect()
+        };
+        self.revocations = list_serials(|entry| entry.min_serial);
+        self.reserved_serials = list_serials(|entry| entry.reserved_serial);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

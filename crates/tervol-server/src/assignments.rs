@@ -231,6 +231,7 @@ impl Assignments {
                 generation,
                 replicas,
                 revocations: Vec::new(),
+                reserved_serials: Vec::new(),
                 server_roster: None,
             };
             set.effects.send_to_controller(ControlRequest::Inventory(inventory));

@@ -244,7 +244,7 @@ async fn keep_peer_of_dropped_authority_only_in_generation_that_has_begun() {
     });
     let gateway = new_authority.issue_credentials(&Identity::new("h1", Role::Gateway), &[]).unwrap();
     let min_serial = tervol_transport::compute_generation_end(0);
-    gateway.merge_revocations([Revocation { holder: identity.get_holder(), min_serial, version: 1 }], 1);
+    gateway.merge_revocations([Revocation::new(identity.get_holder(), min_serial, 1)], 1);
     let is_closed = |peer| futures::FutureExt::now_or_never(gateway.wait_for_revocation(peer)).is_some();
     assert_eq!([&current, &future].map(is_closed), [false, true]);
 }
@@ -434,7 +434,7 @@ async fn enforce_acknowledged_revocation_despite_equal_version_from_previous_clu
 
     let identity = Identity::new("leaked", Role::NbdClient);
     let certificate = authority.issue_credentials(&identity, &[]).unwrap().get_certificate();
-    let revocation = Revocation { holder: identity.get_holder(), min_serial: u64::MAX, version: 1 };
+    let revocation = Revocation::new(identity.get_holder(), u64::MAX, 1);
     leader.credentials.merge_revocations([revocation], 1);
     run_until([&mut gateway, &mut leader], |[_, leader]| leader.credentials.get_acknowledged_version(source) == 1)
         .await;
@@ -449,7 +449,7 @@ async fn keep_stored_server_revocation_that_the_leader_lacks() {
     let source = gateway.id;
     let identity = Identity::new("leaked", Role::Server);
     let certificate = authority.issue_credentials(&identity, &[]).unwrap().get_certificate();
-    let revocation = Revocation { holder: identity.get_holder(), min_serial: u64::MAX, version: 2 };
+    let revocation = Revocation::new(identity.get_holder(), u64::MAX, 2);
     gateway.credentials.restore_revocations([revocation].iter());
     leader.credentials.merge_revocations([], 1);
     leader.network.set_leader_term(Some(1));
@@ -467,7 +467,7 @@ async fn enforce_acknowledged_revocation_after_connecting_with_equal_version() {
     let mut server = TestNode::start(&authority, "server", Role::Server, &[&leader]).await;
     let identity = Identity::new("leaked", Role::NbdClient);
     let certificate = authority.issue_credentials(&identity, &[]).unwrap().get_certificate();
-    let revocation = Revocation { holder: identity.get_holder(), min_serial: u64::MAX, version: 1 };
+    let revocation = Revocation::new(identity.get_holder(), u64::MAX, 1);
     leader.credentials.merge_revocations([revocation], 1);
     leader.network.set_leader_term(Some(1));
     // The first node may connect before the push. The second cannot.
@@ -491,7 +491,7 @@ async fn acknowledge_revocation_only_after_flush() {
     leader.network.set_leader_term(Some(1));
     gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(0));
     for version in 1..=2 {
-        let revocation = Revocation { holder: format!("leaked-{version}.nbd-client"), min_serial: u64::MAX, version };
+        let revocation = Revocation::new(format!("leaked-{version}.nbd-client"), u64::MAX, version);
         leader.credentials.merge_revocations([revocation], version);
         run_until([&mut gateway, &mut leader], |[gateway, _]| gateway.credentials.get_revocation_version() == version)
             .await;
@@ -519,7 +519,7 @@ async fn acknowledge_revocation_only_after_last_request_of_revoked_peer() {
     leader.network.set_leader_term(Some(1));
     gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(0));
     for version in 1..=2 {
-        let revocation = Revocation { holder: "leaked.nbd-client".into(), min_serial: u64::MAX - 2 + version, version };
+        let revocation = Revocation::new("leaked.nbd-client".into(), u64::MAX - 2 + version, version);
         leader.credentials.merge_revocations([revocation], version);
         run_until([&mut gateway, &mut leader], |[gateway, _]| gateway.credentials.get_revocation_version() == version)
             .await;
@@ -547,7 +547,7 @@ async fn send_to_revoked_gateway_before_closing_but_receive_nothing() {
         run_until([node, &mut leader], |[node, leader]| leader.has_received(node.id, build_control_request(1))).await;
     }
 
-    let revocation = Revocation { holder: "gateway.gateway".into(), min_serial: u64::MAX, version: 1 };
+    let revocation = Revocation::new("gateway.gateway".into(), u64::MAX, 1);
     leader.credentials.merge_revocations([revocation], 1);
     // The push to the server shows that the leader has checked its links.
     run_until([&mut server, &mut leader], |[server, _]| server.credentials.get_revocation_version() == 1).await;

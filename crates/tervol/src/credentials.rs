@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tervol_api::client::{ApiClient, ClientError};
-use tervol_api::{ApiError, RevocationEntry};
+use tervol_api::{ApiError, ReservationRequest, RevocationEntry};
+use tervol_protocol::ClusterVersion;
 use tervol_transport::{
     CertificateAuthority, Credentials, Identity, IssueRequest, Role, SerialFields, find_authority_name,
     get_current_serial,
@@ -40,7 +41,8 @@ pub enum CredentialsCommand {
         /// A DNS name or IP address under which curl reaches a controller, or NBD clients reach a gateway; repeatable
         #[arg(long = "host", value_name = "HOST")]
         hosts: Vec<String>,
-        /// Revoke all earlier credentials of this name and role when the new ones are first used
+        /// Revoke all earlier credentials of this name and role when the new ones are first used. Without --generation,
+        /// this needs the cluster, which orders them
         #[arg(long)]
         replace: bool,
         #[arg(long, value_name = "FILE", value_parser = parse_output_path)]
@@ -52,6 +54,12 @@ pub enum CredentialsCommand {
         files: Vec<PathBuf>,
         #[command(flatten)]
         issuer: IssuerArguments,
+    },
+    /// Print a --generation that follows all existing credentials of a name and role, for an authority without the cluster
+    ReserveGeneration {
+        name: String,
+        #[arg(long, help = ROLE_HELP)]
+        role: Role,
     },
     /// Set the authorities that files trust, to rotate the authority
     Trust {
@@ -103,7 +111,7 @@ pub struct IssuerArguments {
     /// Time until the credentials expire, at most 100y
     #[arg(long, value_name = "DURATION", default_value = "2y", value_parser = crate::duration::parse_duration)]
     valid_for: Duration,
-    /// For a revoked name: the generation that `credentials list-revoked` shows [default: from the authority's serial log]
+    /// The code from `credentials revoke`, `list-revoked` or `reserve-generation` [default: from the authority's serial log]
     #[arg(long, value_name = "CODE")]
     generation: Option<String>,
 }
@@ -142,18 +150,18 @@ impl CredentialsCommand {
             Self::CreateAuthority { output } => Ok(CertificateAuthority::generate()?.save(&output)?),
             Self::Issue { name, role, issuer, hosts, replace, output } => {
                 let identity = Identity { name, role };
-                let validity = issuer.valid_for;
-                // The clock alone cannot order the replacement after credentials from another machine.
-                anyhow::ensure!(
-                    !replace
-                        || issuer.generation.is_some()
-                        || CertificateAuthority::read_issued_serial(&issuer.authority, &identity)? > 0,
-                    "the serial log of authority={:?} has no credentials of {identity}, so --replace may not revoke them: \
-                     use the authority with its log, or run `tervol credentials revoke` first, or omit --replace for a new name",
-                    issuer.authority
-                );
-                let request = IssueRequest { identity, hosts, validity, is_replacement: replace };
-                Ok(issuer.load_authority(&request.identity)?.execute_request(&request)?.save(&output)?)
+                let mut authority = issuer.load_authority(&identity)?;
+                if replace && issuer.generation.is_none() {
+                    let generation = reserve_replacement(load_client, &issuer.authority, &identity).await?;
+                    authority.set_min_generation(generation);
+                }
+                let request = IssueRequest { identity, hosts, validity: issuer.valid_for, is_replacement: replace };
+                Ok(authority.execute_request(&request)?.save(&output)?)
+            }
+            Self::ReserveGeneration { name, role } => {
+                let request = ReservationRequest { name, role: role.to_string(), issued_serial: 0 };
+                let generation = load_client()?.api.reserve_generation(&request).await?.generation;
+                print_line(format_args!("{}", format_generation_code(&Identity::new(request.name, role), generation)))
             }
             Self::Rotate { files, issuer } => {
                 let mut authority = CertificateAuthority::load_with_serial_log(&issuer.authority)?;
@@ -206,6 +214,39 @@ impl CredentialsCommand {
             }),
         }
     }
+}
+
+/// Returns the generation of credentials that replace all others of `identity`. Neither a clock nor a copy of the serial log
+/// can order them after credentials from another machine, so the controllers do.
+async fn reserve_replacement(
+    load_client: impl FnOnce() -> Result<Client>,
+    authority: &Path,
+    identity: &Identity,
+) -> Result<u16> {
+    let issued_serial = CertificateAuthority::read_issued_serial(authority, identity)?;
+    let Identity { name, role } = identity;
+    let reserve_generation = async || -> Result<_> {
+        let Client { api, credentials, .. } = load_client()?;
+        find_authority(Some(authority), &credentials)?;
+        if api.get_upgrade_status().await?.cluster_version < ClusterVersion::V8.0 {
+            return Ok(None);
+        }
+        let request = ReservationRequest { name: name.clone(), role: role.to_string(), issued_serial };
+        Ok(Some(api.reserve_generation(&request).await?.generation))
+    };
+    let generation = reserve_generation().await.with_context(|| {
+        format!(
+            "--replace needs the cluster and an admin's credentials, or the --generation that \
+             `tervol credentials reserve-generation {name} --role {role}` prints on a machine that has them"
+        )
+    })?;
+    // Before cluster version 8, only the serial log orders the replacement.
+    generation.or((issued_serial > 0).then_some(0)).with_context(|| {
+        format!(
+            "the serial log of authority={authority:?} has no credentials of {identity}, so --replace may not revoke them: \
+             use the authority with its log, or run `tervol credentials revoke` first, or omit --replace for a new name"
+        )
+    })
 }
 
 /// Revokes all credentials of `identity`. `is_own` says that `api` uses one of them.

@@ -1,6 +1,6 @@
-//! The text that passes a new generation from `credentials revoke` to `credentials issue`.
+//! The text that passes a new generation from `credentials revoke` or `reserve-generation` to `credentials issue`.
 //!
-//! Credentials of a generation that no revocation has started would survive the next revocation. The code therefore has
+//! Credentials of a generation that the controllers do not know would survive the next revocation. The code therefore has
 //! a checksum over the holder and the generation, which refuses a guess, a typing error and the code of another name.
 
 use anyhow::{Context, Result};

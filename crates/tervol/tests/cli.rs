@@ -305,24 +305,30 @@ fn stop_node_that_cannot_be_recorded() {
 }
 
 #[test]
-fn refuse_replacement_that_serial_log_cannot_order() {
+fn refuse_replacement_that_no_cluster_has_ordered() {
     let workspace = Workspace::new("unused");
     workspace.run_command("credentials create-authority --output authority.pem");
-    fs::copy(workspace.root.path().join("authority.pem"), workspace.root.path().join("copy.pem")).unwrap();
     workspace.run_command("credentials issue alice --role admin --authority authority.pem --output old.pem");
-    let replace = "credentials issue alice --role admin --replace --output new.pem --authority";
-    workspace.assert_failure(&format!("{replace} copy.pem"), "--replace may not revoke them");
+    let replace = "credentials issue alice --role admin --replace --output new.pem --authority authority.pem";
+    workspace.assert_failure(replace, "tervol credentials reserve-generation alice --role admin");
+    assert!(!workspace.root.path().join("new.pem").exists());
+}
 
-    // The log is from a clock that is ahead, and is mounted read-only.
+#[test]
+fn order_rotation_by_read_only_serial_log() {
+    let workspace = Workspace::new("unused");
+    workspace.run_command("credentials create-authority --output authority.pem");
+    workspace.run_command("credentials issue alice --role admin --authority authority.pem --output alice.pem");
+    // The log is from a clock that is ahead.
     let (future_serial, directory) = (1_u64 << 52, workspace.root.path());
     fs::write(directory.join("authority.pem.serials"), format!("alice.admin {future_serial}\n")).unwrap();
     let script = format!(
-        "mount --bind -o ro authority.pem.serials authority.pem.serials && {} {replace} authority.pem",
+        "mount --bind -o ro authority.pem.serials authority.pem.serials && {} credentials rotate alice.pem --authority authority.pem",
         env!("CARGO_BIN_EXE_tervol")
     );
     let mut command = Command::new("unshare");
     assert!(command.args(["--mount", "sh", "-c", &script]).current_dir(directory).status().unwrap().success());
-    assert!(workspace.read_json("credentials show new.pem")[0]["serial"].as_u64() > Some(future_serial));
+    assert!(workspace.read_json("credentials show alice.pem")[0]["serial"].as_u64() > Some(future_serial));
 }
 
 /// Answers one request as a controller that plans the revocation of the admin `name`. With `is_stored`, it stores that
@@ -335,7 +341,7 @@ fn answer_revocation(socket: TcpStream, credentials: &Credentials, name: &str, i
         let (status, body) = if request_line.contains("is_dry_run=true") {
             (200, serde_json::json!({"name": name, "role": "admin", "min_serial": min_serial}).to_string())
         } else if is_stored {
-            credentials.merge_revocations([Revocation { holder: format!("{name}.admin"), min_serial, version: 1 }], 1);
+            credentials.merge_revocations([Revocation::new(format!("{name}.admin"), min_serial, 1)], 1);
             return Ok(());
         } else {
             (403, serde_json::json!(tervol_api::ApiError::Forbidden).to_string())
@@ -389,24 +395,6 @@ fn start_no_generation_after_revocation_that_was_not_stored() {
 fn start_next_generation_after_own_revocation_whose_response_was_lost() {
     let (message, serial) = issue_after_failed_revocation("admin", true);
     assert!(serial >= compute_generation_end(0), "the new credentials are revoked: message={message:?}");
-}
-
-/// The outdated log equals that of an authority which has issued nothing since.
-#[test]
-#[should_panic(expected = "the replacement does not revoke old.pem")]
-fn order_replacement_after_credentials_that_its_serial_log_lacks() {
-    let workspace = Workspace::new("unused");
-    workspace.run_command("credentials create-authority --output authority.pem");
-    let log_path = workspace.root.path().join("authority.pem.serials");
-    // The first log is from a clock that is ahead, and the second is an outdated copy.
-    let [old_serial, new_serial] = [(1_u64 << 52, "old.pem"), (1, "new.pem")].map(|(logged_serial, file)| {
-        fs::write(&log_path, format!("alice.admin {logged_serial}\n")).unwrap();
-        workspace.run_command(&format!(
-            "credentials issue alice --role admin --replace --authority authority.pem --output {file}"
-        ));
-        workspace.read_json(&format!("credentials show {file}"))[0]["serial"].as_u64().unwrap()
-    });
-    assert!(new_serial > old_serial, "the replacement does not revoke old.pem");
 }
 
 #[test]

@@ -3,11 +3,11 @@
 use std::error::Error;
 
 use reqwest::{Method, RequestBuilder, Response};
-use tervol_protocol::Revocation;
 
 use super::{ApiClient, ClientError, READ_TIMEOUT};
 use crate::validate_grant;
 use crate::{ApiError, GatewayGrants, IdempotencyQuery, RETAINED_GRANT_HEADER, RevocationEntry};
+use crate::{ReservationRequest, ReservedGeneration};
 
 impl ApiClient {
     /// Returns the gateways that have a grant, sorted by name.
@@ -58,15 +58,22 @@ impl ApiClient {
         else {
             return Ok(());
         };
-        let response = self.http.get(format!("https://{address}/v1/revocations")).timeout(READ_TIMEOUT).send().await?;
+        let response = self
+            .pool
+            .get_client()
+            .get(format!("https://{address}/v1/revocations"))
+            .timeout(READ_TIMEOUT)
+            .send()
+            .await?;
         let entries: Vec<RevocationEntry> = response.error_for_status()?.json().await?;
-        let build_revocation = |RevocationEntry { name, role, min_serial }| Revocation {
-            holder: format!("{name}.{role}"),
-            min_serial,
-            version,
-        };
-        store.get_credentials().merge_revocations(entries.into_iter().map(build_revocation), version);
+        let revocations = entries.iter().map(|entry| entry.build_revocation(version));
+        store.get_credentials().merge_revocations(revocations, version);
+        self.pool.drop_revoked_connections()?;
         Ok(store.save_revocations()?)
+    }
+
+    pub async fn reserve_generation(&self, body: &ReservationRequest) -> Result<ReservedGeneration, ClientError> {
+        self.send_request(Method::POST, "credential-generations", |request| request.json(body)).await
     }
 
     /// Returns the revocation that took effect, whose `min_serial` can be greater with `includes_used`.

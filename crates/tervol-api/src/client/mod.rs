@@ -6,7 +6,9 @@ mod controller_recovery;
 mod controllers;
 mod generation;
 mod imports;
+mod pool;
 mod retention;
+mod revoked_controllers;
 mod servers;
 mod snapshot_groups;
 mod snapshots;
@@ -16,16 +18,17 @@ mod volumes;
 
 use std::collections::BTreeMap;
 use std::error::Error;
-use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
-use tervol_transport::{ClusterInfoFile, Credentials, RevocationStore, Role};
+use tervol_transport::{ClusterInfoFile, Credentials, RevocationStore};
 
 use self::generation::RequestGeneration;
+use self::pool::ConnectionPool;
+pub use self::pool::build_http_client;
 use crate::{ApiError, GROWN_CLUSTER_HEADER, IdempotencyQuery, RECENT_TOKEN_HEADER, REVOCATION_VERSION_HEADER};
 use crate::{GENERATION_HEADER, validate_name, validate_node_name};
 
@@ -58,7 +61,9 @@ pub enum ClientError {
 
 #[derive(Clone, Debug)]
 pub struct ApiClient {
-    http: reqwest::Client,
+    pool: Arc<ConnectionPool>,
+    /// The end of the last [`Self::refresh_revoked_controllers`].
+    refreshed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// Only grows, so that `leader_index` stays valid.
     addresses: Arc<Mutex<Vec<String>>>,
     /// By address, from the last response of any controller.
@@ -79,9 +84,9 @@ impl ApiClient {
         if addresses.is_empty() {
             return Err(ClientError::NoAddress);
         }
-        let http = build_http_client(credentials, None, CONNECT_TIMEOUT)?;
         Ok(Self {
-            http,
+            pool: ConnectionPool::new(credentials.clone())?.into(),
+            refreshed_at: Arc::default(),
             addresses: Arc::new(addresses.into()),
             names: Arc::default(),
             leader_index: Arc::default(),
@@ -98,7 +103,7 @@ impl ApiClient {
         Self { leader_timeout, ..self }
     }
 
-    /// Keeps `store` current. It must have this client's credentials.
+    /// Keeps `store` current, and asks all controllers which of them are revoked before it trusts one. `store` must have this client's credentials.
     pub fn with_revocation_store(self, store: RevocationStore) -> Self {
         Self { revocation_store: Some(store), ..self }
     }
@@ -145,14 +150,18 @@ impl ApiClient {
         'rounds: loop {
             // A request to a leader that lost power can outlast the timeout, and its successor must still be tried.
             let is_last_round = started_at.elapsed() >= self.leader_timeout;
+            self.refresh_revoked_controllers().await?;
             let mut causes = Vec::new();
             let mut tls_error_count = 0;
             let first_index = self.leader_index.load(Ordering::Relaxed);
             let addresses = self.lock_addresses().clone();
             for index in (first_index..addresses.len()).chain(0..first_index) {
                 let address = &addresses[index];
-                let request =
-                    self.http.request(method.clone(), format!("https://{address}/v1/{path}")).timeout(timeout);
+                let request = self
+                    .pool
+                    .get_client()
+                    .request(method.clone(), format!("https://{address}/v1/{path}"))
+                    .timeout(timeout);
                 // No token outlasts this call, whose last round starts after `leader_timeout`.
                 let mut request =
                     request.header(RECENT_TOKEN_HEADER, "true").header(GENERATION_HEADER, generation.generation);
@@ -266,29 +275,4 @@ pub fn describe_root_cause(mut error: &dyn Error) -> String {
         error = source;
     }
     error.to_string()
-}
-
-struct Resolver;
-
-impl reqwest::dns::Resolve for Resolver {
-    fn resolve(&self, name: reqwest::dns::Name) -> reqwest::dns::Resolving {
-        // The port of the URL replaces this one.
-        let address = format!("{}:0", name.as_str());
-        Box::pin(async move { Ok(Box::new(tervol_transport::resolve_address(&address).await?.into_iter()) as _) })
-    }
-}
-
-pub fn build_http_client(
-    credentials: &Credentials,
-    source_ip: Option<IpAddr>,
-    connect_timeout: Duration,
-) -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder()
-        .tls_backend_preconfigured(credentials.build_client_config(Role::Controller))
-        .tls_info(true)
-        .dns_resolver(Resolver)
-        .no_proxy()
-        .local_address(source_ip)
-        .connect_timeout(connect_timeout)
-        .build()
 }

@@ -176,7 +176,7 @@ impl ServerGate {
             _ if self.refused_servers.contains_key(&server_id) => None,
             ControlRequest::Inventory(mut inventory) => {
                 if state.is_inventory_required(server_id) {
-                    propose_missing_revocations(state, outbox, std::mem::take(&mut inventory.revocations));
+                    propose_missing_revocations(state, outbox, &mut inventory);
                     for entry in inventory.replicas.iter_mut().filter(|_| !state.has_corrected_transitions()) {
                         entry.uncommitted_snapshot_ids.clear();
                     }
@@ -384,11 +384,17 @@ impl ServerGate {
 }
 
 /// They precede the server's inventory, so revoked credentials never reach a reconstructed volume.
-fn propose_missing_revocations(state: &ClusterState, outbox: &mut Outbox, revocations: Vec<(String, u64)>) {
-    let min_serials = BTreeMap::from_iter(state.iter_revocations().map(|known| (&known.holder, known.min_serial)));
-    for (holder, min_serial) in revocations {
-        if min_serials.get(&holder) < Some(&min_serial) {
+fn propose_missing_revocations(state: &ClusterState, outbox: &mut Outbox, inventory: &mut tervol_protocol::Inventory) {
+    for (holder, min_serial) in std::mem::take(&mut inventory.revocations) {
+        if !state.has_revocation(&holder, min_serial) {
             outbox.propose(Command::RevokeCredentials { holder, min_serial });
+        }
+    }
+    for (holder, serial) in std::mem::take(&mut inventory.reserved_serials) {
+        if state.get_cluster_version() >= tervol_protocol::ClusterVersion::V8
+            && state.get_reserved_serial(&holder) < serial
+        {
+            outbox.propose(Command::ReserveGeneration { holder, serial });
         }
     }
 }

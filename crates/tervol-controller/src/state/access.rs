@@ -39,6 +39,17 @@ pub(super) struct GatewayGrants {
     pub(super) wildcards: BTreeSet<String>,
 }
 
+impl AccessState {
+    /// Moves the entry of `holder` to the next version of the list, so that the nodes receive the caller's change.
+    fn renew_entry(&mut self, holder: &str) -> &mut Revocation {
+        self.revocation_version += 1;
+        let entry =
+            self.revocations.entry(holder.to_owned()).or_insert_with(|| Revocation::new(holder.to_owned(), 0, 0));
+        entry.version = self.revocation_version;
+        entry
+    }
+}
+
 impl GatewayGrants {
     fn covers_volume(&self, name: &str) -> bool {
         self.names.contains(name) || self.wildcards.iter().any(|pattern| matches_volume_pattern(pattern, name))
@@ -150,10 +161,13 @@ impl ClusterState {
         self.access.used_serials.get(holder).copied().unwrap_or(0)
     }
 
+    pub(crate) fn get_reserved_serial(&self, holder: &str) -> u64 {
+        self.access.revocations.get(holder).map_or(0, |revocation| revocation.reserved_serial)
+    }
+
     /// Returns a serial of the newest generation for which `holder` may have credentials.
     pub(crate) fn get_highest_serial(&self, holder: &str) -> u64 {
-        let min_serial = self.access.revocations.get(holder).map_or(0, |revocation| revocation.min_serial);
-        self.get_used_serial(holder).max(min_serial)
+        self.get_used_serial(holder).max(self.access.revocations.get(holder).map_or(0, Revocation::get_highest_serial))
     }
 
     /// Returns whether all credentials that `holder` has shown to a leader are revoked.
@@ -296,7 +310,10 @@ impl Transaction<'_> {
             self.record_serial(holder, *serial);
         }
         for revocation in other.revocations.values() {
-            self.revoke_credentials(&revocation.holder, revocation.min_serial);
+            if revocation.min_serial > 0 || revocation.reserved_serial == 0 {
+                self.revoke_credentials(&revocation.holder, revocation.min_serial);
+            }
+            self.reserve_generation(&revocation.holder, revocation.reserved_serial);
         }
     }
 
@@ -319,11 +336,16 @@ impl Transaction<'_> {
         if self.state.has_revocation(holder, min_serial) {
             return None;
         }
-        let access = &mut self.state.access;
-        access.revocation_version += 1;
-        let revocation = Revocation { holder: holder.to_owned(), min_serial, version: access.revocation_version };
-        access.revocations.insert(holder.to_owned(), revocation);
+        self.state.access.renew_entry(holder).min_serial = min_serial;
         self.log_event(EventKind::CredentialsRevoked, None, None, format!("holder={holder} min_serial={min_serial}"));
+        Some(())
+    }
+
+    pub(super) fn reserve_generation(&mut self, holder: &str, serial: u64) -> Option<()> {
+        (serial > self.state.get_reserved_serial(holder)).then_some(())?;
+        self.state.access.renew_entry(holder).reserved_serial = serial;
+        // The response then waits for the witnesses, so a restored directory cannot reserve the generation again.
+        self.allocate_id();
         Some(())
     }
 }

@@ -181,7 +181,7 @@ impl Transaction<'_> {
         if record.import_token.is_none() && command.token.is_none() {
             record.fences.lift_fence(gateway_id);
         }
-        record.fences.record_attachment(&record.config, gateway_id, instance);
+        record.fences.record_attachment(&record.config, gateway_id, instance, self.state.cluster_version);
         // The new attachment inherits the processes of the one that it replaces, unless the gateway has released that one.
         if let Some(generation) = command.released_generation {
             let takeover = record.config.takeover.filter(|takeover| takeover.standby_generation == generation);

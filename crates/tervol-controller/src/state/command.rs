@@ -529,6 +529,14 @@ pub enum Command {
         #[n(1)]
         min_serial: u64,
     },
+    /// Every later generation of `holder` follows the one that starts at `serial`. Needs cluster version 8.
+    #[n(270)]
+    ReserveGeneration {
+        #[n(0)]
+        holder: String,
+        #[n(1)]
+        serial: u64,
+    },
     /// `command`, unless the gateway holds a volume, or with `pattern` one that no other grant covers. Needs cluster version 7.
     #[n(130)]
     ExecuteUnlessHeld {

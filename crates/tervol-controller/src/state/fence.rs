@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{AttachError, GatewayId, GatewayInstance, IssuedToken, VolumeConfig};
+use tervol_protocol::{AttachError, ClusterVersion, GatewayId, GatewayInstance, IssuedToken, VolumeConfig};
 
 use super::{Transaction, VolumeRecord};
 
@@ -62,6 +62,9 @@ pub(crate) struct Fences {
     /// A new token has ended the last attachment. Only a leader of release 0.3.0 reads this.
     #[n(4)]
     pub has_replaced_writer: bool,
+    /// The gateway of each of `displaced_instances` that was added at cluster version 8 or later.
+    #[cbor(n(5), default, skip_if = "Vec::is_empty")]
+    pub(super) displaced_gateways: Vec<(GatewayInstance, GatewayId)>,
 }
 
 fn has_gateway(config: &VolumeConfig, gateway_id: GatewayId) -> bool {
@@ -120,8 +123,10 @@ impl Fences {
         self.cleared_gateways.as_ref().is_some_and(|cleared_gateways| !cleared_gateways.contains(&gateway_id))
     }
 
-    pub(super) fn readmit_displaced_machines(&mut self) {
-        self.displaced_instances.clear();
+    /// Also readmits the machines whose gateway was not recorded.
+    pub(super) fn readmit_displaced_machines(&mut self, gateway_id: GatewayId) {
+        self.displaced_gateways.retain(|(_, other_id)| *other_id != gateway_id);
+        self.displaced_instances.retain(|instance| self.displaced_gateways.iter().any(|(other, _)| other == instance));
     }
 
     /// `config` precedes the new attachment of `gateway_id`.
@@ -130,12 +135,15 @@ impl Fences {
         config: &VolumeConfig,
         gateway_id: GatewayId,
         instance: GatewayInstance,
+        version: ClusterVersion,
     ) {
         if let Some(holder) = self.find_holder(config, gateway_id) {
             self.displaced_instances.push_front(holder);
+            self.displaced_gateways.extend((version >= ClusterVersion::V8).then_some((holder, gateway_id)));
         }
         self.displaced_instances.retain(|displaced| *displaced != instance);
         self.displaced_instances.truncate(DISPLACED_INSTANCE_CAPACITY);
+        self.displaced_gateways.retain(|(displaced, _)| self.displaced_instances.contains(displaced));
         self.instances.retain(|other_id, _| has_gateway(config, *other_id));
         self.instances.insert(gateway_id, instance);
         self.has_replaced_writer = false;
@@ -150,7 +158,7 @@ impl VolumeRecord {
     /// Executes `VolumeUpdate::Unfence`.
     pub(super) fn readmit_plain_names(&mut self, gateway_id: GatewayId) {
         self.fences.lift_fence(gateway_id);
-        self.fences.readmit_displaced_machines();
+        self.fences.readmit_displaced_machines(gateway_id);
         let tokens = [&mut self.config.writer.token, &mut self.config.standby_writer.token];
         for issued in tokens.into_iter().flatten().filter(|issued| issued.gateway_id == gateway_id) {
             issued.is_plain_name_fenced = false;

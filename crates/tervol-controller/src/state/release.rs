@@ -32,7 +32,12 @@ impl Transaction<'_> {
             event.detail += ": the gateway restarted, and no running process has the right to write";
         }
         // The writer only seems to have exited if the sender is a clone of its machine. So another kernel boot is fenced.
-        record.fences.record_attachment(&self.state.volumes[&volume_id].config, gateway_id, instance);
+        record.fences.record_attachment(
+            &self.state.volumes[&volume_id].config,
+            gateway_id,
+            instance,
+            self.state.cluster_version,
+        );
         self.publish_volume(record)
     }
 }

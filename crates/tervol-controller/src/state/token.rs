@@ -111,7 +111,10 @@ impl Transaction<'_> {
         if !is_token_only {
             record.fences.lift_fence(gateway_id);
         }
-        record.fences.readmit_displaced_machines();
+        // A displaced machine's guest with a plain name could write once the token has ended.
+        if !is_token_only || self.state.cluster_version < ClusterVersion::V8 {
+            record.fences.readmit_displaced_machines(gateway_id);
+        }
         record.change_attachment(Transition::SetReservation(Some(gateway)));
     }
 

@@ -83,6 +83,7 @@ impl Transaction<'_> {
             }
             Command::RevokeGateway { gateway, min_serial } => self.revoke_gateway(gateway, *min_serial),
             Command::RevokeCredentials { holder, min_serial } => self.revoke_credentials(holder, *min_serial),
+            Command::ReserveGeneration { holder, serial } => self.reserve_generation(holder, *serial),
             Command::StartSnapshotOperation { volume_id, previous_operation_id, command } => {
                 self.start_snapshot_operation(*volume_id, *previous_operation_id, command)
             }

@@ -74,8 +74,14 @@ fn recover_fixture(mut fixture: Fixture, entries: &[InventoryEntry], imports: Ve
             previous_wal_positions: Default::default(),
         });
         let replicas = vec![InventoryEntry { replica_id: ReplicaId(id), ..entry.clone() }];
-        let inventory =
-            Inventory { boot_id, generation: GENERATION, replicas, revocations: Vec::new(), server_roster: None };
+        let inventory = Inventory {
+            boot_id,
+            generation: GENERATION,
+            replicas,
+            revocations: Vec::new(),
+            reserved_serials: Vec::new(),
+            server_roster: None,
+        };
         commands.push(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
     }
     commands.iter().for_each(|command| fixture.core.apply(fixture.now, command));
@@ -297,6 +303,7 @@ fn measure_reconstruction_at_fleet_size() {
             generation: GENERATION,
             replicas,
             revocations: Vec::new(),
+            reserved_serials: Vec::new(),
             server_roster: None,
         };
         let start_time = std::time::Instant::now();

@@ -132,6 +132,44 @@ fn refuse_machine_that_its_clone_has_displaced() {
 }
 
 #[test]
+fn readmit_displaced_machine_only_with_the_plain_names_of_its_gateway() {
+    let build_attach =
+        |gateway: &str, is_token_only| VolumeUpdate::Attach { gateway: gateway.into(), is_forced: true, is_token_only };
+    let cases = [
+        (VolumeUpdate::Unfence { gateway: "other".into() }, false),
+        (build_attach("other", false), false),
+        (build_attach("cloned", true), false),
+        (VolumeUpdate::Unfence { gateway: "cloned".into() }, true),
+        (build_attach("cloned", false), true),
+    ];
+    for (update, is_readmitted) in cases {
+        let (mut fixture, _) = Fixture::with_volume(3);
+        fixture.commit(Command::FinalizeUpgrade { version: ClusterVersion::V8 });
+        for name in ["cloned", "other"] {
+            fixture.commit(Command::AddGrant {
+                gateway_id: GatewayId::from_name(name),
+                gateway: name.into(),
+                pattern: "db".into(),
+            });
+        }
+        let attach = |fixture: &mut Fixture, request_id, kernel_boot_id| {
+            let instance = GatewayInstance { installation_id: 1, kernel_boot_id };
+            fixture
+                .attach_instance(NodeId::Gateway(GatewayId::from_name("cloned")), instance, request_id, request_id == 1)
+                .unwrap()
+        };
+        attach(&mut fixture, 1, 1).unwrap();
+        attach(&mut fixture, 2, 2).unwrap();
+        let config = fixture.get_config();
+        fixture
+            .commit(Command::Detach { volume_id: config.volume_id, generation: config.attachment.unwrap().generation });
+        fixture.execute(AdminRequest::UpdateVolume { name: "db".into(), update: update.clone() }).unwrap();
+        let is_displaced = attach(&mut fixture, 3, 1) == Err(AttachError::OtherInstance { name: "db".into() });
+        assert_eq!(is_displaced, !is_readmitted, "update={update:?}");
+    }
+}
+
+#[test]
 fn refuse_reservation_that_commits_after_grant_removal() {
     let gateway_id = GatewayId::from_name("h2");
     for update in [

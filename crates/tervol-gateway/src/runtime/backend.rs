@@ -236,7 +236,11 @@ impl VolumeBackend {
                     .core
                     .find_client_config(client_id)
                     .is_some_and(|config| config.is_multi_writer);
-                earlier_tokens.record_client(client_id, connection, &name.volume, token, is_multi_writer).await;
+                let result =
+                    earlier_tokens.record_client(client_id, connection, &name.volume, token, is_multi_writer).await;
+                result.map_err(|error| {
+                    convert_control_error(ControlError::StateNotSaved { reason: error.to_string() })
+                })?;
             }
         } else if !self.is_over_tls() {
             self.record_local_client(&export, name).await?;

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use minicbor::{Decode, Encode};
 use tervol_protocol::{AttachmentToken, ExportIds, ExportMode, ExportName};
 
-use super::state_file::{StateFile, run_blocking};
+use super::state_file::{SaveError, StateFile, run_blocking};
 use crate::client_ledger::PeerId;
 use crate::{ClientId, ClientPeer, TlsConnection};
 
@@ -94,7 +94,8 @@ impl EarlierTokens {
         })
     }
 
-    /// Must precede the client's first write. A failed save refuses no guest, and this process still refuses the other clients.
+    /// Must precede the client's first write. Fails only if the save fails while the client's earlier connection is open,
+    /// because the next process would readmit that one. This process refuses the other clients even without the file.
     pub async fn record_client(
         self: &Arc<Self>,
         client_id: ClientId,
@@ -102,7 +103,7 @@ impl EarlierTokens {
         volume_name: &str,
         token: AttachmentToken,
         is_multi_writer: bool,
-    ) {
+    ) -> Result<(), SaveError> {
         let entry = EarlierEntry {
             peer_id: ClientPeer::Tls(connection).into(),
             name: ExportName::new(volume_name, ExportMode::Token).to_string(),
@@ -110,7 +111,7 @@ impl EarlierTokens {
             has_stated_ids: true,
             token: Some(EarlierToken { token, is_superseded: false, is_replaced: false }),
         };
-        {
+        let has_replaced_connection = {
             let TokenState { entries, connections } = &mut *self.lock_state();
             entries.retain(|other| other.ids != entry.ids || other.token.is_some_and(|earlier| earlier.token >= token));
             if !entries.contains(&entry) {
@@ -122,10 +123,14 @@ impl EarlierTokens {
                 other.is_replaced |= other.sequence < connection.sequence;
                 is_replaced |= other.sequence > connection.sequence;
             }
-            connections.insert(client_id, OpenConnection { entry, sequence: connection.sequence, is_replaced });
-        }
+            connections
+                .insert(client_id, OpenConnection { entry: entry.clone(), sequence: connection.sequence, is_replaced });
+            connections.values().any(|other| other.entry == entry && other.is_replaced)
+        };
         let tokens = self.clone();
-        run_blocking(move || tokens.save_entries()).await
+        run_blocking(move || tokens.save_entries())
+            .await
+            .or_else(|error| if has_replaced_connection { Err(error) } else { Ok(()) })
     }
 
     /// The gateway closes the connection, so its client may reconnect.
@@ -140,15 +145,15 @@ impl EarlierTokens {
         self.lock_state().connections.remove(&client_id).is_some_and(|connection| connection.is_replaced)
     }
 
-    /// Saves the state for the next process, for which this one has ended all open connections. Blocks.
-    pub fn save_entries(&self) {
+    /// Saves the state for the next process, for which this one has ended all open connections. Blocks, and logs a failure.
+    pub fn save_entries(&self) -> Result<(), SaveError> {
         let list_entries = || {
             let state = self.lock_state();
             let refusals = state.connections.values().filter_map(OpenConnection::build_refusal);
             Vec::from_iter(state.entries.iter().cloned().chain(refusals))
         };
         let result = self.file.save_state(list_entries);
-        result.unwrap_or_else(|error| tracing::error!(%error, "cannot record the client of a token"));
+        result.inspect_err(|error| tracing::error!(%error, "cannot record the client of a token"))
     }
 }
 
@@ -176,7 +181,10 @@ mod tests {
         is_multi_writer: bool,
     ) {
         let connection = TlsConnection { credentials_id: name_id, sequence };
-        tokens.record_client(ClientId(sequence), connection, "db", build_token(revision), is_multi_writer).await
+        tokens
+            .record_client(ClientId(sequence), connection, "db", build_token(revision), is_multi_writer)
+            .await
+            .unwrap()
     }
 
     fn list_refusals(tokens: &EarlierTokens, revision: u64) -> [bool; 3] {
@@ -214,12 +222,29 @@ mod tests {
                 }
                 assert_eq!(tokens.remove_client(ClientId(2)), !is_multi_writer);
                 end_connection(&tokens);
-                tokens.save_entries();
+                tokens.save_entries().unwrap();
                 let refusals = [tokens, load_tokens()].map(|tokens| list_refusals(&tokens, 5)[0]);
                 assert_eq!(refusals, expected.map(|is_refused| is_refused && !is_multi_writer), "case={case}");
                 assert_eq!(list_refusals(&load_tokens(), 6), [false; 3]);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn refuse_only_superseding_connection_while_file_is_unwritable() {
+        let directory = tempfile::tempdir().unwrap();
+        let tokens = EarlierTokens::load(directory.path().join("missing/readers"));
+        let is_admitted = async |sequence| {
+            let connection = TlsConnection { credentials_id: 1, sequence };
+            tokens.record_client(ClientId(sequence), connection, "db", build_token(5), false).await.is_ok()
+        };
+        assert!(is_admitted(1).await);
+        for sequence in [2, 3] {
+            assert!(!is_admitted(sequence).await, "a restart would readmit the superseded connection");
+            tokens.remove_client(ClientId(sequence));
+        }
+        tokens.remove_client(ClientId(1));
+        assert!(is_admitted(4).await);
     }
 
     #[test]

@@ -240,7 +240,11 @@ impl Restarter {
         }
         // The successor takes each saved connection that it does not inherit for a lost one.
         backend.ledger_file.save_entries().unwrap_or_else(|error| tracing::error!(%error, "cannot record the clients"));
-        backend.earlier_tokens.iter().filter(|tokens| tokens.has_entries()).for_each(|tokens| tokens.save_entries());
+        backend
+            .earlier_tokens
+            .iter()
+            .filter(|tokens| tokens.has_entries())
+            .for_each(|tokens| _ = tokens.save_entries());
         let mut descriptors = Vec::new();
         let state_file = create_state_file(&InheritedState {
             volume_usage: shards.ledger.as_ref().map(|ledger| ledger.list_usage(get_unix_milliseconds())),

@@ -64,6 +64,7 @@ pub(super) fn merge_inventories(merged: Inventory, part: Inventory) -> Inventory
         replicas: concatenate_lists(merged.replicas, part.replicas),
         revocations: part.revocations,
         server_roster: part.server_roster,
+        reserved_serials: part.reserved_serials,
     }
 }
 

@@ -196,25 +196,24 @@ pub async fn run_server(
         }
         network.send_outputs(&mut coordinator);
         tokio::select! {
-                   () = network.receive_events(&mut network_events) => {
-                       let now = Timestamp(shards.origin.elapsed());
-                       network_events.drain(..).for_each(|event| event.deliver_to(&mut coordinator, now));
-                   }
-                   event = shards.receive_event() => {
-                       if let (shard, ShardEvent::ToController(mut message)) = event? {
-                           if let Message::ControlRequest(request) = &mut message
-                               && let ControlRequest::Inventory(inventory) = &mut **request
-                           {
-                               let revocations = network.list_enforced_revocations().into_iter();
-                               inventory.revocations = revocations.map(|entry| (entry.holder, entry.min_serial)).collect();
-        inventory.server_roster = network.watch_cluster_info().borrow().server_roster;
-                           }
-                           coordinator.handle_shard_message(shard, message);
-                       }
-                   }
-                   () = sleep_until(deadline) => {}
-                   () = &mut stop_signal => break,
-               }
+            () = network.receive_events(&mut network_events) => {
+                let now = Timestamp(shards.origin.elapsed());
+                network_events.drain(..).for_each(|event| event.deliver_to(&mut coordinator, now));
+            }
+            event = shards.receive_event() => {
+                if let (shard, ShardEvent::ToController(mut message)) = event? {
+                    if let Message::ControlRequest(request) = &mut message
+                        && let ControlRequest::Inventory(inventory) = &mut **request
+                    {
+                        inventory.record_revocations(&network.list_enforced_revocations());
+                        inventory.server_roster = network.watch_cluster_info().borrow().server_roster;
+                    }
+                    coordinator.handle_shard_message(shard, message);
+                }
+            }
+            () = sleep_until(deadline) => {}
+            () = &mut stop_signal => break,
+        }
     }
     shards.stop_shards(shards.request_senders.len()).await
 }

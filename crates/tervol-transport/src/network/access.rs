@@ -36,7 +36,7 @@ pub(crate) struct AccessMonitor {
 impl super::Network {
     /// Returns what this node refuses, including the revocations that an earlier process has stored.
     pub fn list_enforced_revocations(&self) -> Vec<tervol_protocol::Revocation> {
-        self.access.credentials.trust.list_enforced_revocations()
+        self.access.credentials.list_enforced_revocations()
     }
 
     /// Changes whenever a controller states that this gateway's credentials are revoked, and that it has lost all its volumes.

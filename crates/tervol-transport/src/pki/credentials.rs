@@ -194,10 +194,10 @@ impl Credentials {
     }
 
     fn is_serial_plausible(&self, peer: &CertificateInfo) -> bool {
-        let min_serial = self.trust.get_enforced_min_serial(&peer.identity.get_holder());
-        let [peer, own, revocation] =
-            [peer.serial, self.get_certificate().serial, min_serial].map(SerialFields::decode_serial);
-        peer.generation <= revocation.generation && peer.issued_at_microseconds < own.issued_at_microseconds
+        let highest_serial = self.trust.get_highest_serial(&peer.identity.get_holder());
+        let [peer, own, highest] =
+            [peer.serial, self.get_certificate().serial, highest_serial].map(SerialFields::decode_serial);
+        peer.generation <= highest.generation && peer.issued_at_microseconds < own.issued_at_microseconds
     }
 
     /// Until the result is dropped, this process acknowledges no revocation of `peer`, because its requests may still take effect.
@@ -266,7 +266,12 @@ impl Credentials {
         self.trust.list_revocations(0)
     }
 
-    /// Refuses what an earlier process has stored as revoked. It must precede the first connection.
+    /// Returns what this process refuses, including the restored revocations. A holder may have two entries.
+    pub fn list_enforced_revocations(&self) -> Vec<Revocation> {
+        self.trust.list_enforced_revocations()
+    }
+
+    /// Refuses `revocations` in later handshakes, but neither stores them nor passes them on.
     pub fn restore_revocations<'a>(&self, revocations: impl Iterator<Item = &'a Revocation>) {
         self.trust.restore_revocations(revocations);
     }

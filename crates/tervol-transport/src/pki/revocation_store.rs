@@ -28,14 +28,36 @@ struct StoredList {
     /// By holder.
     #[n(1)]
     min_serials: BTreeMap<String, u64>,
+    /// By holder.
+    #[cbor(n(2), default, skip_if = "BTreeMap::is_empty")]
+    reserved_serials: BTreeMap<String, u64>,
 }
 
 impl StoredList {
-    fn merge_entries(&mut self, entries: impl IntoIterator<Item = (String, u64)>) {
-        for (holder, min_serial) in entries {
-            let stored_serial = self.min_serials.entry(holder).or_default();
-            *stored_serial = min_serial.max(*stored_serial);
+    fn merge_entries(&mut self, entries: impl IntoIterator<Item = Revocation>) {
+        for Revocation { holder, min_serial, reserved_serial, .. } in entries {
+            for (serials, serial) in
+                [(&mut self.min_serials, min_serial), (&mut self.reserved_serials, reserved_serial)]
+            {
+                if serials.get(&holder).copied().unwrap_or(0) < serial {
+                    serials.insert(holder.clone(), serial);
+                }
+            }
         }
+    }
+
+    /// A holder may have two entries.
+    fn list_entries(&self) -> Vec<Revocation> {
+        let build_entry = |holder: &String, min_serial, reserved_serial| Revocation {
+            holder: holder.clone(),
+            min_serial,
+            version: self.version,
+            reserved_serial,
+        };
+        let revocations = self.min_serials.iter().map(|(holder, serial)| build_entry(holder, *serial, 0));
+        revocations
+            .chain(self.reserved_serials.iter().map(|(holder, serial)| build_entry(holder, 0, *serial)))
+            .collect()
     }
 }
 
@@ -52,12 +74,11 @@ impl RevocationStore {
     pub fn open(credentials: Credentials, directory: PathBuf) -> Self {
         credentials.trust.record_saved_changes(0);
         let store = Self { credentials, directory, restored_version: 0 };
-        let StoredList { version, min_serials } = store.read_lists(|path, error| {
+        let list = store.read_lists(|path, error| {
             tracing::error!(?path, %error, "cannot read the stored revocations; waiting for the controllers' list");
         });
-        let build_revocation = |(holder, min_serial)| Revocation { holder, min_serial, version };
-        store.credentials.restore_revocations(Vec::from_iter(min_serials.into_iter().map(build_revocation)).iter());
-        Self { restored_version: version, ..store }
+        store.credentials.restore_revocations(list.list_entries().iter());
+        Self { restored_version: list.version, ..store }
     }
 
     pub fn get_credentials(&self) -> &Credentials {
@@ -74,7 +95,7 @@ impl RevocationStore {
         let change_count = self.credentials.trust.get_change_count();
         let (revocations, version) = self.credentials.list_revocations();
         let mut list = self.read_lists(|_, _| {});
-        list.merge_entries(revocations.into_iter().map(|revocation| (revocation.holder, revocation.min_serial)));
+        list.merge_entries(revocations);
         if version > 0 {
             list.version = version;
         }
@@ -122,7 +143,7 @@ impl RevocationStore {
             match read_list(&path) {
                 Ok(list) => {
                     merged.version = merged.version.max(list.version);
-                    merged.merge_entries(list.min_serials);
+                    merged.merge_entries(list.list_entries());
                 }
                 Err(error) => handle_error(&path, error),
             }
@@ -151,7 +172,11 @@ fn read_list(path: &Path) -> io::Result<StoredList> {
         .ok_or_else(|| io::Error::other("the checksum does not match"))?;
     match payload.strip_prefix(MAGIC) {
         Some(body) => decode_tagged(body).map_err(io::Error::other),
-        None => decode_legacy_revocations(payload).map(|(version, min_serials)| StoredList { version, min_serials }),
+        None => decode_legacy_revocations(payload).map(|(version, min_serials)| StoredList {
+            version,
+            min_serials,
+            ..StoredList::default()
+        }),
     }
 }
 
@@ -163,7 +188,7 @@ mod tests {
     #[test]
     fn read_golden_bytes_of_both_formats() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let expected = StoredList { version: 3, min_serials: [("a.admin".into(), 9)].into() };
+        let expected = StoredList { version: 3, min_serials: [("a.admin".into(), 9)].into(), ..StoredList::default() };
         let payloads: [&[u8]; 2] = [b"\xd9\xd9\xf7\x82\x03\xa1\x67a.admin\x09", b"\x03\x01\x07a.admin\x09"];
         assert_eq!([MAGIC, &encode_tagged(&expected)].concat(), payloads[0]);
         for payload in payloads {
@@ -187,7 +212,7 @@ mod tests {
             open_store(&[authority]).credentials.check_certificate(&certificate).is_err()
         };
         let store = open_store(&[&first]);
-        let revocation = Revocation { holder: identity.get_holder(), min_serial: u64::MAX, version: 3 };
+        let revocation = Revocation::new(identity.get_holder(), u64::MAX, 3);
         store.credentials.merge_revocations([revocation], 3);
         store.save_revocations().unwrap();
         assert_eq!([is_refused(&first), is_refused(&second)], [true, false]);

@@ -9,7 +9,7 @@ const MAX_MICROSECONDS: u64 = (1 << TIME_BIT_COUNT) - 1;
 /// The fields of a serial number, in the order of their significance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SerialFields {
-    /// Only a revocation of all the holder's credentials starts a generation, so no clock can reach the next one.
+    /// Only the controllers start a generation, for a revocation or a replacement, so no clock can reach the next one.
     pub generation: u16,
     /// The issuer's clock, in microseconds since 1970.
     pub issued_at_microseconds: u64,

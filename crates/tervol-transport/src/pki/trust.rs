@@ -31,8 +31,8 @@ struct State {
     active_peers: Vec<Arc<PeerScope>>,
     /// On a controller: the `revocation_version` that each node has last reported. The authority signed each name.
     acknowledged_versions: FxHashMap<NodeId, u64>,
-    /// From this process's own storage. They are enforced, but not passed on, because they may be uncommitted.
-    restored_min_serials: MinSerials,
+    /// From this process's own storage, or from a follower. They are enforced, but not passed on, because they may be uncommitted.
+    restored_revocations: FxHashMap<String, Revocation>,
     /// On a controller: the revocations of the gateways that no longer hold or read any volume with the revoked credentials.
     fenced_min_serials: MinSerials,
     /// Replacements that were seen and whose predecessors are not revoked yet. The authority signed each entry.
@@ -56,13 +56,17 @@ impl State {
             PeerScope::Certificate(peer) => peer.serial < self.get_min_serial(&peer.identity.get_holder()),
             PeerScope::Role(role) => {
                 let suffix = format!(".{role}");
-                self.revocations.keys().any(|holder| holder.ends_with(&suffix))
+                self.revocations.values().any(|entry| entry.min_serial > 0 && entry.holder.ends_with(&suffix))
             }
         }
     }
 
     fn get_min_serial(&self, holder: &str) -> u64 {
         self.revocations.get(holder).map_or(0, |revocation| revocation.min_serial)
+    }
+
+    fn iter_enforced_entries(&self, holder: &str) -> impl Iterator<Item = &Revocation> {
+        [self.revocations.get(holder), self.restored_revocations.get(holder)].into_iter().flatten()
     }
 }
 
@@ -77,7 +81,7 @@ impl Trust {
             saved_change_count: None,
             active_peers: Vec::new(),
             acknowledged_versions: FxHashMap::default(),
-            restored_min_serials: MinSerials::default(),
+            restored_revocations: FxHashMap::default(),
             fenced_min_serials: MinSerials::default(),
             replacements: MinSerials::default(),
             certificates: FxHashMap::default(),
@@ -108,8 +112,12 @@ impl Trust {
 
     /// Returns the lowest serial of `holder` that neither a received nor a restored revocation covers.
     pub fn get_enforced_min_serial(&self, holder: &str) -> u64 {
-        let state = self.read_state();
-        state.get_min_serial(holder).max(state.restored_min_serials.get(holder).copied().unwrap_or(0))
+        self.read_state().iter_enforced_entries(holder).map(|entry| entry.min_serial).max().unwrap_or(0)
+    }
+
+    /// Returns a serial of the newest generation of `holder` that this process knows.
+    pub fn get_highest_serial(&self, holder: &str) -> u64 {
+        self.read_state().iter_enforced_entries(holder).map(Revocation::get_highest_serial).max().unwrap_or(0)
     }
 
     pub fn check_revocation(
@@ -188,14 +196,16 @@ impl Trust {
     /// Returns the received revocations and the restored ones. A holder may have one of each.
     pub fn list_enforced_revocations(&self) -> Vec<Revocation> {
         let state = self.read_state();
-        let restored = state.restored_min_serials.clone().into_iter();
-        let restored = restored.map(|(holder, min_serial)| Revocation { holder, min_serial, version: 0 });
-        state.revocations.values().cloned().chain(restored).collect()
+        state.revocations.values().chain(state.restored_revocations.values()).cloned().collect()
     }
 
+    /// Never lowers a minimum.
     pub fn restore_revocations<'a>(&self, revocations: impl Iterator<Item = &'a Revocation>) {
-        let min_serials = revocations.map(|revocation| (revocation.holder.clone(), revocation.min_serial));
-        self.update_state(|state| state.restored_min_serials = min_serials.collect());
+        self.update_state(|state| {
+            for revocation in revocations {
+                merge_entry(&mut state.restored_revocations, revocation.clone());
+            }
+        });
     }
 
     pub fn get_change_count(&self) -> u64 {
@@ -240,19 +250,21 @@ impl Trust {
     pub fn merge_revocations(&self, revocations: impl IntoIterator<Item = Revocation>, version: u64) {
         self.update_state(|state| {
             for revocation in revocations {
-                if state.get_min_serial(&revocation.holder) < revocation.min_serial {
-                    if state.replacements.get(&revocation.holder).is_some_and(|serial| *serial <= revocation.min_serial)
-                    {
-                        state.replacements.remove(&revocation.holder);
-                    }
-                    state.revocations.insert(revocation.holder.clone(), revocation);
-                    state.change_count += 1;
+                if state.replacements.get(&revocation.holder).is_some_and(|serial| *serial <= revocation.min_serial) {
+                    state.replacements.remove(&revocation.holder);
                 }
+                state.change_count += u64::from(merge_entry(&mut state.revocations, revocation));
             }
             state.revocation_version = version;
         });
         self.changes.send_replace(());
     }
+}
+
+/// Returns whether `entries` has changed.
+fn merge_entry(entries: &mut FxHashMap<String, Revocation>, entry: Revocation) -> bool {
+    let holder = entry.holder.clone();
+    entries.entry(holder.clone()).or_insert_with(|| Revocation::new(holder, 0, 0)).merge_entry(entry)
 }
 
 /// A peer whose requests may still take effect. Until it is dropped, this process acknowledges no list that revokes it.

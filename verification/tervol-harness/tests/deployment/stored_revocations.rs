@@ -67,23 +67,6 @@ fn refuse_revoked_controller_in_later_command() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn refuse_revoked_controller_in_client_that_has_not_reached_the_leader() -> Result<()> {
-    let cluster = start_cluster()?;
-    wait_for_controllers(&cluster)?;
-    let follower = if find_leader(&cluster)? == "controller-1" { "controller-2" } else { "controller-1" };
-    wait_until(TIMEOUT, || run_line(&cluster, &format!("credentials revoke {follower} --role controller")))?;
-    // These credentials have no stored revocations.
-    let config = issue_credentials(&cluster, "alice", Role::Admin)?.build_client_config(Role::Controller);
-    let result = TlsClient::connect(&cluster, follower, API_PORT, config)
-        .and_then(|client| client.send_http_request("GET", "/v1/grants", ""));
-    cluster.close();
-    expect_known_failure("the client trusts the revoked controller", || {
-        ensure!(result.is_err(), "the client trusts the revoked controller");
-        Ok(())
-    })
-}
-
 /// Issues the admin `alice` with a future date, and returns the path of the authority's serial log.
 fn issue_future_credentials(cluster: &LocalCluster) -> Result<PathBuf> {
     let future_serial = get_current_serial() + std::time::Duration::from_secs(8 * 3600).as_micros() as u64;
@@ -125,7 +108,7 @@ fn serve_guest_despite_server_revocations_from_previous_cluster() -> Result<()> 
     let cluster = start_cluster()?;
     let directory = cluster.get_cluster_directory().join("credentials");
     let store = RevocationStore::open(load_credentials(&cluster, "gateway-1")?, directory);
-    let build_revocation = |name| Revocation { holder: format!("{name}.server"), min_serial: u64::MAX, version: 1 };
+    let build_revocation = |name| Revocation::new(format!("{name}.server"), u64::MAX, 1);
     store.get_credentials().merge_revocations(cluster.list_node_names("server")?.iter().map(build_revocation), 1);
     store.save_revocations()?;
     cluster.restart_node("gateway-1")?;

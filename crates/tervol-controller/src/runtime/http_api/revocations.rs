@@ -7,7 +7,7 @@ use axum::extract::{Query, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tervol_protocol::{GatewayId, NodeId, Revocation, ServerId};
+use tervol_protocol::{ClusterVersion, GatewayId, NodeId, Revocation, ServerId};
 use tervol_transport::{CertificateInfo, Identity, Role, SerialFields, compute_generation_end, get_current_serial};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -20,12 +20,14 @@ use crate::runtime::commit::commit_commands;
 use crate::runtime::format::ControllerNode;
 use crate::runtime::revocation::{publish_revocations, record_certificates};
 use crate::{ClusterState, Command};
-use tervol_api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry, ServerMode};
+use tervol_api::{
+    ApiError, REVOCATION_VERSION_HEADER, ReservationRequest, ReservedGeneration, RevocationEntry, ServerMode,
+};
 
 /// A revocation is permanent, so one far in the future would block its name.
 const MAX_SERIAL_LEAD: std::time::Duration = std::time::Duration::from_secs(3600);
 
-/// Each revocation is checked against the result of all earlier ones.
+/// Each revocation and reservation is checked against the result of all earlier ones.
 static REVOCATION_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 #[derive(Deserialize, IntoParams)]
@@ -49,6 +51,14 @@ struct RevokeQuery {
     has_replacement: bool,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+struct ListQuery {
+    /// Whether to return only the revocations of controllers, as the answering controller enforces them. A follower answers that too.
+    #[serde(default)]
+    is_local: bool,
+}
+
 /// Credentials are issued offline, so the controllers learn of an API client only when it calls.
 pub(super) async fn record_client(State(context): SharedContext, request: Request, next: Next) -> Response {
     let is_leading = context.shared.lock().0.core.is_leading();
@@ -67,10 +77,13 @@ pub(super) async fn add_version_header(State(context): SharedContext, request: R
     response
 }
 
-/// A tenant's client needs only the controllers' revocations, and must not learn other names.
+/// A tenant's client needs only the controllers' revocations, and must not learn other names. A mere reservation is no revocation.
 fn is_visible_to_actor(revocation: &Revocation) -> bool {
-    let role = revocation.holder.rsplit_once('.').and_then(|(_, role)| role.parse().ok());
-    find_actor_tenant().is_none() || role == Some(Role::Controller)
+    revocation.min_serial > 0 && (find_actor_tenant().is_none() || is_of_controller(revocation))
+}
+
+fn is_of_controller(revocation: &Revocation) -> bool {
+    revocation.holder.rsplit_once('.').and_then(|(_, role)| role.parse().ok()) == Some(Role::Controller)
 }
 
 /// Returns 0 only for an empty list. `Revocation::version` cannot identify a list, because it restarts in a new cluster.
@@ -268,23 +281,57 @@ fn validate_min_serial(min_serial: u64, highest_serial: u64) -> Result<(), ApiEr
 }
 
 pub(super) fn build_routes() -> Routes {
-    Routes::new().routes(routes!(list_revocations, revoke_credentials))
+    Routes::new().routes(routes!(list_revocations, revoke_credentials)).routes(routes!(reserve_generation))
 }
 
 /// Returns the revocations, sorted by name. A tenant gets only those of controllers.
-#[utoipa::path(get, path = "/v1/revocations", responses((status = OK, body = Vec<RevocationEntry>)))]
-async fn list_revocations(State(context): SharedContext) -> ApiResult {
+#[utoipa::path(get, path = "/v1/revocations", params(ListQuery), responses((status = OK, body = Vec<RevocationEntry>)))]
+async fn list_revocations(State(context): SharedContext, Query(query): Query<ListQuery>) -> ApiResult {
+    let mut revocations = if query.is_local {
+        context.credentials.list_enforced_revocations().into_iter().filter(is_of_controller).collect()
+    } else {
+        read_state(&context, |state| Vec::from_iter(state.iter_revocations().cloned())).await?
+    };
+    revocations.retain(is_visible_to_actor);
+    // A restored entry may precede the received one of its holder.
+    revocations.sort_by(|left, right| (&left.holder, right.min_serial).cmp(&(&right.holder, left.min_serial)));
+    revocations.dedup_by(|later, earlier| later.holder == earlier.holder);
     let describe = |revocation: &Revocation| {
         let (name, role) = revocation.holder.rsplit_once('.')?;
         Some(RevocationEntry { name: name.into(), role: role.into(), min_serial: revocation.min_serial })
     };
-    let list_entries = |state: &ClusterState| {
-        Vec::from_iter(
-            state.iter_revocations().filter(|revocation| is_visible_to_actor(revocation)).filter_map(describe),
-        )
-    };
-    let entries = read_state(&context, list_entries).await?;
-    Ok(Json(entries).into_response())
+    Ok(Json(Vec::from_iter(revocations.iter().filter_map(describe))).into_response())
+}
+
+fn parse_identity(name: String, role: &str) -> Result<Identity, ApiError> {
+    let refuse = |reason| ApiError::MalformedRequest { reason };
+    let identity = Identity::new(name, role.parse().map_err(|error| refuse(format!("role={role:?}: {error}")))?);
+    identity.validate_name().map_err(|error| refuse(error.to_string()))?;
+    Ok(identity)
+}
+
+/// Returns a serial of the newest generation for which `identity` may have credentials. The caller must hold `REVOCATION_LOCK`.
+async fn read_highest_serial(context: &Context, identity: &Identity, issued_serial: u64) -> Result<u64, ApiError> {
+    // A request whose client has disconnected may have left an uncommitted revocation.
+    commit_commands(context, Vec::new()).await?;
+    record_certificates(context).await?;
+    Ok(read_state(context, |state| state.get_highest_serial(&identity.get_holder())).await?.max(issued_serial))
+}
+
+/// Reserves a generation that follows all existing credentials of a name and role, and revokes nothing. A retry reserves another one.
+#[utoipa::path(post, path = "/v1/credential-generations", responses((status = OK, body = ReservedGeneration)))]
+async fn reserve_generation(State(context): SharedContext, Json(request): Json<ReservationRequest>) -> ApiResult {
+    let identity = parse_identity(request.name, &request.role)?;
+    read_state(&context, |state| state.require_version(ClusterVersion::V8, "reserved generations")).await??;
+    let _guard = REVOCATION_LOCK.lock().await;
+    let serial = compute_generation_end(read_highest_serial(&context, &identity, request.issued_serial).await?);
+    if serial == u64::MAX {
+        let reason = format!("{identity} has used its last generation: rotate its credentials, or use another name");
+        return Err(ApiError::MalformedRequest { reason });
+    }
+    commit_commands(&context, vec![Command::ReserveGeneration { holder: identity.get_holder(), serial }]).await?;
+    publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
+    Ok(Json(ReservedGeneration { generation: SerialFields::decode_serial(serial).generation }).into_response())
 }
 
 /// Permanently revokes the credentials of a name and role that were issued before a time. Returns the effective time.
@@ -294,15 +341,13 @@ async fn revoke_credentials(
     Query(query): Query<RevokeQuery>,
     Json(entry): Json<RevocationEntry>,
 ) -> ApiResult {
-    let refuse = |reason| ApiError::MalformedRequest { reason };
     if query.includes_used && !query.is_dry_run {
         let reason = "includes_used needs is_dry_run, because its retry could revoke later credentials: \
                       then send the returned entry without both";
-        return Err(refuse(reason.into()));
+        return Err(ApiError::MalformedRequest { reason: reason.into() });
     }
     let RevocationEntry { name, role, min_serial } = entry;
-    let identity = Identity::new(name, role.parse().map_err(|error| refuse(format!("role={role:?}: {error}")))?);
-    identity.validate_name().map_err(|error| refuse(error.to_string()))?;
+    let identity = parse_identity(name, &role)?;
     confirm_leadership(&context).await?;
     if !query.is_forced && identity.role == Role::Gateway {
         let list_names = |state: &ClusterState| match state.has_revocation(&identity.get_holder(), min_serial) {
@@ -312,11 +357,7 @@ async fn revoke_credentials(
         wait_for_release(&context, list_names).await;
     }
     let guard = REVOCATION_LOCK.lock().await;
-    // A request whose client has disconnected may have left an uncommitted revocation.
-    commit_commands(&context, Vec::new()).await?;
-    record_certificates(&context).await?;
-    let highest_serial = read_state(&context, |state| state.get_highest_serial(&identity.get_holder())).await?;
-    let highest_serial = highest_serial.max(query.issued_serial);
+    let highest_serial = read_highest_serial(&context, &identity, query.issued_serial).await?;
     validate_min_serial(min_serial, highest_serial)?;
     let min_serial =
         if query.includes_used { compute_generation_end(highest_serial).max(min_serial) } else { min_serial };

@@ -45,7 +45,7 @@ convert_structs! {
 
     ReplicaLocation { replica_id, server_id, address };
 
-    Revocation { holder, min_serial, version };
+    Revocation { holder, min_serial, version } added { reserved_serial: 0 };
 
     Session { epoch, id };
 

@@ -50,7 +50,9 @@ convert_structs! {
     EventLog { recent_events, archived_events }
         added { fault_events: Default::default(), repairing_volume_ids: Default::default() };
 
-    Fences { fenced_gateways, cleared_gateways, instances, displaced_instances } added { has_replaced_writer: false };
+    Fences { fenced_gateways, cleared_gateways, instances, displaced_instances } added {
+        has_replaced_writer: false, displaced_gateways: Vec::new(),
+    };
 
     GatewayGrants { gateway, names, wildcards };
 

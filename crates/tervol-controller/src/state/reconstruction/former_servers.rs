@@ -29,7 +29,8 @@ impl FormerServers {
 
     /// Two rosters of one revision differ only in the removed servers that still run.
     fn find_newest_roster(&self) -> Option<(ServerRoster, usize)> {
-        let get_rank = |(roster, report_count): &(ServerRoster, usize)| (roster.revision, roster.server_count, *report_count);
+        let get_rank =
+            |(roster, report_count): &(ServerRoster, usize)| (roster.revision, roster.server_count, *report_count);
         self.rosters.iter().copied().max_by_key(get_rank)
     }
 
@@ -40,7 +41,8 @@ impl FormerServers {
 
     pub(super) fn count_unreported(&self) -> usize {
         // A server that has missed a change has an older roster, but the sum of the IDs shows that it belongs.
-        let incomplete = self.find_newest_roster().filter(|(roster, _)| !roster.has_same_servers(&self.reported_roster));
+        let incomplete =
+            self.find_newest_roster().filter(|(roster, _)| !roster.has_same_servers(&self.reported_roster));
         incomplete.map_or(0, |(roster, report_count)| roster.server_count.saturating_sub(report_count))
     }
 

@@ -131,6 +131,7 @@ fn keep_holder_of_accepted_volume_without_lost_write() {
             generation: GENERATION,
             replicas,
             revocations: Vec::new(),
+            reserved_serials: Vec::new(),
             server_roster: None,
         };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
@@ -165,6 +166,7 @@ fn wait_beside_server_without_replicas_only_for_absent_primary() {
                 generation: GENERATION,
                 replicas,
                 revocations: Vec::new(),
+                reserved_serials: Vec::new(),
                 server_roster: None,
             };
             fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));

@@ -42,6 +42,7 @@ fn apply_recovery(mut commands: Vec<RecoveryCommand>, entries: Vec<InventoryEntr
             generation: GENERATION,
             replicas: vec![entry],
             revocations: Vec::new(),
+            reserved_serials: Vec::new(),
             server_roster: None,
         };
         commands.push(RecoveryCommand::RecordInventory { server_id, inventory });

@@ -35,6 +35,7 @@ fn report_entries(state: &mut ClusterState, server_indexes: std::ops::Range<usiz
             generation: GENERATION,
             replicas,
             revocations: Vec::new(),
+            reserved_serials: Vec::new(),
             server_roster: None,
         };
         state.apply(&Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));

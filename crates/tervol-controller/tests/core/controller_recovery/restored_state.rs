@@ -68,6 +68,7 @@ fn send_inventory(
         generation: GENERATION,
         replicas: vec![entry.clone()],
         revocations,
+        reserved_serials: Vec::new(),
         server_roster: None,
     };
     fixture.send(*server_id, ControlRequest::Inventory(inventory));
@@ -706,6 +707,7 @@ fn restore_no_token_from_record_that_an_earlier_recovery_has_left_unresolved() {
             generation,
             replicas: vec![entry],
             revocations: Vec::new(),
+            reserved_serials: Vec::new(),
             server_roster: None,
         };
         second.send(server_id, ControlRequest::Inventory(inventory));

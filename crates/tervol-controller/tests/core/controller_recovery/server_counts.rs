@@ -20,6 +20,7 @@ fn recover_three_servers(survivor: Option<&ClusterState>, server_count: usize) -
             generation: GENERATION,
             replicas: Vec::new(),
             revocations: Vec::new(),
+            reserved_serials: Vec::new(),
             server_roster: Some(Fixture::new(server_count).servers.keys().copied().collect()),
         };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));

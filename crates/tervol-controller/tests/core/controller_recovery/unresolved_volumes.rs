@@ -28,6 +28,7 @@ fn recover_with_unconfirmed_volume() -> Fixture {
             generation: GENERATION,
             replicas,
             revocations: Vec::new(),
+            reserved_serials: Vec::new(),
             server_roster: None,
         };
         fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
