@@ -134,3 +134,8 @@ A second host died 20 s into the rebuild, so that 15 volumes had one replica lef
 - The second host's other replicas wait for the 30 minutes of a mass outage. A finished run needs over 40 servers, or smaller hosts.
 - `status` predicted 7 to 10 minutes for copies that ended in 3.
 - A slow flag started ten moves while 53 volumes waited for their replacement delay.
+
+## With the search of the path window
+
+**The questions.** Does the search end the waiting for the window, and how fast is the same storm without pacing, which bounds what any rule can reach on these machines?
+Why do volumes wait over a second for a host that goes silent? What does a rolling restart of all hosts cost? And does a second host's failure now end with every volume rebuilt?
