@@ -34,6 +34,14 @@ The first version let retries take a slot before the waiting volumes, so 16 hand
 
 Not built: one commit for a prepared handover, and sending the epoch's start with `MatchLog`. Each saves about 1 ms, and changes a safety rule.
 
+## A silent target
+
+When a host was cut off on separate machines, its primaries were replaced after 0.35 s. About 1.1 s after the cut, the writes of 16 and of 15 volumes in two runs then stopped for 1.0 s, without any event.
+The first guess was the pin, which starts at that time. A stopped process on one machine did not reproduce it, and 16 is the limit on concurrent handovers.
+
+The silent servers were still online for the controllers, and had just lost their primaries, so the balancer had every reason to choose them. Each primary then waited for its whole `handover_pause`.
+A primary now pauses writes only while the target is responsive. In `delay_no_write_for_handover_to_silent_server`, the wait was 980 ms before. A rule in the balancer would not have covered maintenance or `set-primary`.
+
 ## Most of a crash is the kernel's
 
 About 85 ms pass between the kill and the first reset. Samples of `/proc/PID/task/*/stack` show the last thread in `exit_mmap`: Linux frees a process's memory before it

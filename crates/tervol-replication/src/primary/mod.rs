@@ -60,9 +60,20 @@ impl Peer {
         self.rebuild.is_none() && !self.link.is_kept() && self.find_failure(server).is_none()
     }
 
+    fn is_responsive_backup(&self, server: &ServerState) -> bool {
+        self.is_healthy_backup(server)
+            && !self.link.is_disconnected
+            && !server.is_peer_late(self.link.endpoint.server_id)
+    }
+
     fn find_failure(&self, server: &ServerState) -> Option<EvictionCause> {
         if self.has_vote { self.link.find_failure(server) } else { Some(EvictionCause::VoteLost) }
     }
+}
+
+/// The controllers take a silent server for online for over a second, so they can choose it as a handover's target.
+fn find_responsive_backup<'a>(peers: &'a [Peer], server: &ServerState, replica_id: ReplicaId) -> Option<&'a Peer> {
+    peers.iter().find(|peer| peer.link.endpoint.replica_id == replica_id && peer.is_responsive_backup(server))
 }
 
 struct Handover {
@@ -346,7 +357,9 @@ impl Primary {
     /// Pauses writes for at most half of the time, so that a target that never catches up cannot stop the guest.
     pub fn start_handover(&mut self, context: &Context, target: ReplicaId) {
         let server = &*context.server;
-        if self.handover_time.is_none_or(|time| server.now - time > server.timeouts.handover_interval) {
+        if self.handover_time.is_none_or(|time| server.now - time > server.timeouts.handover_interval)
+            && find_responsive_backup(&self.peers, server, target).is_some()
+        {
             self.handover = Some(Handover { target, is_reported: false });
             self.handover_time = Some(server.now);
         }
@@ -469,11 +482,11 @@ impl Primary {
             .take_if(|_| self.handover_time.is_some_and(|time| server.now - time > server.timeouts.handover_pause));
         self.delayed_handover_time.take_if(|_| !membership::has_backup_behind(&self.peers, self.overflow_lsn));
         let Some(handover) = &mut self.handover else { return };
-        let is_ready = self.peers.iter().any(|peer| {
-            peer.link.endpoint.replica_id == handover.target
-                && peer.is_healthy_backup(server)
-                && peer.link.acknowledged_lsn == local.log.get_last_lsn()
-        });
+        let Some(target) = find_responsive_backup(&self.peers, server, handover.target) else {
+            self.handover = None;
+            return;
+        };
+        let is_ready = target.link.acknowledged_lsn == local.log.get_last_lsn();
         // The target may have to evict such a backup. That is better than no handover, so only one attempt waits for it.
         if is_ready
             && !server.is_disk_full

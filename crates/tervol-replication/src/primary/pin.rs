@@ -66,12 +66,9 @@ impl Pin {
         }
         // A backup that is about to fail too would have to be evicted, although the other may return first.
         let server = &*context.server;
-        let is_responsive = |Peer { link, .. }: &Peer| {
-            link.state == LinkState::Streaming && !link.is_disconnected && !server.is_peer_late(link.endpoint.server_id)
-        };
         let candidate = iter_backups()
             .filter(|peer| self.backup.is_none() || is_pinned(peer))
-            .find(|peer| peer.is_healthy_backup(server) && is_responsive(peer));
+            .find(|peer| peer.link.state == LinkState::Streaming && peer.is_responsive_backup(server));
         // A restart has cleared the pin of that backup, so its new process is pinned again.
         if let Some(backup) = candidate.and_then(|peer| describe_backup(&peer.link))
             && (self.is_releasing || self.backup != Some(backup))

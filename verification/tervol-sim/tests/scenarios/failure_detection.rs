@@ -22,6 +22,7 @@ define_tests!(
     stop_electing_when_every_server_pauses,
     cooperate_with_different_failure_timeouts,
     report_no_health_before_a_restarted_backup_is_confirmed,
+    delay_no_write_for_handover_to_silent_server,
 );
 
 /// Writes at queue depth 1, and returns the longest latency.
@@ -269,5 +270,19 @@ fn report_no_health_before_a_restarted_backup_is_confirmed(seed: u64) -> Outcome
     simulation.heal_network();
     simulation.run_for(simulation.get_config().failure_timeout)?;
     assert_eq!(simulation.find_cluster_status().map(|status| status.health), Some(Health::Healthy));
+    simulation.finish().map(drop)
+}
+
+/// The controllers still take the target for online. It falls silent before or during the pause of the handover.
+fn delay_no_write_for_handover_to_silent_server(seed: u64) -> Outcome {
+    let (mut simulation, client, [primary, _, target]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.crash_server(target, CrashKind::PowerLoss);
+    simulation.write_block(client, 0)?;
+    write_for(&mut simulation, client, Duration::from_millis(seed % 2 * 300))?;
+    assert!(simulation.request_handover(0, target));
+    let max_latency = write_for(&mut simulation, client, Duration::from_millis(500))?;
+    assert!(max_latency < Duration::from_millis(250), "max_latency={max_latency:?}");
+    assert_eq!(simulation.find_primary(0), Some(primary));
+    simulation.start_server(target);
     simulation.finish().map(drop)
 }
