@@ -47,6 +47,14 @@ The last row is of six simultaneous pairs, whose rates differed by up to 9% in e
 ## Wrong guess
 Reads were first limited to 30 of the stream's 32 MiB, to leave room for writes. That shrinks every volume's largest window for a rare case, so writes exceed the stream's bytes instead.
 
+## The way back to 0.3.1
+A model tester reloaded a gateway with a `memory_limit` of 256 MiB into release 0.3.1, which reads the same saved state by its own rules.
+
+| State | Result | Correction |
+|---|---|---|
+| 80 stopped readers whose data was overwritten | 51 received a torn segment, because 0.3.1 ignores the checksum | The saved offset is beyond the export's end, so 0.3.1 closes the connection. The gateway does not know the cluster version, so it cannot keep whole segments until the finalization instead |
+| 300 reads of 4 MiB on one connection | 0.3.1 started all of them, and reached 1,201 MiB | Waiting reads are saved as unparsed input |
+
 ## Open
 - A stopped reader still takes one turn of 0.5 s, so a client in the middle of such a backlog waits for it, and a running one is slow until it has drained.
 - Reads of intact blocks still wait behind 32 MiB of blocked reads of their volume. Nothing tells the two apart before they are sent.

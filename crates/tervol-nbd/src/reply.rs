@@ -17,6 +17,9 @@ use crate::{CommandError, CommandOutput, CommandResult, ErrorCode, ExportMemory,
 
 /// Unused capacity for headers, so that most replies need no allocation.
 const HEADER_BUFFER_BYTES: usize = 4096;
+/// Marks the saved offset of a remainder that a write can change. Release 0.3.1 ignores the `checksum`, and could send half of that
+/// write. Its read beyond the export's end fails instead, which closes the connection.
+const CHECKSUM_REQUIRED_FLAG: u64 = 1 << 62;
 
 struct UnsentReply {
     /// The value of `sent_bytes` once the reply is sent.
@@ -328,7 +331,7 @@ impl ReplyQueue {
         let reservation = (output.len() > UNRESERVED_BYTES as usize).then(|| memory.try_retain_bytes(output.len()));
         for EvictedRange { preceding_bytes, offset, length, checksum } in ranges {
             self.push_segment(output.split_to(preceding_bytes));
-            self.segments.push_back(Segment::Evicted { offset, length, checksum });
+            self.segments.push_back(Segment::Evicted { offset: offset & !CHECKSUM_REQUIRED_FLAG, length, checksum });
             self.queued_bytes += u64::from(length);
         }
         self.push_segment(output);
@@ -345,7 +348,9 @@ impl ReplyQueue {
         let (mut output, mut ranges, mut byte_count) = (Vec::new(), Vec::new(), 0);
         for (index, segment) in self.segments.iter().enumerate() {
             if let Some(range) = segment.build_evicted_range(index == self.get_front_index()) {
-                ranges.push(EvictedRange { preceding_bytes: std::mem::take(&mut byte_count), ..range });
+                let requires_checksum = range.checksum.is_some() && !self.has_immutable_data;
+                let offset = if requires_checksum { range.offset | CHECKSUM_REQUIRED_FLAG } else { range.offset };
+                ranges.push(EvictedRange { preceding_bytes: std::mem::take(&mut byte_count), offset, ..range });
             } else if let Some(data) = segment.find_bytes() {
                 byte_count += data.len();
                 output.push(data.clone());

@@ -28,6 +28,16 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    /// Appends the bytes that the client has sent for this header.
+    pub fn encode_request(&self, output: &mut BytesMut) {
+        output.put_u32(REQUEST_MAGIC);
+        output.put_u16(self.flags);
+        output.put_u16(self.command_type);
+        output.put_u64(self.cookie);
+        output.put_u64(self.offset);
+        output.put_u32(self.length);
+    }
+
     pub fn is_one_extent_requested(&self) -> bool {
         self.flags & FLAG_REQ_ONE != 0
     }
@@ -150,12 +160,7 @@ impl RequestParser {
     pub fn copy_input(&self) -> bytes::Bytes {
         let mut input = BytesMut::new();
         if let State::Payload(header, data) = &self.state {
-            input.put_u32(REQUEST_MAGIC);
-            input.put_u16(header.flags);
-            input.put_u16(header.command_type);
-            input.put_u64(header.cookie);
-            input.put_u64(header.offset);
-            input.put_u32(header.length);
+            header.encode_request(&mut input);
             input.put_slice(data);
         }
         input.put_slice(&self.input);

@@ -1,12 +1,13 @@
 //! Stops a connection at any point, so that this or another process can continue it.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use tokio::net::UnixStream;
 use tokio::sync::watch;
@@ -138,16 +139,25 @@ impl<E: Export> IdleConnection<E> {
         &self.transmission.export
     }
 
+    /// Saves the waiting reads as input where the parser can take them again, because release 0.3.1 starts every restored request at once.
     pub fn save_state(&self) -> ConnectionState {
-        let Transmission { parser, replies, in_flight, is_disconnecting, .. } = &self.transmission;
+        let Transmission { parser, replies, in_flight, waiting_reads, is_disconnecting, .. } = &self.transmission;
+        let (mut read_input, mut input_tags) = (BytesMut::new(), BTreeSet::new());
+        if !is_disconnecting && parser.find_invalid_write().is_none() {
+            for &tag in waiting_reads.tags.iter().filter(|tag| in_flight[**tag].context_index == 0) {
+                in_flight[tag].header.encode_request(&mut read_input);
+                input_tags.insert(tag);
+            }
+        }
         let (output, evicted_ranges) = replies.copy_output();
         ConnectionState {
             negotiated: parser.get_negotiated().clone(),
-            input: SavedBytes(vec![parser.copy_input()]),
+            input: SavedBytes(vec![read_input.freeze(), parser.copy_input()]),
             output: SavedBytes(output),
             requests: UnansweredRequests {
                 in_flight: in_flight
                     .iter()
+                    .filter(|(tag, _)| !input_tags.contains(tag))
                     .map(|(tag, request)| (tag, request.header, request.context_index))
                     .collect(),
                 evicted_ranges,

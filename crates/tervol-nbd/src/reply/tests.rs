@@ -88,3 +88,20 @@ fn refuse_changed_remainder_of_segment_also_after_a_reload() {
         }
     }
 }
+
+/// Release 0.3.1 ignores `checksum`, and sends whatever it reads at `offset`.
+#[test]
+fn save_no_readable_offset_for_remainder_that_can_change() {
+    let memory = MemoryPool::new(CAPACITY_BYTES).get_export_memory(0);
+    let _retention = memory.try_retain_bytes(CAPACITY_BYTES / 8).unwrap();
+    let expected = 1 + u64::from(UNRESERVED_BYTES);
+    for is_immutable in [false, true] {
+        let queue = stop_client(&memory, false, 16 + 1).with_immutable_data(is_immutable);
+        let ((output, ranges), mut restored_queue) = (queue.copy_output(), ReplyQueue::new(false));
+        let offset = ranges[0].offset;
+        assert!(if is_immutable { offset == expected } else { offset > 1 << 60 }, "offset={offset}");
+        restored_queue.restore_output(output.concat().into(), ranges, &memory);
+        send_bytes(&mut restored_queue, usize::MAX);
+        assert_eq!(restored_queue.find_evicted_front().unwrap().0, expected);
+    }
+}

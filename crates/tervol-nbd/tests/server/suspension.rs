@@ -214,6 +214,17 @@ async fn reserve_memory_for_restored_requests() {
     assert!(minicbor::to_vec(server.get_idle_connections()[0].save_state()).unwrap().len() < 2 << 20);
 }
 
+/// Returns the count of requests that release 0.3.1 starts at once when it restores `connection`.
+fn count_saved_requests(connection: &IdleConnection<impl Export>) -> u64 {
+    let state = minicbor::to_vec(connection.save_state()).unwrap();
+    let mut decoder = minicbor::Decoder::new(&state);
+    decoder.array().unwrap();
+    // `negotiated`, `input` and `output` precede `requests`, which starts with `in_flight`.
+    (0..3).for_each(|_| decoder.skip().unwrap());
+    decoder.array().unwrap();
+    decoder.array().unwrap().unwrap()
+}
+
 #[tokio::test]
 async fn start_no_waiting_read_at_a_restore_and_answer_all() {
     const READ_BYTES: u32 = 1 << 20;
@@ -234,6 +245,7 @@ async fn start_no_waiting_read_at_a_restore_and_answer_all() {
     }
     server.suspend_connections(PAUSE_DURATION).await;
     let (connection, next_backend) = (&server.get_idle_connections()[0], MemoryBackend::new(READ_BYTES.into()));
+    assert_eq!(count_saved_requests(connection), 34);
     let socket = connection.get_socket().try_clone_to_owned().unwrap();
     let export = next_backend.open_export("db").await.unwrap();
     let connection = IdleConnection::restore(socket, export, connection.save_state()).unwrap();
