@@ -24,6 +24,11 @@ async fn supersede_clients(backend: &MemoryBackend) {
         let _ = tokio::time::timeout(Duration::from_secs(10), reserve_bytes(direction)).await;
         drop(reservations);
     }
+    for direction in [Direction::Read, Direction::Write] {
+        let [request_count, expected] = [memory.clone(), MemoryBackend::new(0).lock_disk().get_memory()]
+            .map(|memory| Vec::from_iter(std::iter::from_fn(|| memory.try_reserve_bytes(direction, 64 << 10))).len());
+        assert_eq!(request_count, expected, "a connection keeps memory for direction={direction:?}");
+    }
 }
 
 /// Returns the error code of the next structured reply, or 0.
