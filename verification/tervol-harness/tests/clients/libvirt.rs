@@ -64,6 +64,8 @@ impl Hypervisor {
         let namespaces = format!("/proc/{}/ns", self.process.id());
         let mut command = self.cluster.get_network().create_command("nsenter");
         command.args([format!("--mount={namespaces}/mnt"), format!("--pid={namespaces}/pid_for_children")]);
+        // This variable overrides every other default of `virsh`, which could name a daemon that the test has not started.
+        command.env("VIRSH_DEFAULT_CONNECT_URI", "qemu:///system");
         command.args(["bash", "-ec", &format!("{}\ncd {IMAGE_DIRECTORY}\n{script}", self.tervol_function)]);
         command
     }
