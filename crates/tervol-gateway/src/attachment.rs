@@ -120,9 +120,11 @@ impl AttachedVolume {
         VolumeSummary::from(&self.config)
     }
 
-    pub fn get_deadline(&self) -> Timestamp {
-        let deadline = self.flow.get_deadline().map_or(self.next_tick, |deadline| deadline.min(self.next_tick));
-        self.detector.find_next_report_time().map_or(deadline, |time| time.min(deadline))
+    /// The core visits all its `volume_count` attachments at each deadline, so many of them share their ticks.
+    pub fn get_deadline(&self, volume_count: usize) -> Timestamp {
+        let tick_time = self.detector.find_next_report_time().map_or(self.next_tick, |time| time.min(self.next_tick));
+        let tick_time = self.timeouts.round_tick_time(tick_time, volume_count);
+        self.flow.get_deadline().map_or(tick_time, |deadline| deadline.min(tick_time))
     }
 
     /// Returns the primary's server while this volume expects a message from it.
@@ -360,7 +362,13 @@ impl AttachedVolume {
         outputs.send_control(ControlRequest::SuspectPrimary { volume_id, epoch, is_provisional });
     }
 
-    pub fn send_due_requests(&mut self, now: Timestamp, servers: &PeerMonitor, outputs: &mut Outputs) {
+    pub fn send_due_requests(
+        &mut self,
+        now: Timestamp,
+        servers: &PeerMonitor,
+        volume_count: usize,
+        outputs: &mut Outputs,
+    ) {
         self.detector.discount_pause(now, &mut self.next_tick);
         if now >= self.next_tick {
             self.exclude_blocked_reads(now);
@@ -376,7 +384,7 @@ impl AttachedVolume {
         self.send_size_query(now, outputs);
         self.confirm_token(outputs);
         let is_idle = self.queue.is_empty() && matches!(self.stream_state, StreamState::Open { .. });
-        let is_tick_needed = self.detector.start_tick(now, is_idle);
+        let is_tick_needed = self.detector.start_tick(now, is_idle, volume_count);
         if !is_tick_needed {
             self.next_tick = now + self.timeouts.ping_interval;
             return;

@@ -5,7 +5,7 @@
 
 use tervol_protocol::{PeerState, Timestamp};
 
-use crate::timeouts::Timeouts;
+use crate::timeouts::{MAX_PRECISE_VOLUME_COUNT, Timeouts};
 
 /// After this many ping intervals without a request, only one in `IDLE_PING_STRIDE` has a ping, as long as the primary
 /// answers. That saves its server most of the cost of an idle volume, and delays no request.
@@ -122,10 +122,12 @@ impl FailureDetector {
         Some(is_provisional)
     }
 
-    /// Returns whether this tick must send an `Open` or a `Ping`.
-    pub fn start_tick(&mut self, now: Timestamp, is_idle: bool) -> bool {
+    /// Returns whether this tick must send an `Open` or a `Ping`. The more attachments the core has, the sooner one is idle.
+    pub fn start_tick(&mut self, now: Timestamp, is_idle: bool, volume_count: usize) -> bool {
+        let min_tick_count =
+            IDLE_TICK_COUNT * MAX_PRECISE_VOLUME_COUNT as u64 / volume_count.max(MAX_PRECISE_VOLUME_COUNT) as u64;
         self.idle_tick_count = if is_idle { self.idle_tick_count + 1 } else { 0 };
-        if self.idle_tick_count > IDLE_TICK_COUNT
+        if self.idle_tick_count > min_tick_count
             && !self.idle_tick_count.is_multiple_of(IDLE_PING_STRIDE)
             && self.is_ping_answered
         {

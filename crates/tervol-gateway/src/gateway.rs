@@ -212,6 +212,7 @@ impl GatewayCore {
     }
 
     fn handle_reply(&mut self, now: Timestamp, source: NodeId, reply: GuestReply) {
+        let volume_count = self.volumes.len();
         if let GuestReplyBody::Redirect(config) = &reply.body {
             self.readers.handle_redirect(source, config);
         }
@@ -234,7 +235,7 @@ impl GatewayCore {
             return self.end_attachment(now, reply.volume_id, IoError::Fenced);
         }
         volume.handle_reply(now, source, reply.stream_id, reply.body, &mut self.outputs);
-        self.deadline = self.deadline.min(if volume.is_unused() { now } else { volume.get_deadline() });
+        self.deadline = self.deadline.min(if volume.is_unused() { now } else { volume.get_deadline(volume_count) });
     }
 
     /// Fails all current and future requests of the volume's clients. Those that wait for their admission request a new attachment.
@@ -274,6 +275,7 @@ impl GatewayCore {
     }
 
     fn advance_volumes(&mut self, now: Timestamp) {
+        let volume_count = self.volumes.len();
         self.volumes.retain(|&volume_id, volume| {
             let ended = volume.admit_clients(now, &mut self.outputs);
             for &client_id in ended.refused_ids.iter().chain(&ended.superseded_ids) {
@@ -287,8 +289,8 @@ impl GatewayCore {
                 self.control_requests.start_detach(now, Detach { volume_id, name, generation, revision });
                 return false;
             }
-            volume.send_due_requests(now, &self.servers, &mut self.outputs);
-            self.deadline = self.deadline.min(volume.get_deadline());
+            volume.send_due_requests(now, &self.servers, volume_count, &mut self.outputs);
+            self.deadline = self.deadline.min(volume.get_deadline(volume_count));
             true
         });
     }
@@ -330,10 +332,11 @@ impl Node for GatewayCore {
                 self.deadline = self.deadline.min(deadline);
             }
         }
+        let volume_count = self.volumes.len();
         for volume_id in self.submitted_volumes.drain(..) {
             if let Some(volume) = self.volumes.get_mut(&volume_id) {
                 volume.send_operations(now, &mut self.outputs);
-                self.deadline = self.deadline.min(volume.get_deadline());
+                self.deadline = self.deadline.min(volume.get_deadline(volume_count));
             }
         }
         if self.renewal_time.map_or(!self.outputs.network.is_empty(), |time| now >= time) {

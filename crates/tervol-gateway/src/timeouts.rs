@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+use tervol_protocol::Timestamp;
+
+/// A core with more attachments coarsens their timers in proportion. See `journal/many-replicas.md`.
+pub(crate) const MAX_PRECISE_VOLUME_COUNT: usize = 100;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timeouts {
     pub failure_timeout: Duration,
@@ -32,6 +37,15 @@ impl Timeouts {
             size_query_timeout: period * 2,
             damaged_read_timeout: failure_timeout * 30,
             batch_interval: Duration::ZERO,
+        }
+    }
+
+    /// Delays `time` by at most a quarter of `ping_interval`, which no tick takes for a pause of the process.
+    pub(crate) fn round_tick_time(&self, time: Timestamp, volume_count: usize) -> Timestamp {
+        let step_count = (volume_count / MAX_PRECISE_VOLUME_COUNT).min(25) as u32;
+        match (self.ping_interval / 100 * step_count).as_nanos() {
+            0 => time,
+            resolution => Timestamp(Duration::from_nanos(time.0.as_nanos().next_multiple_of(resolution) as u64)),
         }
     }
 

@@ -126,4 +126,10 @@ impl Timeouts {
             overdue_verification: period * 600,
         }
     }
+
+    /// Reduces the idle times to `share`. They stay long enough for the heartbeat that announces the last commit.
+    pub(crate) fn with_idle_share(self, share: f64) -> Self {
+        let primary_idle = self.primary_idle.mul_f64(share.min(1.0)).max(self.heartbeat_suppression);
+        Self { primary_idle, backup_idle: primary_idle / 3, ..self }
+    }
 }

@@ -22,6 +22,7 @@ mod scrub;
 mod shared_resources;
 mod tasks;
 mod telemetry;
+mod ticks;
 mod verification;
 
 #[cfg(feature = "test-util")]

@@ -50,7 +50,7 @@ pub struct ScrubOptions {
     pub interval: Duration,
     /// The limit on the conversion of earlier checksums, for the whole server. Zero disables it.
     pub conversion_bytes_per_second: u64,
-    /// The concurrent steps of the verification after a start, per shard. With zero, a restarted replica stays unverified.
+    /// The concurrent full steps of the verification after a start, per shard. With zero, a restarted replica stays unverified.
     pub verification_step_count: usize,
 }
 

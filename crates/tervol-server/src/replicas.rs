@@ -10,9 +10,7 @@ use tervol_replication::{Context, JobOutput, JobTag, Replica, ServerState};
 
 use crate::effects::{Effects, ReplicaEffects, ReplicaKey, WriteOwner};
 use crate::telemetry::TelemetryCollector;
-
-/// Quiescent replicas are advanced at one tick in this many.
-const QUIESCENT_TICK_STRIDE: u64 = 5;
+use crate::ticks::TickSchedule;
 
 pub(crate) struct ReplicaSet {
     pub server: ServerState,
@@ -27,9 +25,9 @@ pub(crate) struct ReplicaSet {
     scheduled: BTreeSet<VolumeId>,
     /// Replicas that wait for a shared resource or a short timer.
     waiting: BTreeSet<VolumeId>,
-    /// Replicas that were not quiescent at the last tick for all.
-    active: Vec<VolumeId>,
-    tick_count: u64,
+    ticks: TickSchedule,
+    /// The peers that have sent no message since their last disconnect.
+    disconnected_peers: BTreeSet<NodeId>,
 }
 
 impl ReplicaSet {
@@ -43,8 +41,8 @@ impl ReplicaSet {
             has_new_config: false,
             scheduled: BTreeSet::new(),
             waiting: BTreeSet::new(),
-            active: Vec::new(),
-            tick_count: 0,
+            ticks: TickSchedule::default(),
+            disconnected_peers: BTreeSet::new(),
         }
     }
 
@@ -52,7 +50,6 @@ impl ReplicaSet {
         let mut io = ReplicaEffects { effects: &mut self.effects, key, now: self.server.now };
         let replica = create_replica(&mut Context { server: &mut self.server, io: &mut io });
         self.replicas.insert(key.volume_id, replica);
-        self.active.push(key.volume_id);
         self.scheduled.insert(key.volume_id);
     }
 
@@ -100,6 +97,9 @@ impl ReplicaSet {
     }
 
     pub fn handle_message(&mut self, source: NodeId, message: Message) {
+        if !self.disconnected_peers.is_empty() {
+            self.disconnected_peers.remove(&source);
+        }
         if !message.is_well_formed() {
             self.server.counters.malformed_messages += 1;
             return;
@@ -152,8 +152,15 @@ impl ReplicaSet {
     }
 
     pub fn handle_disconnect(&mut self, peer: NodeId) {
-        for volume_id in self.replicas.keys().copied().collect::<Vec<_>>() {
-            self.deliver(volume_id, |replica, context| replica.handle_disconnect(context, peer));
+        if self.disconnected_peers.insert(peer) {
+            for volume_id in Vec::from_iter(self.replicas.keys().copied()) {
+                self.deliver(volume_id, |replica, context| replica.handle_disconnect(context, peer));
+            }
+            return;
+        }
+        // Each failed dial repeats the event. It is news only for a link that has started since, and the next tick runs that.
+        for volume_id in Vec::from_iter(self.ticks.iter_active().chain(self.scheduled.iter().copied())) {
+            self.call_replica(volume_id, |replica, context| replica.handle_disconnect(context, peer));
         }
     }
 
@@ -209,22 +216,13 @@ impl ReplicaSet {
         }
         let has_changed = self.server.peers.send_due_pings(self.server.now, &mut self.effects.outputs);
         if has_changed {
-            self.scheduled.extend(&self.active);
+            self.scheduled.extend(self.ticks.iter_active());
         }
     }
 
     pub fn schedule_tick(&mut self) {
-        self.tick_count += 1;
-        if !self.tick_count.is_multiple_of(QUIESCENT_TICK_STRIDE) {
-            return self.scheduled.extend(&self.active);
-        }
-        self.active = self
-            .replicas
-            .iter()
-            .filter(|(_, replica)| !replica.is_quiescent(&self.server))
-            .map(|(id, _)| *id)
-            .collect();
-        self.scheduled.extend(self.replicas.keys());
+        self.server.set_replica_count(self.replicas.len());
+        self.scheduled.extend(self.ticks.start_tick(&self.server, &self.replicas));
     }
 
     pub fn schedule_waiting(&mut self) {
@@ -241,6 +239,7 @@ impl ReplicaSet {
 
     pub fn advance_scheduled(&mut self) {
         while let Some(volume_id) = self.scheduled.pop_first() {
+            self.ticks.record_run(volume_id);
             if self.call_replica(volume_id, Replica::run_due_work) == Some(true) {
                 self.waiting.insert(volume_id);
             }

@@ -17,7 +17,7 @@ use tervol_replication::Replica;
 use tervol_storage::ReadError;
 
 use self::schedule::Schedule;
-use self::traversal::{Step, Traversal};
+use self::traversal::{MAX_STEP_REGION_COUNT, Step, Traversal};
 use crate::assignments::Assignments;
 use crate::effects::ReplicaKey;
 use crate::replicas::ReplicaSet;
@@ -48,7 +48,8 @@ enum StepResult {
 }
 
 pub(crate) struct Verifier {
-    max_step_count: usize,
+    /// No step starts once `running_cost` has reached this.
+    max_running_cost: u64,
     /// From the last `PrioritizeVerification`.
     pub verified_counts: BTreeMap<VolumeId, u8>,
     traversals: BTreeMap<ReplicaId, Traversal>,
@@ -62,13 +63,14 @@ pub(crate) struct Verifier {
     schedule: Option<Schedule>,
     has_unpaced_member: bool,
     steps: TaskSet<(ReplicaKey, Step, StepResult)>,
-    step_count: usize,
+    /// The sum of [`Step::get_cost`].
+    running_cost: u64,
 }
 
 impl Verifier {
     pub fn new(max_step_count: usize) -> Self {
         Self {
-            max_step_count,
+            max_running_cost: max_step_count as u64 * MAX_STEP_REGION_COUNT,
             verified_counts: BTreeMap::new(),
             traversals: BTreeMap::new(),
             queue: BTreeSet::new(),
@@ -77,7 +79,7 @@ impl Verifier {
             schedule: None,
             has_unpaced_member: false,
             steps: TaskSet::new(),
-            step_count: 0,
+            running_cost: 0,
         }
     }
 
@@ -110,19 +112,19 @@ impl Verifier {
         if self.next_plan_time.is_some_and(|time| now >= time) {
             self.plan_traversals(set);
         }
-        if let Some((key, step, result)) = self.steps.poll_output() {
+        while let Some((key, step, result)) = self.steps.poll_output() {
             self.finish_step(set, key, step, result);
         }
         let is_behind = self.schedule.as_ref().is_some_and(|schedule| schedule.is_behind(now));
         // A replay restores a whole replica, and its time must not depend on the stored data.
         let is_paused = set.server.is_receiving_replay() && !is_behind;
-        while self.step_count < self.max_step_count
+        while self.running_cost < self.max_running_cost
             && !is_paused
             && let Some(QueueEntry { volume_id, replica_id, .. }) = self.queue.pop_first()
         {
             self.start_step(set, ReplicaKey { volume_id, replica_id });
         }
-        if self.step_count > 0 && (self.has_unpaced_member || is_behind) {
+        if self.running_cost > 0 && (self.has_unpaced_member || is_behind) {
             set.server.record_urgent_rebuild();
         }
         self.steps.is_runnable()
@@ -191,12 +193,12 @@ impl Verifier {
                 .boxed_local(),
         };
         self.requeue_replica(replica_id);
+        self.running_cost += step.get_cost();
         self.steps.spawn(async move { (key, step, read.await) });
-        self.step_count += 1;
     }
 
     fn finish_step(&mut self, set: &mut ReplicaSet, key: ReplicaKey, step: Step, result: StepResult) {
-        self.step_count -= 1;
+        self.running_cost -= step.get_cost();
         let ReplicaKey { volume_id, replica_id } = key;
         let Some(traversal) = self.traversals.get_mut(&replica_id) else { return };
         match result {

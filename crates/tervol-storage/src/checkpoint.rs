@@ -23,6 +23,7 @@ use crate::write::LogWriter;
 
 /// Merged and redirected versions bypass the WAL, so only this limit bounds their changes until the next checkpoint.
 const MAX_UNLOGGED_CHANGE_COUNT: usize = 1 << 18;
+const MIN_ROUTINE_CHECKPOINT_LIMIT: usize = 32;
 
 impl ReplicaState {
     /// Neither the checkpoint that frees a unit needs its dirty blocks, nor a recovery from the previous one, which applies
@@ -285,22 +286,38 @@ impl Checkpointer {
         });
     }
 
-    pub fn start_due_checkpoint(self: &Rc<Self>, replica: &Rc<DiskReplica>) {
-        if replica.read_state(|state| state.checkpoint.runs.is_idle() && self.is_checkpoint_due(replica.id, state)) {
+    /// Returns how many checkpoints one visit of all replicas may start for their age or idleness. That is four times the mean, so
+    /// replicas that became due together spread out.
+    pub fn get_routine_checkpoint_limit(&self) -> usize {
+        let share = self.replicas.get_scan_interval().div_duration_f64(self.options.checkpoint_interval);
+        MIN_ROUTINE_CHECKPOINT_LIMIT.max((4.0 * share * self.replicas.count_all() as f64) as usize)
+    }
+
+    /// A routine checkpoint starts only if it can decrement `remaining_routine_count`.
+    pub fn start_due_checkpoint(self: &Rc<Self>, replica: &Rc<DiskReplica>, remaining_routine_count: &mut usize) {
+        let (is_urgent, is_routine) = replica.read_state(|state| match state.checkpoint.runs.is_idle() {
+            true => (self.is_checkpoint_urgent(replica.id, state), self.is_routine_checkpoint_due(state)),
+            false => (false, false),
+        });
+        if is_urgent || is_routine && *remaining_routine_count > 0 {
+            *remaining_routine_count -= usize::from(!is_urgent);
             drop(self.request_checkpoint(replica));
         }
     }
 
-    fn is_checkpoint_due(&self, replica_id: ReplicaId, state: &ReplicaState) -> bool {
-        if state.is_rewrite_due(&self.map_budget) {
-            return true;
-        }
+    fn is_checkpoint_urgent(&self, replica_id: ReplicaId, state: &ReplicaState) -> bool {
+        state.is_rewrite_due(&self.map_budget)
+            || state.checkpoint.find_first_change_time().is_some()
+                && (state.map.count_unlogged_changes() > MAX_UNLOGGED_CHANGE_COUNT
+                    || state.map.allocator.count_freed_pages() > 0
+                        && self.space.get_budget().is_checkpoint_due(replica_id))
+    }
+
+    fn is_routine_checkpoint_due(&self, state: &ReplicaState) -> bool {
         let Some(first_change_time) = state.checkpoint.find_first_change_time() else { return false };
         let now = self.runtime.get_time();
         let is_idle = now - state.checkpoint.get_last_change_time() >= self.options.get_idle_timeout() / 2;
         now - first_change_time >= self.options.checkpoint_interval
-            || state.map.count_unlogged_changes() > MAX_UNLOGGED_CHANGE_COUNT
-            || state.map.allocator.count_freed_pages() > 0
-                && (is_idle || self.space.get_budget().is_checkpoint_due(replica_id))
+            || is_idle && state.map.allocator.count_freed_pages() > 0
     }
 }

@@ -210,6 +210,7 @@ impl SimulationConfig {
                 backlog_frame_bytes: [1, 8 << 10, 32 << 10][(seed / 29 % 3) as usize],
                 skips_old_blocks: seed / 17 % 8 == 7,
                 catalog_gap_count: [1, 1, 2, 1024][(seed / 19 % 4) as usize],
+                tick_replica_count: [0, 100, 100][(seed / 31 % 3) as usize],
             },
             rebuild_limits: RebuildLimits {
                 source_slots: choose(random, &[Some(1), Some(2), None]),

@@ -50,6 +50,11 @@ impl FollowerLink {
         matches!(self.absence, Some(Absence { phase: Phase::Away { .. }, .. }))
     }
 
+    /// Nothing changes for an absent backup until its server answers a ping.
+    pub fn is_quiescent(&self, server: &ServerState) -> bool {
+        self.liveness.is_quiescent(server) || self.is_absent() && server.is_peer_silent(self.endpoint.server_id)
+    }
+
     pub(super) fn find_replay(&self) -> Option<&Replay> {
         let Some(Absence { phase: Phase::Replaying(replay), .. }) = &self.absence else { return None };
         Some(replay)

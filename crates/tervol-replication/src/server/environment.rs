@@ -29,6 +29,8 @@ pub struct ReplicationLimits {
     pub skips_old_blocks: bool,
     /// A primary closes the gaps of a snapshot catalog once it has this many. A replica that is absent then needs a full copy.
     pub catalog_gap_count: usize,
+    /// A shard with more replicas spreads their timers over several ticks, and its idle ones become quiescent sooner.
+    pub tick_replica_count: usize,
 }
 
 impl ReplicationLimits {
@@ -50,6 +52,7 @@ impl Default for ReplicationLimits {
             backlog_frame_bytes: 1 << 20,
             skips_old_blocks: false,
             catalog_gap_count: MAX_INTERVAL_COUNT / 4,
+            tick_replica_count: 100,
         }
     }
 }

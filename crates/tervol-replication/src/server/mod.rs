@@ -113,6 +113,12 @@ impl ServerState {
         self.environment.now = now;
     }
 
+    /// Shortens the idle times in proportion, so that the heartbeats after the requests do not grow with `replica_count`.
+    pub fn set_replica_count(&mut self, replica_count: usize) {
+        let share = self.limits.tick_replica_count as f64 / replica_count.max(1) as f64;
+        self.environment.timeouts = Timeouts::new(self.timeouts.failure).with_idle_share(share);
+    }
+
     /// This server could not work until now, so it must not suspect its peers of silence.
     pub fn record_own_stall(&mut self) {
         self.environment.responsive_since = self.now;

@@ -9,7 +9,9 @@ use tervol_replication::{Replica, ServerState};
 use tervol_storage::Store;
 
 /// The store reads 8 MiB of a step at a time.
-const MAX_STEP_REGION_COUNT: u64 = 64;
+pub(super) const MAX_STEP_REGION_COUNT: u64 = 64;
+/// The time of a small step is mostly latency, so 16 of them run in place of a full one.
+const MIN_STEP_COST: u64 = 4;
 
 pub(super) enum Step {
     Metadata,
@@ -19,6 +21,17 @@ pub(super) enum Step {
         regions: Range<u64>,
         allocated_count: u64,
     },
+}
+
+impl Step {
+    /// In regions.
+    pub fn get_cost(&self) -> u64 {
+        if let Self::Regions { allocated_count, .. } = self {
+            MIN_STEP_COST.max(*allocated_count)
+        } else {
+            MIN_STEP_COST
+        }
+    }
 }
 
 pub(super) struct Traversal {

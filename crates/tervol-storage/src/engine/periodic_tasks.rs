@@ -8,10 +8,13 @@ use crate::context::StoreContext;
 use crate::lifecycle::WalEraser;
 use crate::migration::convert_indexes;
 use crate::runtime::TICK_INTERVAL;
+use crate::space::Pressure;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// At 1 GB/s, the files grow by an eighth of the default budget between two measurements.
 const BUSY_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
+/// A measurement takes about 10 µs for each changed replica.
+const MEASUREMENT_PAUSE_PER_REPLICA: Duration = Duration::from_micros(200);
 /// Other programs may use the file system too.
 const IDLE_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -28,19 +31,24 @@ pub(crate) fn spawn_periodic_tasks(engine: &Rc<Engine>) {
 }
 
 async fn run_space_monitor(engine: Rc<Engine>) {
-    let StoreContext { runtime, space, .. } = &engine.context;
+    let StoreContext { runtime, space, replicas, .. } = &engine.context;
+    let mut measured_count = 0;
     loop {
         let start_time = runtime.get_time();
         let get_interval = || match space.get_budget().has_changes() {
-            true => BUSY_MEASUREMENT_INTERVAL,
+            true if space.get_pressure() > Pressure::None => BUSY_MEASUREMENT_INTERVAL,
+            true => BUSY_MEASUREMENT_INTERVAL.max(MEASUREMENT_PAUSE_PER_REPLICA * measured_count),
             false => IDLE_MEASUREMENT_INTERVAL,
         };
         runtime.wait_until(|| runtime.get_time() - start_time >= get_interval()).await;
+        measured_count = space.get_budget().count_changed_replicas() as u32;
         if let Err(error) = engine.space_meter.measure_space().await {
             tracing::warn!(%error, "cannot measure the disk space");
             runtime.sleep(IDLE_MEASUREMENT_INTERVAL).await;
         }
-        if space.get_budget().has_batch() {
+        let is_scan_due =
+            replicas.get_scan_interval() <= BUSY_MEASUREMENT_INTERVAL || space.get_pressure() > Pressure::None;
+        if space.get_budget().has_batch() && is_scan_due {
             start_reclamation(&engine);
         }
     }
@@ -49,7 +57,7 @@ async fn run_space_monitor(engine: Rc<Engine>) {
 async fn run_maintenance(engine: Rc<Engine>) {
     let StoreContext { runtime, replicas, .. } = &engine.context;
     loop {
-        runtime.sleep(MAINTENANCE_INTERVAL).await;
+        runtime.sleep(MAINTENANCE_INTERVAL.max(replicas.get_scan_interval())).await;
         engine.map_limiter.update_summary_bytes();
         engine.map_limiter.update_memory_share();
         for replica in replicas.list_all() {
@@ -67,8 +75,11 @@ async fn run_maintenance(engine: Rc<Engine>) {
 }
 
 async fn run_map_monitor(engine: Rc<Engine>) {
+    let StoreContext { runtime, replicas, map_budget, .. } = &engine.context;
     loop {
-        engine.context.runtime.sleep(TICK_INTERVAL).await;
+        // Writes wait for the check that ends an exhaustion.
+        let scan_interval = if map_budget.is_exhausted() { Duration::ZERO } else { replicas.get_scan_interval() };
+        runtime.sleep(TICK_INTERVAL.max(scan_interval)).await;
         engine.map_limiter.enforce_limits();
     }
 }
@@ -77,8 +88,9 @@ async fn run_map_monitor(engine: Rc<Engine>) {
 fn start_reclamation(engine: &Engine) {
     engine.table_merger.start_table_merges();
     engine.compactor.start_compaction();
+    let mut remaining_count = engine.checkpointer.get_routine_checkpoint_limit();
     for replica in engine.context.replicas.list_all() {
-        engine.checkpointer.start_due_checkpoint(&replica);
+        engine.checkpointer.start_due_checkpoint(&replica, &mut remaining_count);
         engine.reclaimer.start_hole_punching(&replica);
     }
 }

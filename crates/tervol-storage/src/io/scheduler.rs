@@ -21,6 +21,8 @@ const SHALLOW_WRITEBACK_BYTES: usize = 256 << 10;
 const DEEP_BYTES: usize = 2 << 20;
 /// Applies to reads and to writes separately.
 const DEEP_BULK_BYTES: usize = 6 << 20;
+/// On a very slow disk, a longer queue of bulk reads would look like a stall.
+const MAX_BULK_READ_DELAY: Duration = Duration::from_millis(500);
 const GUEST_BYTES: usize = 32 << 20;
 const BULK_WRITE_INDEX: usize = 5;
 const GUEST_WRITE_INDEX: usize = 6;
@@ -65,14 +67,15 @@ pub(crate) struct IoScheduler {
 
 impl IoScheduler {
     pub fn new() -> Self {
+        let bulk_read_window = ThroughputWindow::new(4 * MIN_WINDOW_COST_BYTES as u64, MAX_BULK_READ_DELAY);
         let semaphores = [
-            Semaphore::with_window(GUEST_BYTES),
-            Semaphore::with_window(SHALLOW_WRITEBACK_BYTES),
-            Semaphore::new(DEEP_BULK_BYTES),
+            Semaphore::with_window(GUEST_BYTES, create_device_window()),
+            Semaphore::with_window(SHALLOW_WRITEBACK_BYTES, create_device_window()),
+            Semaphore::with_window(DEEP_BULK_BYTES, bulk_read_window),
             Semaphore::new(COMPUTE_JOB_COUNT * MIN_COST_BYTES),
-            Semaphore::with_window(SHALLOW_WRITEBACK_BYTES),
+            Semaphore::with_window(SHALLOW_WRITEBACK_BYTES, create_device_window()),
             Semaphore::new(DEEP_BULK_BYTES),
-            Semaphore::with_window(GUEST_BYTES),
+            Semaphore::with_window(GUEST_BYTES, create_device_window()),
         ];
         Self { semaphores: semaphores.map(Rc::new), bulk_windows: Default::default(), update_time: Cell::default() }
     }
@@ -215,8 +218,8 @@ impl Semaphore {
         }
     }
 
-    fn with_window(capacity: usize) -> Self {
-        let semaphore = Self { window: Some(create_device_window().into()), ..Self::new(capacity) };
+    fn with_window(capacity: usize, window: ThroughputWindow) -> Self {
+        let semaphore = Self { window: Some(window.into()), ..Self::new(capacity) };
         semaphore.record_completion(0);
         semaphore
     }

@@ -1,5 +1,6 @@
 //! Checks the metadata that a running store never reads, and rewrites it from memory while that is still possible.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use crate::checkpoint::Checkpointer;
@@ -10,6 +11,9 @@ use crate::io::IoClass;
 use crate::manifest::ManifestWriter;
 use crate::map::{END_GROUP, GroupIndex};
 use crate::replica::{DiskReplica, ReplicaRegistry};
+
+/// The manifest grows with the replica count, so a pass over all replicas reads it only about this many times.
+const MANIFEST_READS_PER_PASS: usize = 16;
 
 /// Returns the first resident group from `first_index` on that has a frame. Any other group is checked when it is loaded.
 fn find_resident_frame(replica: &DiskReplica, first_index: GroupIndex) -> Option<(GroupIndex, FrameLocation)> {
@@ -25,6 +29,8 @@ pub(crate) struct MetadataScrubber {
     groups: Rc<GroupCache>,
     manifest: Rc<ManifestWriter>,
     checkpointer: Rc<Checkpointer>,
+    /// The further calls that the last read of the manifest covers.
+    covered_call_count: Cell<usize>,
 }
 
 impl MetadataScrubber {
@@ -36,12 +42,23 @@ impl MetadataScrubber {
         checkpointer: Rc<Checkpointer>,
     ) -> Rc<Self> {
         let StoreContext { replicas, .. } = context.clone();
-        Rc::new(Self { replicas, index_reader, groups, manifest, checkpointer })
+        Rc::new(Self { replicas, index_reader, groups, manifest, checkpointer, covered_call_count: Cell::default() })
+    }
+
+    /// Makes the next [`Self::scrub_metadata`] read the manifest.
+    pub fn require_manifest_read(&self) {
+        self.covered_call_count.set(0);
     }
 
     /// Covers the manifest, and the index files of `replica` and of its chain of sources. Returns whether an index file was damaged.
-    pub async fn scrub_metadata(self: Rc<Self>, replica: Rc<DiskReplica>) -> bool {
-        if !self.manifest.verify_copies().await {
+    pub fn scrub_metadata(self: Rc<Self>, replica: Rc<DiskReplica>) -> impl Future<Output = bool> {
+        let remaining_count = self.covered_call_count.get().checked_sub(1);
+        self.covered_call_count.set(remaining_count.unwrap_or(self.replicas.count_all() / MANIFEST_READS_PER_PASS));
+        self.scrub_files(replica, remaining_count.is_none())
+    }
+
+    async fn scrub_files(self: Rc<Self>, replica: Rc<DiskReplica>, is_manifest_due: bool) -> bool {
+        if is_manifest_due && !self.manifest.verify_copies().await {
             self.manifest.commit_manifest().await;
         }
         let mut has_damage = false;

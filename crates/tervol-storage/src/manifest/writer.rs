@@ -16,7 +16,7 @@ use crate::file_name::FileName;
 use crate::frame::HEADER_SIZE;
 use crate::io::Io;
 use crate::replica::{DiskReplica, ReplicaRegistry};
-use crate::runtime::{RunCounter, Runtime, Signal};
+use crate::runtime::{RunCounter, Runtime, Signal, TICK_INTERVAL};
 use crate::wal::{Wal, WalEntry, WalTicket};
 use crate::write::LogWriter;
 
@@ -152,6 +152,11 @@ impl ManifestWriter {
             self.log.submit_wal_batches();
             self.runs.borrow_mut().complete_run();
             self.signal.notify_all();
+            // Each write encodes all entries, so those of many checkpoints should share one.
+            let pause = self.replicas.get_scan_interval() / 2;
+            if pause > TICK_INTERVAL && !self.runs.borrow().is_idle() {
+                self.runtime.sleep(pause).await;
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use tervol_protocol::{ReplicaId, VolumeId};
 
@@ -12,6 +13,9 @@ use crate::map::MapBudget;
 use crate::runtime::{Runtime, Signal};
 use crate::space::SpaceAccount;
 use crate::wal::Wal;
+
+/// A task that visits all replicas takes up to 1 µs for each, so this pause keeps it below 1% of a core.
+const SCAN_PAUSE_PER_REPLICA: Duration = Duration::from_micros(100);
 
 pub(crate) struct ReplicaRegistry {
     runtime: Rc<Runtime>,
@@ -56,6 +60,11 @@ impl ReplicaRegistry {
 
     pub fn count_all(&self) -> usize {
         self.by_id.borrow().len()
+    }
+
+    /// Returns the least time between two routine visits of all replicas by one task. See `journal/many-replicas.md`.
+    pub fn get_scan_interval(&self) -> Duration {
+        SCAN_PAUSE_PER_REPLICA * self.count_all() as u32
     }
 
     /// Ascending by `DiskReplica::id`.

@@ -97,6 +97,10 @@ impl SpaceBudget {
         self.changed_ids.insert(replica_id);
     }
 
+    pub fn count_changed_replicas(&self) -> usize {
+        self.changed_ids.len()
+    }
+
     pub fn has_changes(&self) -> bool {
         !self.changed_ids.is_empty()
     }

@@ -76,6 +76,7 @@ impl Store {
     /// Answers [`DigestScope::TableScan`] after [`Self::scrub_metadata`], so that no metadata on disk is left unread: the scrub
     /// covers the groups that are resident, and the scan loads the others.
     pub fn compute_scrubbed_digest(&self, id: ReplicaId) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
+        self.engine.scrubber.require_manifest_read();
         let (replica, scrub) = (self.get_replica(id), self.scrub_metadata(id));
         let digest = self.compute_digest(id, DigestScope::TableScan);
         async move {

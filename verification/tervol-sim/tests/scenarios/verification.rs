@@ -21,6 +21,7 @@ define_tests!(
     share_image_read_among_clones,
     verify_small_volume_first,
     verify_volume_with_fewest_verified_members_first,
+    verify_without_pacing_after_loss_of_a_member,
     retire_no_member_beside_unverified_one,
     keep_former_member_beside_unverified_one,
 );
@@ -228,6 +229,32 @@ fn verify_volume_with_fewest_verified_members_first(seed: u64) -> Outcome {
     restart_without_repairs(&mut simulation, c)?;
     wait_until_in_sync(&mut simulation, c, 1)?;
     check_order(simulation, b, [0, 1])
+}
+
+/// B verifies beside a guest, in the second run after C's eviction.
+fn verify_without_pacing_after_loss_of_a_member(seed: u64) -> Outcome {
+    let measure_verification = |is_member_lost: bool| -> Outcome<Duration> {
+        let (mut simulation, client, [_, b, c]) = start_with_stored_blocks(configure_cluster(seed, 3))?;
+        write_all_regions(&mut simulation, client, REGION_COUNT)?;
+        if is_member_lost {
+            simulation.crash_server(c, CrashKind::Process);
+            simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_members(0).len() == 2)?;
+        }
+        restart_and_register(&mut simulation, b)?;
+        simulation.slow_disk(b, 100);
+        let mut load_until_verified = |region_count| {
+            let start_time = simulation.get_time();
+            while simulation.get_server_counters(b).verified_regions < region_count {
+                assert!(simulation.get_time() - start_time < TIMEOUT, "the verification does not progress");
+                simulation.run_steady_load(client, Duration::from_millis(5), Duration::from_millis(10))?;
+            }
+            Ok(simulation.get_time() - start_time)
+        };
+        load_until_verified(1).and_then(|_| load_until_verified(REGION_COUNT))
+    };
+    let (paced_duration, unpaced_duration) = (measure_verification(false)?, measure_verification(true)?);
+    assert!(2 * unpaced_duration < paced_duration, "unpaced={unpaced_duration:?} paced={paced_duration:?}");
+    Ok(())
 }
 
 pub fn retire_no_member_beside_unverified_one(seed: u64) -> Outcome {
