@@ -112,7 +112,10 @@ impl Follower {
     }
 
     pub fn is_quiescent(&self, server: &crate::ServerState) -> bool {
-        self.learner.is_none() && self.delegated_lane.is_none() && self.liveness.is_quiescent(server)
+        self.learner.is_none()
+            && self.delegated_lane.is_none()
+            && self.last_request.is_none()
+            && self.liveness.is_quiescent(server)
     }
 
     pub fn record_damage(&mut self, blocks: &Range<u64>, has_repair: bool) {
@@ -246,7 +249,8 @@ impl Follower {
             records.truncate(index);
             self.postponed_round = Some(append.round);
         }
-        if !is_window_full && !records.into_iter().all(|record| self.append_record(local, context, record)) {
+        let source = upstream.server_id;
+        if !is_window_full && !records.into_iter().all(|record| self.append_record(local, context, source, record)) {
             context.server.counters.corrupt_payloads += 1;
             let last_lsn = local.log.get_last_lsn();
             upstream.send(local, context, FollowerMessage::Gap { round: append.round, last_lsn });
@@ -262,7 +266,13 @@ impl Follower {
     }
 
     /// Ignores a `record` that the log already has. Returns false if it does not match its checksums.
-    fn append_record(&self, local: &mut LocalState, context: &mut Context, record: Arc<Record>) -> bool {
+    fn append_record(
+        &self,
+        local: &mut LocalState,
+        context: &mut Context,
+        source: ServerId,
+        record: Arc<Record>,
+    ) -> bool {
         if record.position.lsn != local.log.get_last_lsn().next() {
             return true;
         }
@@ -277,7 +287,7 @@ impl Follower {
             context.server.record_guest_traffic();
         }
         context.count_reserve_use(&record);
-        local.follow_pin(&record, get_current_session(local).id, context.server.boot_id);
+        local.follow_pin(&record, source, get_current_session(local).id, context.server.boot_id);
         local.log.append(context, record);
         true
     }
@@ -344,7 +354,7 @@ impl Follower {
             .find_learner(local.replica_id)
             .is_none_or(|learner| learner.can_rejoin || self.learner.is_some());
         let is_log_useful = local.can_vote() && may_be_member;
-        let is_pinned = local.pinned_epoch == Some(local.header.sealed_epoch);
+        let is_pinned = local.find_pinned_epoch() == Some(local.header.sealed_epoch);
         let log = &mut local.log;
         log.release_through(if is_log_useful { self.released_lsn } else { Lsn(u64::MAX) });
         if is_log_useful && (is_pinned || log.has_backlog()) {

@@ -243,6 +243,11 @@ impl FollowerLink {
             || server.get_elapsed(self.liveness.get_backup_silence_start(server)) > server.timeouts.follower_progress
     }
 
+    /// Unlike `!is_silent`, this needs a recent message, and does not follow from a pause of this process.
+    pub fn is_answering(&self, server: &ServerState) -> bool {
+        !self.is_silent(server) && server.now - self.liveness.get_backup_silence_start(server) < server.timeouts.failure
+    }
+
     pub fn find_failure(&self, server: &ServerState) -> Option<EvictionCause> {
         if self.is_absent() || self.is_silent(server) {
             Some(EvictionCause::Silent)

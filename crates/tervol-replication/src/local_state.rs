@@ -23,8 +23,8 @@ pub(crate) struct LocalState {
     pub log: Log,
     /// The last epoch in which this boot was the primary.
     pub led_epoch: Option<Epoch>,
-    /// The epoch of the last pin record, if that names this process.
-    pub pinned_epoch: Option<Epoch>,
+    /// The last pin record, if that names this process.
+    pub pin: Option<pin::FollowedPin>,
     /// False from a restart until the replica is known to hold everything committed.
     pub is_confirmed: bool,
     /// This process has written or read all blocks, without a pending repair. It is never stored.

@@ -56,7 +56,7 @@ impl Replica {
             config,
             log,
             led_epoch: None,
-            pinned_epoch: None,
+            pin: None,
             is_confirmed,
             is_verified: false,
             had_latent_damage: false,

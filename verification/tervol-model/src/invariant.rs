@@ -16,9 +16,9 @@ pub fn is_promise_satisfied(promise: Promise, state: &State) -> bool {
 fn is_saved_log_redundant(state: &State) -> bool {
     let config = &state.controller.config;
     let saved_log = state.history.committed_log.get_prefix(state.history.saved_lsn);
-    let holders = config
-        .members
-        .filter_replicas(|id| !config.voters.has_replica(id) || state.replicas[id].has_durable_prefix(&saved_log));
+    let has_lost_disk = |id| !config.voters.has_replica(id) || state.replicas[id].confirmation.is_some();
+    let holders =
+        config.members.filter_replicas(|id| has_lost_disk(id) || state.replicas[id].has_durable_prefix(&saved_log));
     holders.count_replicas() >= config.members.count_replicas().min(2)
 }
 

@@ -213,3 +213,33 @@ fn detect_missing_pin_reset() {
     let bounds = Bounds { epoch_count: 2, proposal_count: 2, session_count: 1, pin_count: 1, ..Bounds::MINIMAL };
     assert_violation(Rule::PinReset, Promise::P1, bounds);
 }
+
+#[test]
+fn detect_missing_pinned_primary_flush() {
+    let bounds = Bounds { epoch_count: 2, write_count: 1, proposal_count: 1, pin_count: 1, ..Bounds::MINIMAL };
+    assert_violation(Rule::PinnedPrimaryFlush, Promise::P1, bounds);
+}
+
+#[test]
+fn detect_missing_pin_commit_check() {
+    let bounds = Bounds { epoch_count: 2, write_count: 1, proposal_count: 1, pin_count: 1, ..Bounds::MINIMAL };
+    assert_violation(Rule::PinCommitCheck, Promise::P1, bounds);
+}
+
+const ROLLBACK_BOUNDS: Bounds =
+    Bounds { epoch_count: 2, write_count: 1, disk_loss_count: 1, has_undetected_rollbacks: true, ..Bounds::MINIMAL };
+
+#[test]
+fn detect_missing_confirmed_reports() {
+    assert_violation(Rule::ConfirmedReports, Promise::P1, ROLLBACK_BOUNDS);
+}
+
+#[test]
+fn detect_missing_confirmation_boot_check() {
+    assert_violation(Rule::ConfirmationBootCheck, Promise::P1, ROLLBACK_BOUNDS);
+}
+
+#[test]
+fn detect_missing_confirmation_lsn_check() {
+    assert_violation(Rule::ConfirmationLsnCheck, Promise::P1, ROLLBACK_BOUNDS);
+}

@@ -3,7 +3,7 @@
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     ClusterVersion, ConfigVersion, ControlRequest, Eviction, EvictionCause, Lsn, MembershipProposal, Proof,
-    REPLICA_COUNT, ReplicaId, Timestamp, VolumeConfig,
+    REPLICA_COUNT, ReplicaId, ServerId, Timestamp, VolumeConfig,
 };
 
 use super::Peer;
@@ -32,6 +32,8 @@ pub(super) struct Membership {
     was_sole_voter: bool,
     pub former_backups: FormerBackups,
     pub pin: Pin,
+    /// The former primary, while it is known to hold every committed record although it has none of this epoch.
+    pub current_former_primary: Option<ServerId>,
     /// If false, an absent backup is evicted.
     pub is_absence_allowed: bool,
     pub is_retirement_allowed: bool,
@@ -101,6 +103,7 @@ impl Membership {
             was_sole_voter: false,
             former_backups: FormerBackups::default(),
             pin: Pin::default(),
+            current_former_primary: None,
             is_absence_allowed: false,
             is_retirement_allowed: false,
             is_promotion_allowed: false,
@@ -123,7 +126,8 @@ impl Membership {
         self.members.len() > 1 && self.change.as_ref().is_none_or(|change| change.members.len() > 1)
     }
 
-    /// Returns the greatest value that the pinned backup and a quorum of the current set, and of the next one if any, have reached.
+    /// Returns the greatest value that a quorum of the current set, and of the next one if any, have reached. During a pin,
+    /// both this replica and the pinned backup must have reached it.
     pub fn compute_quorum(
         &self,
         local: &LocalState,
@@ -150,7 +154,8 @@ impl Membership {
     ) -> u64 {
         let get_value = |id| get_vote(local, peers.iter().chain(&self.former_backups.peers), id, own_value, &get_value);
         let pinned_id = self.pin.get_replica_id().filter(|_| !mutation::is_enabled(pin_mutation));
-        let current = compute_set_quorum(&self.members, get_value).min(pinned_id.map_or(u64::MAX, get_value));
+        let current = compute_set_quorum(&self.members, get_value)
+            .min(pinned_id.map_or(u64::MAX, |id| get_value(id).min(own_value)));
         match &self.change {
             Some(change) if !mutation::is_enabled(Mutation::SkipJointMembership) => {
                 current.min(compute_set_quorum(&change.members, get_value))
@@ -181,6 +186,7 @@ impl Membership {
             !change.is_proposed && server.now - change.start_time > server.timeouts.membership_change
         });
         let required_lsn = local.log.get_commit_lsn().max(epoch_start_lsn);
+        self.current_former_primary.take_if(|_| local.log.get_commit_lsn() >= epoch_start_lsn);
         let plan = self.change.is_none().then(|| self.plan_change(local, server, peers, required_lsn)).flatten();
         // Only a controller can end a proposed eviction, and until then the evicted member counts in no quorum.
         let plan = plan.filter(|(_, proof)| proof.is_some() || context.server.probe_controller(context.io));
@@ -201,8 +207,10 @@ impl Membership {
             let own_lsn = local.log.get_acknowledged_lsn().0;
             let iter_peers = || peers.iter().chain(&self.former_backups.peers);
             // An absent member counts in no commit, but holds what it has acknowledged.
+            let current_server_id = self.current_former_primary.filter(|_| change.proof.is_none());
             let get_lsn = |id| match iter_peers().find(|peer| peer.link.endpoint.replica_id == id) {
                 _ if id == local.replica_id => own_lsn,
+                Some(peer) if peer.has_vote && Some(peer.link.endpoint.server_id) == current_server_id => own_lsn,
                 Some(peer) if peer.has_vote => peer.link.acknowledged_lsn.0,
                 _ => 0,
             };
@@ -315,12 +323,13 @@ impl Membership {
         let mut members: Vec<_> =
             iter_backups().filter(|peer| !has_failed(peer)).map(|peer| peer.link.endpoint.replica_id).collect();
         let awaits_rebuild =
-            |peer: &Peer| !peer.has_vote || peer.link.state == LinkState::Detached && !peer.link.is_silent(server);
+            |peer: &Peer| !peer.has_vote || peer.link.state == LinkState::Detached && peer.link.is_answering(server);
         // A silent backup with every committed record stays, and the eviction of the other one lets its rebuild start.
         let has_whole_log = |peer: &&Peer| {
             !awaits_rebuild(peer)
                 && peer.link.state != LinkState::Detached
-                && peer.link.acknowledged_lsn >= required_lsn
+                && (peer.link.acknowledged_lsn >= required_lsn
+                    || Some(peer.link.endpoint.server_id) == self.current_former_primary)
         };
         if members.is_empty()
             && iter_backups().any(awaits_rebuild)

@@ -165,6 +165,7 @@ impl Primary {
             heartbeat_interval: None,
             accounted_bytes,
         };
+        primary.membership.current_former_primary = local.find_current_former_primary(epoch);
         primary.standby.reads = reads::ReadQueue::new_standby();
         primary.apply_config(local, context);
         primary
@@ -596,7 +597,10 @@ impl Primary {
     }
 
     pub fn is_quiescent(&self, server: &ServerState) -> bool {
-        !self.peers.is_empty() && self.peers.iter().all(|peer| peer.link.liveness.is_quiescent(server))
+        !self.peers.is_empty()
+            && self.peers.iter().all(|peer| peer.link.is_quiescent(server))
+            && self.handover.is_none()
+            && self.get_request_bytes() == 0
     }
 
     pub fn get_report(&self, local: &LocalState, server: &ServerState) -> VolumeReport {

@@ -1,6 +1,6 @@
 //! Pins one backup while the other is absent or replaying, so that its seal report alone can elect it.
 //!
-//! Invariant: from the pin record on, every commit and read probe needs the pinned backup, until it has acknowledged the release
+//! Invariant: from the pin record on, every commit and read probe needs the primary and the pinned backup, until that has acknowledged the release
 //! record or has left the config. See `journal/kept-members.md`.
 
 use tervol_protocol::{Lsn, PinnedBackup, RecordBody, ReplicaId};

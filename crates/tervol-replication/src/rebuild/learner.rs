@@ -59,7 +59,8 @@ impl Learner {
         }
         // Every stamp on disk must be at most the base LSN, because the log lane overwrites without a comparison.
         // A complete log may also have committed records after a base that is not current, which the reset must not drop.
-        let is_tail_irrelevant = start.is_base_current || !local.coverage.is_complete && !local.log.is_recovering();
+        // After a restart, the data of a block may be that of a later committed record, which the log lane then writes again.
+        let is_tail_irrelevant = start.is_base_current || !local.coverage.is_complete;
         let highest_stamp = if is_tail_irrelevant { local.log.get_applied_lsn() } else { local.log.get_last_lsn() };
         if highest_stamp > start.base.lsn {
             let is_commit_known =
@@ -111,7 +112,7 @@ impl Learner {
             is_complete: false,
             is_old_data_trusted: super::trust::can_trust_old_data(local, context),
         };
-        local.pinned_epoch = None;
+        local.pin = None;
         local.log.reset(start.base, start.state.clone());
         local.log.extend_history(&start.history);
         context.io.reset_replica(start.base, start.state, local.coverage.clone());

@@ -42,7 +42,7 @@ impl Replica {
             last_position: log.get_position(log.get_last_lsn()),
             retained_bytes: log.get_retained_bytes(),
             backlog_bytes: log.count_backlog_bytes(),
-            pinned_epoch: self.local.pinned_epoch,
+            pinned_epoch: self.local.find_pinned_epoch(),
             has_pending_repair: self.repairer.has_pending_repair(),
             primary_report: self.get_primary_report(server),
         }

@@ -40,11 +40,19 @@ impl ProtocolModel {
         let is_proven = |id| self.get_accepted_reply(primary, id).is_some_and(|reply| reply.is_rebuild_completed);
         let candidates = ReplicaSet::ALL.filter_replicas(|id| old_members.has_replica(id) || is_proven(id));
         let required_lsn = primary.commit_lsn.max(state.get_epoch(epoch).start_lsn);
+        // Without a commit in this epoch, the former primary holds every committed record.
+        let former_primary = primary.current_former_primary.filter(|id| {
+            primary.config.voters.has_replica(*id)
+                && primary.commit_lsn < required_lsn
+                && state.replicas[primary.replica_id].durable_lsn >= required_lsn
+        });
         for members in candidates.iter_nonempty_subsets().filter(|&members| members != old_members) {
+            let is_caught_up = self.has_durable_quorum(state, primary, members, required_lsn);
+            let has_former_primary = former_primary.is_some_and(|id| members.has_replica(id));
+            self.record_event_if(Event::ProposalWithFormerPrimary, has_former_primary && !is_caught_up);
             if members.filter_replicas(|id| !old_members.has_replica(id)).count_replicas() <= 1
                 && (members.has_replica(primary.replica_id) || !self.has_rule(Rule::PrimaryInProposedSet))
-                && (self.has_durable_quorum(state, primary, members, required_lsn)
-                    || !self.has_rule(Rule::CatchUpBeforeProposal))
+                && (is_caught_up || has_former_primary || !self.has_rule(Rule::CatchUpBeforeProposal))
             {
                 actions.push(Action::ProposeMembers { epoch, members });
             }

@@ -36,12 +36,24 @@ impl ProtocolModel {
         })
     }
 
+    /// Returns the primary that has pinned `backup_id`, if the last pin record in that log is committed.
+    pub fn find_current_former_primary(&self, state: &State, backup_id: ReplicaId) -> Option<ReplicaId> {
+        let log = state.replicas[backup_id].log;
+        let find_pin_change = |lsn| Some((lsn, log.get_record(lsn).pin_change?));
+        let (lsn, PinChange::Pin { primary_id, .. }) = (1..=log.get_last_lsn()).rev().find_map(find_pin_change)? else {
+            return None;
+        };
+        let is_committed = state.history.committed_log.has_prefix(&log.get_prefix(lsn));
+        (is_committed || !self.has_rule(Rule::PinCommitCheck)).then_some(primary_id)
+    }
+
     pub fn pin_backup(&self, state: &mut State, epoch: Epoch, replica_id: ReplicaId) {
         state.counters.pin_count += 1;
         let primary = state.get_primary_mut(epoch);
         primary.pin = Some(Pin { replica_id, release_lsn: None });
         let session_id = primary.session_ids[replica_id].expect("PinBackup is listed only for a backup with a link");
-        sequence_pin_change(state, epoch, PinChange::Pin { replica_id, session_id });
+        let primary_id = primary.replica_id;
+        sequence_pin_change(state, epoch, PinChange::Pin { primary_id, replica_id, session_id });
     }
 
     pub fn log_pin_release(&self, state: &mut State, epoch: Epoch) {
@@ -55,7 +67,7 @@ impl ProtocolModel {
         let is_named = match record.pin_change {
             None => return,
             Some(PinChange::Release) => false,
-            Some(PinChange::Pin { replica_id, session_id }) => {
+            Some(PinChange::Pin { replica_id, session_id, .. }) => {
                 replica_id == follower_id
                     && (session_id == follower.session.id || !self.has_rule(Rule::PinSessionCheck))
             }

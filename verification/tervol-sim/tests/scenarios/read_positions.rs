@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
-use tervol_known_issue::expect_known_failure;
 use tervol_protocol::{BLOCKS_PER_REGION, ClusterVersion, ControlRequest, Message};
 use tervol_sim::{
     Address, Client, CrashKind, FileKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, WriteFaultKind,
@@ -231,7 +230,7 @@ fn repair_image_table_while_clones_catch_up(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// C recovers a record whose commit it has not stored, so it cannot tell whether its disk is ahead of B's base.
+/// C recovers a record whose commit it has not stored, so its disk may be ahead of B's base.
 fn keep_last_backup_after_restart_of_learner_and_primary(seed: u64) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_filled_cluster(seed)?;
     start_session(&mut simulation, client, c, Session::CatchUp)?;
@@ -246,13 +245,8 @@ fn keep_last_backup_after_restart_of_learner_and_primary(seed: u64) -> Outcome {
     simulation.restart_server(c, CrashKind::Process);
     simulation.disable_rule(rule);
     simulation.run_for(2 * ABSENCE)?;
-    let member_count = simulation.list_members(0).len();
-    let check_members = || {
-        anyhow::ensure!(member_count == 2, "the last backup is evicted before the learner's read");
-        Ok(())
-    };
-    expect_known_failure("the last backup is evicted", check_members).unwrap();
+    assert_eq!(simulation.list_members(0).len(), 2, "the last backup is evicted before the learner's read");
     simulation.start_server(a);
-    simulation.wait_for_success(TIMEOUT, write)?;
+    simulation.wait_for_success(ABSENCE, write)?;
     simulation.finish().map(drop)
 }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tervol_api::{ReplicaState, ServerMode, WriteLoss};
 use tervol_controller::{AdminRequest, SnapshotCommandKind, VolumeUpdate};
-use tervol_known_issue::expect_known_failure;
 use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, REGION_BYTES};
 use tervol_sim::Address::{Controller, Server};
 use tervol_sim::{
@@ -36,6 +35,7 @@ define_tests!(
     replay_despite_lost_acknowledgments,
     repair_block_of_both_others_from_returning_member,
     evict_no_slow_member_during_verification,
+    report_no_stall_of_slow_disk_during_verification,
     resume_guest_beside_spare_after_restart_of_pinned_backup,
     evict_returning_member_whose_disk_stalls,
     keep_retiring_member_that_fails_beside_unverified_one,
@@ -69,7 +69,7 @@ fn keep_restarting_backup_if_absent_member_returns_empty(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// C's disk is empty, or B has lost its backlog. A has no record of B's epoch, so B cannot evict C alone.
+/// C's disk is empty, or B has lost its backlog. A has no record of B's epoch, but B's pin shows that it lacks no committed one.
 fn keep_restarting_primary_if_absent_member_needs_rebuild(seed: u64) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_absence_of_filled_member(seed)?;
     if seed % 4 < 2 {
@@ -79,13 +79,10 @@ fn keep_restarting_primary_if_absent_member_needs_rebuild(seed: u64) -> Outcome 
         write_missed_blocks(&mut simulation, client)?;
     }
     let write = start_outage(&mut simulation, client, a, c)?;
-    let check_members = || {
-        anyhow::ensure!(simulation.list_members(0).contains(&a), "the former primary is evicted before C's read");
-        Ok(())
-    };
-    expect_known_failure("the former primary is evicted", check_members).unwrap();
+    assert!(simulation.list_members(0).contains(&a), "the former primary is evicted before C's read");
     simulation.start_server(a);
-    simulation.wait_for_success(TIMEOUT, write)?;
+    simulation.wait_for_success(RESUME_DURATION, write)?;
+    assert_eq!(simulation.get_count("single_member_sets"), 0);
     simulation.finish().map(drop)
 }
 
@@ -338,6 +335,19 @@ fn evict_no_slow_member_during_verification(seed: u64) -> Outcome {
     simulation.slow_disk(c, 30);
     simulation.run_steady_load(client, Duration::from_millis(20), 3 * READ_DURATION)?;
     assert_eq!(count_evictions(&simulation), 0);
+    Ok(())
+}
+
+/// The disk serves ten reads per second, and no guest makes the verification yield.
+fn report_no_stall_of_slow_disk_during_verification(seed: u64) -> Outcome {
+    let (mut simulation, _, [.., c]) = start_absence_of_filled_member(seed)?;
+    simulation.limit_data_reads(10 * BLOCK_BYTES);
+    simulation.start_server(c);
+    let has_state = |expected| move |simulation: &Simulation| simulation.find_replica_state(c, 0) == Some(expected);
+    simulation.wait_until(TIMEOUT, "C is verifying", has_state(ReplicaState::Verifying))?;
+    let absence_count = simulation.get_count("absences_started");
+    simulation.wait_until(10 * TIMEOUT, "C is verified", has_state(ReplicaState::InSync))?;
+    assert_eq!((simulation.get_count("absences_started"), count_evictions(&simulation)), (absence_count, 0));
     Ok(())
 }
 
