@@ -76,6 +76,12 @@ pub enum EventKind {
     VoteLost,
     #[n(6)]
     Eviction,
+    /// A member lacks saved writes, which the others keep for its replay.
+    #[n(110)]
+    MemberAbsent,
+    /// That member has the whole log again.
+    #[n(111)]
+    MemberReplayed,
     #[n(7)]
     Promotion,
     #[n(8)]

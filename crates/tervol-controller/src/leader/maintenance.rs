@@ -98,16 +98,12 @@ pub(super) fn has_caught_up(view: &VolumeView, server_id: ServerId) -> bool {
         && !view.servers.get_observation(server_id).unconfirmed_volumes.contains(&view.config.volume_id)
 }
 
-/// A volume with a backlog tolerates no further absence. The absent member's own server may stay stopped.
-fn describe_backlog(view: &VolumeView, server_id: ServerId) -> Option<String> {
+/// A volume with a backlog tolerates no further absence.
+fn describe_backlog(view: &VolumeView) -> Option<String> {
     let report = view.find_report().filter(|_| !mutation::is_enabled(Mutation::StopServerDuringPin))?;
-    // A server that only the controllers have lost may still replay, or count in commits.
-    let is_absent = view.iter_voters().any(|voter| {
-        voter.server_id == server_id && !view.get_server(voter).is_online() && view.is_reported_unreachable(voter)
-    });
     let replaying_ids = report.replaying_members.iter().map(|id| (*id, "has yet to replay its missed writes"));
     let mut members = replaying_ids.chain(report.pinned_member.map(|id| (id, "is pinned")));
-    let (replica_id, state) = members.next().filter(|_| !is_absent)?;
+    let (replica_id, state) = members.next()?;
     let server = view.state.get_server_name(view.record.find_server(replica_id)?);
     Some(format!("the replica of volume {:?} on server {server:?} {state}", view.config.name))
 }
@@ -131,7 +127,7 @@ pub(super) fn find_stop_blocker(
     if let Some(primary_id) = view.record.find_primary_server().filter(|primary_id| may_stop(*primary_id)) {
         return Some(format!("volume {name:?} has its primary on server {:?}", view.state.get_server_name(primary_id)));
     }
-    if let Some(blocker) = describe_backlog(view, server_id) {
+    if let Some(blocker) = describe_backlog(view) {
         return Some(blocker);
     }
     let min_online_duration = view.timeouts.min_online_duration;

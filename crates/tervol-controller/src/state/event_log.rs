@@ -50,7 +50,8 @@ impl ClusterState {
             ElectionStarted | PrimaryElected => (record.and_then(|record| record.election_cause))
                 .is_some_and(|cause| !matches!(cause, ElectionCause::Handover { .. })),
             ServerRegistered | ServerSlow | SlowFlagCleared | SpaceLevelChanged | ServerFull | BlocksRepaired
-            | HeldRegionsChanged | ForcedRecovery | ControllerRecovery | SnapshotGroupAborted => true,
+            | MemberAbsent | MemberReplayed | HeldRegionsChanged | ForcedRecovery | ControllerRecovery
+            | SnapshotGroupAborted => true,
             _ => false,
         }
     }

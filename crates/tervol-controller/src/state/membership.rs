@@ -166,7 +166,12 @@ impl Transaction<'_> {
         is_kept: bool,
     ) -> Option<()> {
         let record = self.state.volumes.get_mut(&volume_id).filter(|record| is_kept || record.config.epoch == epoch)?;
-        record.replicas.get_mut(&replica_id)?.kept_epoch = is_kept.then_some(epoch);
+        let kept_epoch = &mut record.replicas.get_mut(&replica_id)?.kept_epoch;
+        if std::mem::replace(kept_epoch, is_kept.then_some(epoch)).is_some() != is_kept {
+            let kind = if is_kept { EventKind::MemberAbsent } else { EventKind::MemberReplayed };
+            let record = self.copy_volume(volume_id)?;
+            self.log_replica_event(kind, &record, replica_id, format!("epoch={epoch} replica_id={replica_id}"));
+        }
         Some(())
     }
 

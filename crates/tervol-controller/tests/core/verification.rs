@@ -179,15 +179,30 @@ fn replace_kept_member_whose_server_keeps_failing() {
 }
 
 #[test]
-fn report_offline_server_as_safe_only_if_its_primary_has_lost_it_too() {
+fn report_no_offline_server_as_safe_during_its_backlog() {
     let (mut fixture, [_, pinned, kept]) = create_cluster(3);
     set_mode(&mut fixture, kept, ServerMode::Maintenance);
     fixture.kill_server(kept);
-    for (silent, expected) in [(&[][..], false), (&[kept], true)] {
+    for silent in [&[][..], &[kept]] {
         report_backlog(&mut fixture, silent, &[kept], pinned);
         fixture.run_for(TIMEOUT * 3);
-        assert_eq!(get_details(&mut fixture, kept).stop_blocker.is_none(), expected);
+        assert!(get_details(&mut fixture, kept).stop_blocker.is_some_and(|blocker| blocker.contains("replay")));
     }
+}
+
+#[test]
+fn log_start_and_end_of_kept_absence() {
+    let (mut fixture, [primary, pinned, kept]) = create_cluster(3);
+    let count_events =
+        |fixture: &Fixture| [EventKind::MemberAbsent, EventKind::MemberReplayed].map(|kind| fixture.count_events(kind));
+    report_backlog(&mut fixture, &[kept], &[kept], pinned);
+    report_backlog(&mut fixture, &[], &[kept], pinned);
+    fixture.replace_leader();
+    fixture.run_for(TIMEOUT * 3);
+    assert_eq!(count_events(&fixture), [1, 0]);
+    fixture.get_server(primary).reports.clear();
+    fixture.run_for(TIMEOUT * 3);
+    assert_eq!(count_events(&fixture), [1, 1]);
 }
 
 #[test]
