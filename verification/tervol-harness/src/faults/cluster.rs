@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use tervol_api::EventKind;
 
 use super::proxy::{PRIVATE_PORT, PUBLIC_PORT};
 use super::{DiskFault, FaultyDisk, MessageProxy};
@@ -39,6 +40,11 @@ impl FaultOptions {
     /// The defaults for a test of what follows an eviction.
     pub fn without_backlog() -> Self {
         Self { max_backlog_bytes: Some(0), ..Self::default() }
+    }
+
+    /// Returns the event that is logged for a silent backup.
+    pub fn get_absence_event(&self) -> EventKind {
+        if self.max_backlog_bytes == Some(0) { EventKind::Eviction } else { EventKind::MemberAbsent }
     }
 }
 

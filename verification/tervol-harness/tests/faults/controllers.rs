@@ -43,9 +43,18 @@ fn has_config(envelope: &Envelope, condition: impl FnOnce(&VolumeConfig) -> bool
 
 #[test]
 fn kill_leader_at_each_step_of_failover() -> Result<()> {
+    check_failover_steps(FaultOptions::default())
+}
+
+#[test]
+fn kill_leader_at_each_step_of_failover_without_backlog() -> Result<()> {
+    check_failover_steps(FaultOptions::without_backlog())
+}
+
+fn check_failover_steps(options: FaultOptions) -> Result<()> {
+    let absence_event = options.get_absence_event();
     let replacement_delay = Duration::from_secs(600);
-    let scenario =
-        Scenario::start(FaultOptions { replacement_delay, has_proxy: true, ..FaultOptions::without_backlog() })?;
+    let scenario = Scenario::start(FaultOptions { replacement_delay, has_proxy: true, ..options })?;
     let steps: [Step; 6] = [
         |envelope, _| matches!(find_request(envelope), Some(ControlRequest::SuspectPrimary { .. })),
         |envelope, epoch| has_config(envelope, |config| config.epoch > epoch && config.primary.is_none()),
@@ -54,9 +63,10 @@ fn kill_leader_at_each_step_of_failover() -> Result<()> {
         |envelope, _| matches!(find_request(envelope), Some(ControlRequest::ProposeMembers(_))),
         |envelope, _| has_config(envelope, |config| config.members.len() == 2),
     ];
-    kill_leader_at_each_step(&scenario, &steps, || scenario.kill_node(&scenario.primary))?;
+    let step_count = if absence_event == EventKind::Eviction { 6 } else { 4 };
+    kill_leader_at_each_step(&scenario, &steps[..step_count], || scenario.kill_node(&scenario.primary))?;
     scenario.wait_for_progress()?;
-    scenario.wait_for_event(0, EventKind::Eviction, &scenario.primary)?;
+    scenario.wait_for_event(0, absence_event, &scenario.primary)?;
     scenario.start_node(&scenario.primary)?;
     scenario.finish()
 }
@@ -75,6 +85,26 @@ fn kill_leader_at_each_step_of_promotion() -> Result<()> {
     kill_leader_at_each_step(&scenario, &steps, || {
         scenario.kill_node(failed_node)?;
         scenario.wait_for_event(mark, EventKind::Eviction, failed_node).map(drop)
+    })?;
+    scenario.wait_for_replacement(failed_node)?;
+    assert_eq!(scenario.find_events(mark, EventKind::Promotion, Some(&scenario.spares[0]))?.len(), 1);
+    assert!(scenario.find_events(mark, EventKind::ElectionStarted, None)?.is_empty());
+    scenario.finish()
+}
+
+#[test]
+fn kill_leader_at_each_step_of_replacement_of_kept_member() -> Result<()> {
+    let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
+    let (failed_node, mark) = (&scenario.backups[1], scenario.mark_events()?);
+    // In order: the learner's session is admitted, the absent member is evicted for it, and the promotion is proposed.
+    let steps: [Step; 3] = [
+        |envelope, _| has_config(envelope, |config| config.learners.iter().any(|learner| learner.session_id.is_some())),
+        |envelope, _| has_config(envelope, |config| config.members.len() == 2),
+        |envelope, _| is_promotion_request(envelope),
+    ];
+    kill_leader_at_each_step(&scenario, &steps, || {
+        scenario.kill_node(failed_node)?;
+        scenario.wait_for_event(mark, EventKind::MemberAbsent, failed_node).map(drop)
     })?;
     scenario.wait_for_replacement(failed_node)?;
     assert_eq!(scenario.find_events(mark, EventKind::Promotion, Some(&scenario.spares[0]))?.len(), 1);

@@ -47,20 +47,35 @@ async fn alter_block(data_directory: &Path, block: u64) -> Result<()> {
     Ok(())
 }
 
-/// The load continues throughout, in other regions.
 #[test]
 fn show_and_resolve_divergence() -> Result<()> {
-    let cluster = FaultOptions { server_count: 3, ..FaultOptions::without_backlog() };
+    check_divergence(FaultOptions::without_backlog())
+}
+
+#[test]
+fn show_and_resolve_divergence_of_kept_member() -> Result<()> {
+    check_divergence(FaultOptions::default())
+}
+
+/// The load continues throughout, in other regions.
+fn check_divergence(options: FaultOptions) -> Result<()> {
+    let absence_event = options.get_absence_event();
+    let cluster = FaultOptions { server_count: 3, ..options };
     let scenario =
         Scenario::start(Setup { cluster, checked_bytes: 40 * MIB, loaded_bytes: Some(8 * MIB), ..Setup::default() })?;
     let wrong_server = &scenario.backups[0];
     // All members have applied the fill once they have answered.
     scenario.run_tervol(&["volume", "verify", VOLUME])?;
     scenario.kill_node(wrong_server)?;
-    scenario.wait_for_event(0, EventKind::Eviction, wrong_server)?;
+    scenario.wait_for_event(0, absence_event, wrong_server)?;
     let wal_path = scenario.list_files(wrong_server, "wal")?.remove(0);
     tokio::runtime::Runtime::new()?.block_on(alter_block(wal_path.parent().unwrap(), 12 * MIB / BLOCK_BYTES))?;
     scenario.start_node(wrong_server)?;
+    // A replay compares no blocks.
+    if absence_event == EventKind::MemberAbsent {
+        scenario.wait_for_health()?;
+        assert!(scenario.run_tervol(&["volume", "verify", VOLUME]).is_err());
+    }
     scenario.wait_for(|status| !status.held_ranges.is_empty())?;
     for arguments in [&["status"][..], &["volume", "show", VOLUME]] {
         let output = scenario.run_tervol(arguments)?;

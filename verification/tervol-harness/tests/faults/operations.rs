@@ -143,15 +143,25 @@ fn replace_every_controller() -> Result<()> {
 
 #[test]
 fn restart_every_node_in_turn() -> Result<()> {
-    let cluster = LoadedCluster::start_with_options(FaultOptions::without_backlog())?;
+    check_rolling_restart(FaultOptions::default())
+}
+
+#[test]
+fn restart_every_node_in_turn_without_backlog() -> Result<()> {
+    check_rolling_restart(FaultOptions::without_backlog())
+}
+
+fn check_rolling_restart(options: FaultOptions) -> Result<()> {
+    let absence_event = options.get_absence_event();
+    let cluster = LoadedCluster::start_with_options(options)?;
     let scenario = &cluster.scenario;
     for (index, server) in scenario.list_node_names("server")?.iter().enumerate() {
         cluster.run_server_command("maintenance", server)?;
         assert_eq!(cluster.list_counts("primary_count")?[index], 0);
         scenario.kill_node(server)?;
-        // Every second server stays away until it is evicted.
+        // Every second server stays away until its absence is logged.
         if index % 2 == 1 {
-            scenario.wait_for_event(cluster.first_event, EventKind::Eviction, server)?;
+            scenario.wait_for_event(cluster.first_event, absence_event, server)?;
         }
         scenario.start_node(server)?;
         cluster.run_server_command("activate", server)?;
@@ -164,6 +174,7 @@ fn restart_every_node_in_turn() -> Result<()> {
     let elections = scenario.find_events(cluster.first_event, EventKind::ElectionStarted, None)?;
     assert!(elections.iter().all(|event| event.detail.contains("handover")), "elections={elections:?}");
     assert_eq!(cluster.count_events(EventKind::LearnerPlaced)?, 0);
+    assert_eq!(cluster.count_events(EventKind::Eviction)? > 0, absence_event == EventKind::Eviction);
     cluster.finish("rolling restart")
 }
 

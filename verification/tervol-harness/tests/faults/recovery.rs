@@ -53,7 +53,7 @@ fn start_with_options(options: FaultOptions) -> Result<Scenario> {
 #[test]
 fn recover_from_evicted_replica_and_retain_returning_ones() -> Result<()> {
     // Three servers, so that the lost ones must take part again.
-    let mut scenario = start_with_options(FaultOptions { server_count: 3, ..FaultOptions::without_backlog() })?;
+    let mut scenario = start_with_options(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
     let (survivor, lost_servers) =
         (scenario.backups[0].clone(), [scenario.primary.clone(), scenario.backups[1].clone()]);
     scenario.check_refusal(&["volume", "recover", VOLUME], "in-sync replicas are online")?;
@@ -62,9 +62,7 @@ fn recover_from_evicted_replica_and_retain_returning_ones() -> Result<()> {
     scenario.write_extent(extra_offset, generate_data(1, MIB))?;
     // All members have answered a later record, so they hold every write.
     scenario.run_tervol(&["volume", "verify", VOLUME])?;
-    let mark = scenario.mark_events()?;
-    scenario.kill_node(&survivor)?;
-    scenario.wait_for_event(mark, tervol_harness::faults::EventKind::Eviction, &survivor)?;
+    scenario.evict_server(&survivor)?;
 
     // The lost history has higher stamps for these blocks than the recovered one will have.
     let mut old_client = scenario.volume.connect()?;

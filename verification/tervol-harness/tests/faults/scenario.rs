@@ -75,6 +75,7 @@ pub struct Scenario {
     pub primary: String,
     pub backups: [String; 2],
     pub spares: Vec<String>,
+    has_backlogs: bool,
     /// (offset, expected data), beyond the checked part.
     extents: Vec<(u64, Vec<u8>)>,
     load: Option<Load>,
@@ -117,6 +118,7 @@ impl Scenario {
             primary,
             backups: backups.try_into().expect("a healthy volume has two backups"),
             spares: cluster.list_spare_servers(VOLUME)?,
+            has_backlogs: setup.cluster.get_absence_event() != EventKind::Eviction,
             extents: Vec::new(),
             load: None,
             loaded_volume,
@@ -236,6 +238,17 @@ impl Scenario {
             let event = self.find_events(after, kind, Some(server))?.into_iter().next();
             event.with_context(|| format!("no event has kind={kind:?} and server={server}"))
         })
+    }
+
+    /// Kills `server`, and waits for its eviction. With backlogs, it overwrites the first extra MiB until their limit is exceeded.
+    pub fn evict_server(&self, server: &str) -> Result<()> {
+        let mark = self.mark_events()?;
+        self.kill_node(server)?;
+        if self.has_backlogs {
+            let mut client = self.volume.connect()?;
+            (0..80).try_for_each(|seed| client.write_at(self.volume.size_bytes, &generate_data(seed, MIB)))?;
+        }
+        self.wait_for_event(mark, EventKind::Eviction, server).map(drop)
     }
 
     pub fn wait_for_counter(&self, node: &str, counter: &str, minimum: u64) -> Result<()> {

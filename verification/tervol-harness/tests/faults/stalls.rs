@@ -12,9 +12,10 @@ const STALL_DURATION: Duration = Duration::from_millis(1500);
 const VOLUME_BYTES: u64 = 128 * MIB;
 
 /// Stalls a backup, the primary, then all replicas. `set_stalled` gets a server and its next state.
-fn check_stalls(set_stalled: impl Fn(&Scenario, &str, bool) -> Result<()>) -> Result<()> {
+fn check_stalls(options: FaultOptions, set_stalled: impl Fn(&Scenario, &str, bool) -> Result<()>) -> Result<()> {
     let replacement_delay = Duration::from_secs(60);
-    let cluster = FaultOptions { replacement_delay, has_faulty_disks: true, ..FaultOptions::without_backlog() };
+    let cluster = FaultOptions { replacement_delay, has_faulty_disks: true, ..options };
+    let absence_event = cluster.get_absence_event();
     let scenario = Scenario::start(Setup { cluster, checked_bytes: VOLUME_BYTES, ..Setup::default() })?;
     let (initial_bytes, mark) = (scenario.sum_counter("base_lane_bytes_sent")?, scenario.mark_events()?);
     let (primary, [first_backup, second_backup]) = (&scenario.primary, &scenario.backups);
@@ -23,7 +24,7 @@ fn check_stalls(set_stalled: impl Fn(&Scenario, &str, bool) -> Result<()>) -> Re
         thread::sleep(STALL_DURATION);
         if let [server] = servers {
             // The stall must last until the cluster has reacted to it.
-            let kind = if *server == primary { EventKind::ElectionStarted } else { EventKind::Eviction };
+            let kind = if *server == primary { EventKind::ElectionStarted } else { absence_event };
             scenario.wait_for_event(mark, kind, server)?;
         }
         servers.iter().try_for_each(|server| set_stalled(&scenario, server, false))?;
@@ -37,21 +38,39 @@ fn check_stalls(set_stalled: impl Fn(&Scenario, &str, bool) -> Result<()>) -> Re
     scenario.finish()
 }
 
-#[test]
-fn catch_up_after_process_stalls() -> Result<()> {
-    check_stalls(|scenario, server, is_stalled| match is_stalled {
+fn check_process_stalls(options: FaultOptions) -> Result<()> {
+    check_stalls(options, |scenario, server, is_stalled| match is_stalled {
         true => scenario.pause_node(server),
         false => scenario.resume_node(server),
     })
 }
 
-#[test]
-fn catch_up_after_disk_stalls() -> Result<()> {
-    check_stalls(|scenario, server, is_stalled| {
+fn check_disk_stalls(options: FaultOptions) -> Result<()> {
+    check_stalls(options, |scenario, server, is_stalled| {
         match is_stalled {
             true => scenario.get_disk(server).inject_fault(DiskFault::Hang),
             false => scenario.get_disk(server).clear_faults(),
         }
         Ok(())
     })
+}
+
+#[test]
+fn catch_up_after_process_stalls() -> Result<()> {
+    check_process_stalls(FaultOptions::without_backlog())
+}
+
+#[test]
+fn replay_after_process_stalls() -> Result<()> {
+    check_process_stalls(FaultOptions::default())
+}
+
+#[test]
+fn catch_up_after_disk_stalls() -> Result<()> {
+    check_disk_stalls(FaultOptions::without_backlog())
+}
+
+#[test]
+fn replay_after_disk_stalls() -> Result<()> {
+    check_disk_stalls(FaultOptions::default())
 }

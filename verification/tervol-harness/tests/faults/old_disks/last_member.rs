@@ -9,20 +9,20 @@ use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::wait_until;
 use tervol_nbd::client::Command;
 
-use super::lost_tails::{BLOCK, damage_logged_block, evict_second_backup};
+use super::lost_tails::{BLOCK, damage_logged_block};
 use crate::scenario::*;
 
 /// A repair from the evicted replica makes a block readable only while it is in memory.
 #[test]
 fn name_every_block_of_an_unreadable_disk_in_the_recovery_plan() -> Result<()> {
-    let cluster = FaultOptions { server_count: 3, has_faulty_disks: true, ..FaultOptions::without_backlog() };
+    let cluster = FaultOptions { server_count: 3, has_faulty_disks: true, ..FaultOptions::default() };
     let mut scenario = Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })?;
     scenario.stop_load()?.check_no_errors()?;
     scenario.volume.fill()?;
     scenario.run_tervol(&["volume", "verify", VOLUME])?;
     let mut client = scenario.volume.connect()?;
     client.read_at(0, 4096)?;
-    evict_second_backup(&scenario)?;
+    scenario.evict_server(&scenario.backups[1])?;
     // The evicted replica misses too much to rejoin from the log.
     client.write_at(scenario.volume.size_bytes, &vec![1; MIB as usize])?;
     client.execute_command(Command::Trim { offset: scenario.volume.size_bytes, length: MIB as u32 })?;
@@ -46,6 +46,7 @@ fn name_every_block_of_an_unreadable_disk_in_the_recovery_plan() -> Result<()> {
     })
 }
 
+/// The writes that exceed a backlog would make a checkpoint cover the damaged entry.
 #[test]
 fn heal_after_wal_damage_on_the_sole_member() -> Result<()> {
     let cluster = FaultOptions { server_count: 3, ..FaultOptions::without_backlog() };
@@ -53,7 +54,7 @@ fn heal_after_wal_damage_on_the_sole_member() -> Result<()> {
     scenario.stop_load()?.check_no_errors()?;
     scenario.volume.connect()?.write_at(scenario.volume.size_bytes + MIB / 2, &BLOCK)?;
     scenario.run_tervol(&["volume", "verify", VOLUME])?;
-    evict_second_backup(&scenario)?;
+    scenario.evict_server(&scenario.backups[1])?;
     scenario.limit_rebuild_rate(Some(STALLED_REBUILD_RATE))?;
     let (wiped, mark) = (&scenario.backups[0], scenario.mark_events()?);
     scenario.kill_node(wiped)?;

@@ -12,13 +12,6 @@ use crate::scenario::*;
 
 pub const BLOCK: [u8; 4096] = [0x5a; 4096];
 
-pub fn evict_second_backup(scenario: &Scenario) -> Result<()> {
-    let mark = scenario.mark_events()?;
-    scenario.kill_node(&scenario.backups[1])?;
-    scenario.wait_for_event(mark, EventKind::Eviction, &scenario.backups[1])?;
-    Ok(())
-}
-
 /// Flips a bit of [`BLOCK`] in the WAL of the stopped `server`.
 pub fn damage_logged_block(scenario: &Scenario, server: &str) -> Result<()> {
     let find_block = |path| {
@@ -34,10 +27,10 @@ pub fn damage_logged_block(scenario: &Scenario, server: &str) -> Result<()> {
 
 /// Returns an idle volume with two members: the primary and the first backup.
 fn start_scenario() -> Result<Scenario> {
-    let cluster = FaultOptions { server_count: 3, ..FaultOptions::without_backlog() };
+    let cluster = FaultOptions { server_count: 3, ..FaultOptions::default() };
     let mut scenario = Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })?;
     scenario.stop_load()?.check_no_errors()?;
-    evict_second_backup(&scenario)?;
+    scenario.evict_server(&scenario.backups[1])?;
     Ok(scenario)
 }
 
