@@ -40,6 +40,8 @@ pub enum CopyProgress {
 
 pub struct Environment {
     pub outages: BTreeMap<ServerId, Outage>,
+    /// The servers whose members stay in their sets, from the start of an outage until the end of their replay.
+    pub kept_servers: BTreeSet<ServerId>,
     pub copy_progress: CopyProgress,
     /// Whether seal reports after a restart are unconfirmed, so that an election waits for all members.
     pub are_restarts_unconfirmed: bool,
@@ -48,6 +50,10 @@ pub struct Environment {
 impl Environment {
     fn has_failed(&self, now: Timestamp, member: &Member) -> bool {
         !member.has_vote || self.outages.get(&member.location.server_id).is_some_and(|outage| outage.evict_at <= now)
+    }
+
+    fn is_kept(&self, member: &Member) -> bool {
+        member.has_vote && self.kept_servers.contains(&member.location.server_id)
     }
 }
 
@@ -221,8 +227,11 @@ impl SimulatedServer {
             return;
         }
         let is_unsettled = |config: &VolumeConfig| {
-            let is_failed =
-                |member: &Member| !member.has_vote || environment.outages.contains_key(&member.location.server_id);
+            let is_failed = |member: &Member| {
+                !member.has_vote
+                    || environment.is_kept(member)
+                    || environment.outages.contains_key(&member.location.server_id)
+            };
             config.primary.is_none()
                 || config.members.len() < 2
                 || config.retiring_member.is_some()
@@ -259,12 +268,16 @@ impl SimulatedServer {
             config.find_primary_location().filter(|primary| primary.server_id == self.server_id)?;
             let failed = config.members.iter().filter(|member| environment.has_failed(now, member));
             let unreachable_members: Vec<_> = failed.map(|member| member.location.replica_id).collect();
-            let is_serving = config.members.len() >= unreachable_members.len() + 2;
-            (!is_serving || !unreachable_members.is_empty()).then_some(VolumeReport {
+            let kept = config.members.iter().filter(|member| environment.is_kept(member));
+            let replaying_members: Vec<_> = kept.map(|member| member.location.replica_id).collect();
+            let is_counted = |member: &&Member| !environment.has_failed(now, member) && !environment.is_kept(member);
+            let counted_count = config.members.iter().filter(is_counted).count();
+            let is_serving = counted_count >= 2;
+            (!is_serving || counted_count < config.members.len()).then_some(VolumeReport {
                 detached_learners: Vec::new(),
                 requires_former_member: false,
                 unconfirming_learners: Vec::new(),
-                replaying_members: Vec::new(),
+                replaying_members,
                 pinned_member: None,
                 volume_id: config.volume_id,
                 epoch: config.epoch,
@@ -315,6 +328,10 @@ impl SimulatedReplica {
         self.rebuild = active.map(|(_, id)| {
             self.rebuild.filter(|(session, _)| session.id == id).unwrap_or((Session { epoch, id }, now))
         });
+        let is_absence_allowed = config.members.len() == REPLICA_COUNT && active.is_none();
+        if is_absence_allowed && config.members.iter().any(|member| environment.is_kept(member)) {
+            return None;
+        }
         let iter_healthy = || config.members.iter().filter(|member| !environment.has_failed(now, member));
         let propose = |proof: Option<Proof>| {
             let members = iter_healthy().map(|member| member.location.replica_id);

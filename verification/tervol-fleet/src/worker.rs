@@ -53,6 +53,7 @@ struct Shared {
 pub async fn run_worker(arguments: WorkerArguments) -> Result<()> {
     let authority = CertificateAuthority::load(&arguments.authority)?;
     let environment = Environment {
+        kept_servers: Default::default(),
         outages: Default::default(),
         copy_progress: CopyProgress::Timed { rebuild_duration: REBUILD_DURATION, catch_up_duration: CATCH_UP_DURATION },
         are_restarts_unconfirmed: true,

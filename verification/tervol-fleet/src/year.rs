@@ -83,6 +83,15 @@ pub struct YearArguments {
     /// Restart one rack after another, each with an absence of this length, and end the run after the last
     #[arg(long)]
     restart_absence: Option<humantime::Duration>,
+    /// Of the replay of a restarted server's missed writes, in MB/s
+    #[arg(long, default_value_t = 600.0)]
+    replay_rate: f64,
+    /// Of the verification of the first rack's servers, in MB/s
+    #[arg(long, default_value_t = 1200.0)]
+    verification_rate: f64,
+    /// In a restart, this fraction of the volumes writes 20 to 220 MB/s instead of `write_rate`, log-uniformly
+    #[arg(long, default_value_t = 0.0)]
+    busy_fraction: f64,
     /// A rack that is not safe to stop after this time is restarted last. A catch-up is awaited for as long
     #[arg(long, default_value = "20m")]
     step_timeout: humantime::Duration,
@@ -122,10 +131,11 @@ struct Model<'a> {
 }
 
 pub fn run_model(arguments: &YearArguments) -> Result<()> {
-    let YearArguments { rebuild_rate, uplink_rate, .. } = *arguments;
+    let YearArguments { rebuild_rate, uplink_rate, replay_rate, verification_rate, .. } = *arguments;
     ensure!(
-        rebuild_rate > 0.0 && uplink_rate > 0.0,
-        "rebuild_rate={rebuild_rate} and uplink_rate={uplink_rate} must be positive"
+        [rebuild_rate, uplink_rate, replay_rate, verification_rate].iter().all(|rate| *rate > 0.0),
+        "rebuild_rate={rebuild_rate}, uplink_rate={uplink_rate}, replay_rate={replay_rate} and \
+         verification_rate={verification_rate} must be positive"
     );
     let mut model = Model::new(arguments);
     model.schedule_failures()?;
@@ -195,6 +205,7 @@ impl<'a> Model<'a> {
             last_reports: BTreeMap::new(),
             environment: Environment {
                 outages: BTreeMap::new(),
+                kept_servers: BTreeSet::new(),
                 copy_progress: CopyProgress::Listed(BTreeMap::new()),
                 are_restarts_unconfirmed: false,
             },
@@ -264,6 +275,11 @@ impl<'a> Model<'a> {
                 self.send_heartbeat(server_id);
             }
         }
+        self.notify_peers(server_id);
+    }
+
+    /// Runs the replicas of all volumes of `server_id`.
+    fn notify_peers(&mut self, server_id: ServerId) {
         let state = self.core.get_state();
         for volume_id in &state.get_servers()[&server_id].load.volumes {
             self.dirty_volumes.insert(*volume_id);
@@ -360,8 +376,9 @@ impl<'a> Model<'a> {
             let config = &self.core.get_state().get_volumes()[&volume_id].config;
             let is_running = |server_id| !self.environment.outages.contains_key(&server_id);
             self.transfers.follow_config(config, is_running);
+            let is_counted = |server_id| is_running(server_id) && !self.environment.kept_servers.contains(&server_id);
             let in_sync_count =
-                config.members.iter().filter(|member| member.has_vote && is_running(member.location.server_id)).count();
+                config.members.iter().filter(|member| member.has_vote && is_counted(member.location.server_id)).count();
             let has_primary = config.find_primary_location().is_some_and(|location| is_running(location.server_id));
             for (exposure, is_exposed) in [
                 (&mut self.degraded, in_sync_count < REPLICA_COUNT),

@@ -26,6 +26,14 @@ fn place_fewer_replicas_with_longer_delay_and_heal_every_volume() {
 fn restart_five_racks_without_a_stall() {
     let get_figure =
         run_model(&["--restart-absence", "1m", "--duration", "1h", "--server-outages", "0", "--rack-outages", "0"]);
-    assert!((5.0..15.0).contains(&(get_figure("restart_hours") * 60.0)));
-    assert_eq!(["stalled_volumes", "step_timeouts"].map(get_figure), [0.0; 2]);
+    assert!((5.0..15.0).contains(&((get_figure("restart_hours") - get_figure("verification_hours")) * 60.0)));
+    assert!((5.0..20.0).contains(&(get_figure("verification_hours") * 60.0)));
+    assert_eq!(["stalled_volumes", "step_timeouts", "evictions"].map(get_figure), [0.0; 3]);
+}
+
+#[test]
+fn wait_longer_for_a_slower_replay() {
+    let get_catch_up_hours =
+        |rate| run_model(&["--restart-absence", "1m", "--duration", "5h", "--replay-rate", rate])("catch_up_hours");
+    assert!(get_catch_up_hours("10") > 5.0 * get_catch_up_hours("600"));
 }

@@ -11,6 +11,7 @@ use tervol_harness::bench::failover::{self, FailoverArguments};
 use tervol_harness::bench::mass_start::{self, MassStartArguments};
 use tervol_harness::bench::neighbor::{self, NeighborArguments};
 use tervol_harness::bench::overload::{self, OverloadArguments};
+use tervol_harness::bench::replay::{self, ReplayArguments};
 use tervol_harness::bench::restart::{self, RestartArguments};
 use tervol_harness::bench::retention::{self, RetentionArguments};
 use tervol_harness::bench::saturation::{self, SaturationArguments};
@@ -46,6 +47,8 @@ enum Arguments {
     Overload(OverloadArguments),
     /// Stop, kill and pause a server with many replicas, and measure the longest request and the time to health
     Restart(RestartArguments),
+    /// Restart a server with filled volumes under load, and measure its replay, its verification and the guests' latency
+    Replay(ReplayArguments),
     /// Boot many clones of one image at once, and measure the spread of their reads, false failures and a bystander
     MassStart(MassStartArguments),
     /// Measure what a rebuild sends and retains
@@ -92,6 +95,7 @@ fn main() -> Result<()> {
         Arguments::Neighbor(arguments) => neighbor::run_benchmark(&arguments),
         Arguments::Overload(arguments) => overload::run_benchmark(&arguments),
         Arguments::Restart(arguments) => restart::run_benchmark(&arguments),
+        Arguments::Replay(arguments) => replay::run_benchmark(&arguments),
         Arguments::MassStart(arguments) => mass_start::run_benchmark(&arguments),
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),

@@ -1,12 +1,15 @@
 //! Takes each rack through the steps of `tervol server restart`, while the model's failures continue.
+//!
+//! A restarted server's replicas stay members, and replay their missed writes together. A server that fails unplanned is evicted.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::Result;
+use rand::prelude::*;
 use tervol_api::{ServerDetails, ServerMode};
 use tervol_controller::AdminRequest;
-use tervol_protocol::{ServerId, Timestamp};
+use tervol_protocol::{ServerId, Timestamp, VolumeId};
 
 use super::{Event, Model, STEP};
 use crate::server::format_server_name;
@@ -16,6 +19,8 @@ enum Phase {
     HandingOver,
     Restarting,
     CatchingUp,
+    /// Follows only the first rack.
+    Verifying,
 }
 
 pub(super) struct RollingRestart {
@@ -26,13 +31,31 @@ pub(super) struct RollingRestart {
     ignored_volumes: BTreeMap<String, Vec<String>>,
     phase: Phase,
     phase_start_time: Timestamp,
-    phase_durations: [Duration; 3],
+    phase_durations: [Duration; 4],
+    replay_end_times: BTreeMap<ServerId, Timestamp>,
+    /// That of the first rack's fullest server, from the end of its catch-up.
+    verification_duration: Option<Duration>,
     /// The command fails at each, and the operator must continue the loop.
     timeout_count: u32,
 }
 
 fn get_details(model: &Model, name: &str) -> ServerDetails {
     model.core.read_status(model.now).and_then(|status| status.get_server(name)).expect("the server has registered")
+}
+
+/// Returns MB/s.
+fn get_write_rate(model: &Model, volume_id: VolumeId) -> f64 {
+    let random = &mut SmallRng::seed_from_u64(volume_id.0 ^ model.arguments.seed << 32);
+    let is_busy = random.random::<f64>() < model.arguments.busy_fraction;
+    if is_busy { 20.0 * 11_f64.powf(random.random()) } else { model.arguments.write_rate }
+}
+
+/// The guests continue to write, and are slowed only if the lag would otherwise fall by less than a quarter of the replay's rate.
+fn compute_replay_duration(model: &Model, server_id: ServerId, absence: Duration) -> Duration {
+    let volume_ids = &model.core.get_state().get_servers()[&server_id].load.volumes;
+    let write_rate: f64 = volume_ids.iter().map(|volume_id| get_write_rate(model, *volume_id)).sum();
+    let replay_rate = model.arguments.replay_rate;
+    absence.mul_f64(write_rate / (replay_rate - write_rate).max(replay_rate / 4.0))
 }
 
 impl RollingRestart {
@@ -44,6 +67,8 @@ impl RollingRestart {
             phase: Phase::CatchingUp,
             phase_start_time: Timestamp::default(),
             phase_durations: Default::default(),
+            replay_end_times: BTreeMap::new(),
+            verification_duration: None,
             timeout_count: 0,
         }
     }
@@ -52,8 +77,16 @@ impl RollingRestart {
     pub fn advance_restart(&mut self, model: &mut Model) -> Result<bool> {
         model.events.insert((model.now + STEP, Event::Timer, ServerId(0)));
         let elapsed = model.now - self.phase_start_time;
+        for (server_id, _) in Vec::from_iter(self.replay_end_times.extract_if(.., |_, time| *time <= model.now)) {
+            model.environment.kept_servers.remove(&server_id);
+            model.notify_peers(server_id);
+            if !model.environment.outages.contains_key(&server_id) {
+                model.send_heartbeat(server_id);
+            }
+        }
         let is_complete = self.ignored_volumes.keys().all(|name| self.is_phase_complete(model, name));
-        if !is_complete && (self.phase == Phase::Restarting || elapsed < *model.arguments.step_timeout) {
+        let has_timeout = matches!(self.phase, Phase::HandingOver | Phase::CatchingUp);
+        if !is_complete && (!has_timeout || elapsed < *model.arguments.step_timeout) {
             return Ok(false);
         }
         self.phase_durations[self.phase as usize] += elapsed;
@@ -62,8 +95,12 @@ impl RollingRestart {
         self.phase = match self.phase {
             Phase::HandingOver if is_complete => {
                 self.remaining_racks.pop_front();
-                let event = Event::Fail { duration: self.absence, is_disk_lost: false };
-                self.ignored_volumes.keys().for_each(|name| model.handle_event(event, ServerId::from_name(name)));
+                for server_id in self.ignored_volumes.keys().map(|name| ServerId::from_name(name)) {
+                    let replay_duration = compute_replay_duration(model, server_id, self.absence + STEP);
+                    self.replay_end_times.insert(server_id, model.now + STEP + self.absence + replay_duration);
+                    model.environment.kept_servers.insert(server_id);
+                    model.handle_event(Event::Fail { duration: self.absence, is_disk_lost: false }, server_id);
+                }
                 Phase::Restarting
             }
             Phase::HandingOver => {
@@ -72,8 +109,15 @@ impl RollingRestart {
                 self.start_next_rack(model)?
             }
             Phase::Restarting => self.set_modes(model, ServerMode::Active).map(|()| Phase::CatchingUp)?,
-            Phase::CatchingUp if self.remaining_racks.is_empty() => return Ok(true),
-            Phase::CatchingUp => self.start_next_rack(model)?,
+            Phase::CatchingUp if self.verification_duration.is_none() && !self.ignored_volumes.is_empty() => {
+                let counts = self.ignored_volumes.keys().map(|name| get_details(model, name).status.replica_count);
+                let megabytes = counts.max().unwrap_or(0) as f64 * model.arguments.volume_data * 1e3;
+                self.verification_duration =
+                    Some(Duration::from_secs_f64(megabytes / model.arguments.verification_rate));
+                Phase::Verifying
+            }
+            Phase::CatchingUp | Phase::Verifying if self.remaining_racks.is_empty() => return Ok(true),
+            Phase::CatchingUp | Phase::Verifying => self.start_next_rack(model)?,
         };
         Ok(false)
     }
@@ -91,6 +135,7 @@ impl RollingRestart {
         match self.phase {
             Phase::HandingOver => get_details(model, name).stop_blocker.is_none(),
             Phase::Restarting => model.now - self.phase_start_time >= self.absence + STEP,
+            Phase::Verifying => Some(model.now - self.phase_start_time) >= self.verification_duration,
             Phase::CatchingUp => get_details(model, name)
                 .lagging_volumes
                 .iter()
@@ -107,10 +152,12 @@ impl RollingRestart {
     }
 
     pub fn print_figures(&self, model: &mut Model) {
-        let names = ["safe_to_stop", "absence", "catch_up", "restart"];
+        let names = ["safe_to_stop", "absence", "catch_up", "verification", "restart"];
         for (name, duration) in names.into_iter().zip(self.phase_durations.into_iter().chain([model.now.0])) {
             println!("{name}_hours: {:.2}", duration.as_secs_f64() / 3600.0);
         }
+        let evictions = model.core.get_state().get_event_counts().get(&tervol_api::EventKind::Eviction);
+        println!("evictions: {}", evictions.copied().unwrap_or(0));
         println!("step_timeouts: {}", self.timeout_count);
         let below_quorum = model.below_quorum.update_totals(model.now);
         println!("volumes_below_quorum: {}", below_quorum.entry_count);

@@ -13,6 +13,7 @@ pub mod matrix;
 pub mod neighbor;
 pub mod overload;
 mod plot;
+pub mod replay;
 pub mod restart;
 pub mod retention;
 pub mod saturation;

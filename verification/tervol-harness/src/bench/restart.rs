@@ -93,11 +93,12 @@ fn run_case(cluster: &LocalCluster, load: &Load, case: Case, server: &str, absen
     cluster.run_tervol(&["server", "activate", server])?;
     wait_until(TIMEOUT, || {
         let status = get_status(cluster)?;
-        let count = status.degraded_volume_count + status.unavailable_volume_count;
+        let count = status.degraded_volume_count + status.unavailable_volume_count + status.verifying_volume_count;
         ensure!(count == 0, "volume_count={count} are not healthy");
         Ok(())
     })?;
     println!("{name}_healthy_seconds: {:.2}", return_time.elapsed().as_secs_f64());
+    println!("{name}_evictions: {}", cluster.sum_counter("evictions_proposed")?);
     print_max_latency(load, &format!("{name}_return"))
 }
 
