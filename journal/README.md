@@ -74,6 +74,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Gateway shards](gateway-shards.md)
 - [Gateway](gateway.md)
 - [The cost of idle replicas](idle-replicas.md)
+- [Thousands of replicas on one shard](many-replicas.md)
 - [An independent check of the promises](independent-check.md)
 - [Never discarding the last copy](last-copy.md)
 - [A known link capacity instead of delay estimators](known-link-capacity.md)

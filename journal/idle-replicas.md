@@ -20,6 +20,8 @@ volumes. Stopping heartbeats altogether would leave a silent backup of an idle v
 Both ends infer quiescence from their traffic, a backup 2 T earlier than its primary, so no message announces it and no loss can
 make them disagree. It affects no safety rule.
 
+[A shard with over 100 replicas](many-replicas.md) shortens these times.
+
 ## Cost
 A silent server whose volumes are all idle is suspected after up to 5 T instead of 1 T. To limit that, the controller fails over
 all primaries of a silent server once any one is suspected. A request ends quiescence at once, so it waits no longer than before.

@@ -71,10 +71,31 @@ Worse, it could end while C's next record was only in the backlog, and C then go
 | Flaw | Rule now | Rejected |
 |---|---|---|
 | After the loss of A and B, C was reported as in sync. `recovery resume` accepted it, and the plan named only the last writes | The leader stores in the log that a serving primary keeps C, and clears that after the replay | Using the primary's last report: it ends with the leader, and a power loss ends both |
-| If C returned empty while B restarted, A evicted both | A evicts only C, because B has acknowledged every committed record | The same after B's election: A has no record of that epoch, so the set of B and A could elect a member without a committed record. That is a known issue |
+| If C returned empty while B restarted, A evicted both | A evicts only C, because B has acknowledged every committed record | The same after B's election without further rules: A has no record of that epoch, so the set of B and A could elect a member without a committed record. See below |
 | A retiring member that failed, and a retained replica, were deleted beside unverified members | The former becomes a learner, and the leader releases the latter once three members are verified | |
 
 **Wrong guess:** that the limits of an absence cost the last backup its seat. They detach it, but it lacks no committed record, so its first acknowledgment attaches it again.
+
+### The former primary stays
+
+If A failed and C needed a rebuild, the elected B evicted both, and the guest waited for a whole read although A returned.
+
+| Option | Verdict |
+|---|---|
+| Delay the eviction | Rejected [as before](second-faults.md): it covers no reboot |
+| Store the least electable position with the proposal | A new field in the config, which a controller recovery must also honor |
+| Deduce from the pin that A has every committed record (chosen) | No message or format changes |
+
+While C is kept, a commit needs A and B anyway. Only between C's return to the quorum and B's receipt of the release could B and C commit without A's flush, so a pin now requires that flush too.
+If B knows that the pin record is committed, A has also flushed all earlier records. B's first commit ends that knowledge. The model has both rules, and loses a write without either.
+
+| Configuration | States |
+|---|--:|
+| `pin-former-primary` | 22,077,128 |
+| `rollback` | 538,197 |
+| `pin-rollback` | 14,438,563 |
+
+The last two add an undetected rollback and the [confirmation](bugs/delayed-append-confirmed-restarted-log.md) of a log. The first counterexample there was the rollback of a sole member, which no promise covers.
 
 ## Results
 

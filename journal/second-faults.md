@@ -40,8 +40,9 @@ The simulator's volume takes 8 s to read, and the member never returns. Ten seed
 A copy gains because its read-back now overlaps with it. In most seeds a catch-up ends up to 0.1 s later, because the eviction and the remaining digests follow the reads.
 
 **What remains.** After the eviction, both sides still hash their tables, 8 KiB per region and pass. A member that returns in that time waits for it.
-The last backup is also still evicted at once if no session can start without a commit: after a restart of the new primary, or of a learner whose recovered log is ahead of the base
-(`keep_last_backup_after_restart_of_learner_and_primary`). Its disk may have stamps up to the end of that log, and no replica can show that those records are committed.
+The last backup is also still evicted at once if no session can start without a commit: after a restart of the new primary, or if a former member's complete log is ahead of the base.
+An incomplete learner that has restarted accepts such a base (`keep_last_backup_after_restart_of_learner_and_primary`). It was wrongly thought to have later stamps. Only the data of a block can be later, and then it is
+that of a committed record, which the primary has and sends again before any digest.
 A learner also sends no `BaseOutdated` until its first reply from the controller names the cluster version.
 The same holds with `catch_up_skips_old_blocks`, for data that a checksum conversion withholds, and if a repair has not made a block readable.
 

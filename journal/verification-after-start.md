@@ -44,9 +44,10 @@ The guest's primary was on that server, with 300 reads and 300 writes of 4 KiB p
 The second row covers only 0.9 s and 280 requests of each kind, so it neither shows nor refutes the target of 1.5 times the p99. Without a limit, the read ended before the
 measurement began. No disk whose limit is unknown to the server was measured. With five clones, the simulator's server reads their image less than 1.5 times.
 
-At 1.2 GB/s, the first rack's verification of 10.6 TB per server takes 2.5 hours, and at 280 MB/s 10.5 hours (calculated). The fleet model has neither kept members nor the verification.
+At 1.2 GB/s, the first rack's verification of 10.6 TB per server takes 2.5 hours, and at 280 MB/s 10.5 hours (calculated).
 
 ## Known limits
 
 - A repair's read on the peer queues behind that peer's own verification, by up to 16 MiB.
-- Without a guest, a shard keeps 6 MiB of reads in flight. A simulated disk of 10 requests per second then counted as stalled, and its replicas were evicted.
+- A disk that needs over half a failure timeout for one read of 1 MiB counts as stalled. One of 10 requests per second did too, while 6 MiB of reads were in flight whatever its rate.
+  A shard now keeps at most what the disk has read in the last 0.5 s (`report_no_stall_of_slow_disk_during_verification`).

@@ -20,6 +20,7 @@ pub struct ReplicaSnapshot {
     pub last_position: Position,
     pub retained_bytes: u64,
     pub backlog_bytes: u64,
+    pub is_disk_paced: bool,
     pub pinned_epoch: Option<tervol_protocol::Epoch>,
     pub has_pending_repair: bool,
     /// Set if the replica is a primary.
@@ -42,6 +43,7 @@ impl Replica {
             last_position: log.get_position(log.get_last_lsn()),
             retained_bytes: log.get_retained_bytes(),
             backlog_bytes: log.count_backlog_bytes(),
+            is_disk_paced: server.is_disk_paced(),
             pinned_epoch: self.local.find_pinned_epoch(),
             has_pending_repair: self.repairer.has_pending_repair(),
             primary_report: self.get_primary_report(server),

@@ -38,6 +38,7 @@ mod last_copies;
 mod learner_log;
 mod log_bound;
 mod lone_replicas;
+mod many_replicas;
 mod mismatches;
 mod moves;
 #[cfg(feature = "mutations")]

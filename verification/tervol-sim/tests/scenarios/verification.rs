@@ -231,29 +231,22 @@ fn verify_volume_with_fewest_verified_members_first(seed: u64) -> Outcome {
     check_order(simulation, b, [0, 1])
 }
 
-/// B verifies beside a guest, in the second run after C's eviction.
+/// B reads its blocks in 10 s beside a guest, and C is lost meanwhile.
 fn verify_without_pacing_after_loss_of_a_member(seed: u64) -> Outcome {
-    let measure_verification = |is_member_lost: bool| -> Outcome<Duration> {
-        let (mut simulation, client, [_, b, c]) = start_with_stored_blocks(configure_cluster(seed, 3))?;
-        write_all_regions(&mut simulation, client, REGION_COUNT)?;
-        if is_member_lost {
-            simulation.crash_server(c, CrashKind::Process);
-            simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_members(0).len() == 2)?;
-        }
-        restart_and_register(&mut simulation, b)?;
-        simulation.slow_disk(b, 100);
-        let mut load_until_verified = |region_count| {
-            let start_time = simulation.get_time();
-            while simulation.get_server_counters(b).verified_regions < region_count {
-                assert!(simulation.get_time() - start_time < TIMEOUT, "the verification does not progress");
-                simulation.run_steady_load(client, Duration::from_millis(5), Duration::from_millis(10))?;
-            }
-            Ok(simulation.get_time() - start_time)
-        };
-        load_until_verified(1).and_then(|_| load_until_verified(REGION_COUNT))
+    let (mut simulation, client, [_, b, c]) = start_with_stored_blocks(configure_cluster(seed, 3))?;
+    write_all_regions(&mut simulation, client, REGION_COUNT)?;
+    simulation.limit_data_reads(DATA_BYTES / 10);
+    restart_and_register(&mut simulation, b)?;
+    let sample_pacing = |simulation: &mut Simulation| -> Outcome<_> {
+        simulation.run_steady_load(client, Duration::from_millis(20), Duration::from_secs(1))?;
+        Ok((simulation.find_replica_state(b, 0), simulation.get_replica(b).is_disk_paced))
     };
-    let (paced_duration, unpaced_duration) = (measure_verification(false)?, measure_verification(true)?);
-    assert!(2 * unpaced_duration < paced_duration, "unpaced={unpaced_duration:?} paced={paced_duration:?}");
+    assert_eq!(sample_pacing(&mut simulation)?, (Some(ReplicaState::Verifying), true));
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_members(0).len() == 2)?;
+    assert_eq!(sample_pacing(&mut simulation)?, (Some(ReplicaState::Verifying), false));
+    wait_until_in_sync(&mut simulation, b, 0)?;
+    assert_eq!(sample_pacing(&mut simulation)?, (Some(ReplicaState::InSync), true));
     Ok(())
 }
 
