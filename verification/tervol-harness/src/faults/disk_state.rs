@@ -16,6 +16,7 @@ use crate::sector::SECTOR_SIZE;
 pub(super) const PAGE_BYTES: u64 = 4096;
 
 pub(super) struct DiskFile {
+    /// Empty once the file is unlinked.
     pub name: String,
     pub file: File,
     /// By page index: the durable content, then each later content except the current one.
@@ -112,8 +113,14 @@ impl DiskState {
         self.files.get_mut(&inode).ok_or(Errno::NOENT.into())
     }
 
+    /// Frees the file if it is unlinked. The kernel no longer refers to `inode`.
+    pub fn forget_inode(&mut self, inode: u64) {
+        self.files.retain(|other, file| *other != inode || !file.name.is_empty());
+    }
+
+    /// The file stays usable while it is open, as a server's backlog requires. It no longer counts as used space.
     pub fn remove_file(&mut self, name: &str) -> io::Result<()> {
-        self.files.retain(|_, file| file.name != name);
+        self.files.values_mut().filter(|file| file.name == name).for_each(|file| file.name.clear());
         self.unflushed_names.remove(name);
         fs::remove_file(self.directory.join(name))
     }
@@ -155,6 +162,7 @@ impl DiskState {
     /// Returns, by file name, the number of pages that were lost or torn.
     pub fn lose_unflushed_writes(&mut self, random: &mut impl Rng) -> io::Result<BTreeMap<String, u64>> {
         let mut page_counts = BTreeMap::new();
+        self.files.retain(|_, file| !file.name.is_empty());
         for file in self.files.values_mut() {
             page_counts.insert(file.name.clone(), file.scramble_pages(random)?);
         }

@@ -134,6 +134,10 @@ impl Filesystem for FileSystem {
         reply.opened(FileHandle(0), OPEN_FLAGS);
     }
 
+    fn forget(&self, _: &Request, inode: INodeNo, _: u64) {
+        self.lock_device().state.forget_inode(inode.0);
+    }
+
     fn unlink(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         send_reply!(reply, self.lock_device().state.remove_file(&name.to_string_lossy()), |()| reply.ok());
     }

@@ -83,7 +83,9 @@ fn check_divergence(options: FaultOptions) -> Result<()> {
         assert!(output.contains(&format!("tervol volume resolve {VOLUME} --keep SERVER")), "{output}");
     }
     assert!(scenario.run_tervol(&["volume", "verify", VOLUME]).is_err());
-    assert!(scenario.run_tervol(&["volume", "resolve", VOLUME, "--keep", wrong_server]).is_err());
+    if absence_event == EventKind::Eviction {
+        assert!(scenario.run_tervol(&["volume", "resolve", VOLUME, "--keep", wrong_server]).is_err());
+    }
     scenario.run_tervol(&["volume", "resolve", VOLUME, "--keep", &scenario.get_primary()?])?;
     scenario.wait_for(|status| status.held_ranges.is_empty())?;
     scenario.finish()

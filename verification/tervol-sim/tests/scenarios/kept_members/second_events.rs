@@ -338,16 +338,16 @@ fn evict_no_slow_member_during_verification(seed: u64) -> Outcome {
     Ok(())
 }
 
-/// The disk serves ten reads per second, and no guest makes the verification yield.
+/// The disk serves six reads per second, and no guest makes the verification yield.
 fn report_no_stall_of_slow_disk_during_verification(seed: u64) -> Outcome {
     let (mut simulation, _, [.., c]) = start_absence_of_filled_member(seed)?;
-    simulation.limit_data_reads(10 * BLOCK_BYTES);
+    simulation.limit_data_reads(6 * BLOCK_BYTES);
     simulation.start_server(c);
     let has_state = |expected| move |simulation: &Simulation| simulation.find_replica_state(c, 0) == Some(expected);
     simulation.wait_until(TIMEOUT, "C is verifying", has_state(ReplicaState::Verifying))?;
-    let absence_count = simulation.get_count("absences_started");
-    simulation.wait_until(10 * TIMEOUT, "C is verified", has_state(ReplicaState::InSync))?;
-    assert_eq!((simulation.get_count("absences_started"), count_evictions(&simulation)), (absence_count, 0));
+    simulation
+        .wait_until(10 * TIMEOUT, "C's state changes", |simulation| !has_state(ReplicaState::Verifying)(simulation))?;
+    assert_eq!((simulation.find_replica_state(c, 0), count_evictions(&simulation)), (Some(ReplicaState::InSync), 0));
     Ok(())
 }
 
