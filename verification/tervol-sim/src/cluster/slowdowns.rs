@@ -68,6 +68,11 @@ impl Simulation {
         self.config.data_read_bytes_per_second = Some(bytes_per_second);
     }
 
+    /// Limits the reads of all disks, and separately their writes.
+    pub fn limit_disk_operations(&mut self, operations_per_second: u64) {
+        self.config.disk_limits = Some(crate::DiskLimits { bytes_per_second: 1 << 30, operations_per_second });
+    }
+
     /// Counts from the call of [`Self::limit_data_reads`].
     pub fn get_read_bytes(&self, server: usize) -> u64 {
         self.servers[server].throttle.reads.byte_count

@@ -22,6 +22,7 @@ define_tests!(
     verify_small_volume_first,
     verify_volume_with_fewest_verified_members_first,
     verify_without_pacing_after_loss_of_a_member,
+    report_no_stall_of_slow_disk_during_verification,
     retire_no_member_beside_unverified_one,
     keep_former_member_beside_unverified_one,
 );
@@ -247,6 +248,23 @@ fn verify_without_pacing_after_loss_of_a_member(seed: u64) -> Outcome {
     assert_eq!(sample_pacing(&mut simulation)?, (Some(ReplicaState::Verifying), false));
     wait_until_in_sync(&mut simulation, b, 0)?;
     assert_eq!(sample_pacing(&mut simulation)?, (Some(ReplicaState::InSync), true));
+    Ok(())
+}
+
+/// The disk serves eight reads per second, and no guest makes the verification yield.
+fn report_no_stall_of_slow_disk_during_verification(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_with_stored_blocks(configure_kept_members(seed))?;
+    // No read covers two blocks, because those of neighboring regions lie far apart on the disk.
+    let regions = (0..REGION_COUNT).map(|index| index * 77 % REGION_COUNT);
+    simulation.write_blocks(client, regions.map(|region| region * BLOCKS_PER_REGION))?;
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.limit_disk_operations(8);
+    restart_and_register(&mut simulation, b)?;
+    wait_for_state(&mut simulation, b, 0, ReplicaState::Verifying)?;
+    let has_changed = |simulation: &Simulation| simulation.find_replica_state(b, 0) != Some(ReplicaState::Verifying);
+    simulation.wait_until(4 * TIMEOUT, "B's state changes", has_changed)?;
+    assert_eq!(simulation.find_replica_state(b, 0), Some(ReplicaState::InSync));
+    assert_eq!(simulation.get_count("controller.eviction"), 0);
     Ok(())
 }
 

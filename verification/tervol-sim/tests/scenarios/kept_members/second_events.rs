@@ -35,7 +35,6 @@ define_tests!(
     replay_despite_lost_acknowledgments,
     repair_block_of_both_others_from_returning_member,
     evict_no_slow_member_during_verification,
-    report_no_stall_of_slow_disk_during_verification,
     resume_guest_beside_spare_after_restart_of_pinned_backup,
     evict_returning_member_whose_disk_stalls,
     keep_retiring_member_that_fails_beside_unverified_one,
@@ -335,19 +334,6 @@ fn evict_no_slow_member_during_verification(seed: u64) -> Outcome {
     simulation.slow_disk(c, 30);
     simulation.run_steady_load(client, Duration::from_millis(20), 3 * READ_DURATION)?;
     assert_eq!(count_evictions(&simulation), 0);
-    Ok(())
-}
-
-/// The disk serves six reads per second, and no guest makes the verification yield.
-fn report_no_stall_of_slow_disk_during_verification(seed: u64) -> Outcome {
-    let (mut simulation, _, [.., c]) = start_absence_of_filled_member(seed)?;
-    simulation.limit_data_reads(6 * BLOCK_BYTES);
-    simulation.start_server(c);
-    let has_state = |expected| move |simulation: &Simulation| simulation.find_replica_state(c, 0) == Some(expected);
-    simulation.wait_until(TIMEOUT, "C is verifying", has_state(ReplicaState::Verifying))?;
-    simulation
-        .wait_until(10 * TIMEOUT, "C's state changes", |simulation| !has_state(ReplicaState::Verifying)(simulation))?;
-    assert_eq!((simulation.find_replica_state(c, 0), count_evictions(&simulation)), (Some(ReplicaState::InSync), 0));
     Ok(())
 }
 
