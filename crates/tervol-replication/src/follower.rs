@@ -118,6 +118,13 @@ impl Follower {
             && self.liveness.is_quiescent(server)
     }
 
+    /// Returns whether this backup is pinned, or will be because the other one has not joined the epoch.
+    pub fn may_be_only_backup(&self, local: &LocalState) -> bool {
+        let epoch = local.header.sealed_epoch;
+        let epoch_start = local.log.get_history().get_starts().last().filter(|start| start.epoch == epoch);
+        local.find_pinned_epoch() == Some(epoch) || epoch_start.is_none_or(|start| self.released_lsn < start.lsn)
+    }
+
     pub fn record_damage(&mut self, blocks: &Range<u64>, has_repair: bool) {
         if let Some(learner) = &mut self.learner {
             learner.reads.record_damage(get_damaged_regions(blocks));

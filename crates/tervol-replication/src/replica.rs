@@ -366,7 +366,11 @@ impl Replica {
     /// The disk cannot return blocks that a peer has. A primary resigns if a backup can succeed it. The replica also
     /// surrenders its vote, and so is replaced, unless the volume is degraded and needs its other blocks.
     fn handle_disk_failure(&mut self, context: &mut Context) {
-        if self.local.config.members.iter().filter(|member| member.has_vote).count() >= REPLICA_COUNT {
+        let may_keep_member = match &self.role {
+            Role::Primary(primary) => primary.has_kept_backup(),
+            Role::Follower(follower) => follower.may_be_only_backup(&self.local),
+        };
+        if self.local.config.members.iter().filter(|member| member.has_vote).count() >= REPLICA_COUNT && !may_keep_member {
             self.local.mark_suspect(context);
         }
         if matches!(&self.role, Role::Primary(primary) if primary.has_successor(context.server)) {

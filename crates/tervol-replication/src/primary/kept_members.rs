@@ -70,6 +70,10 @@ impl Primary {
         }
     }
 
+    pub fn has_kept_backup(&self) -> bool {
+        self.peers.iter().any(|peer| peer.link.is_kept())
+    }
+
     pub fn get_replay_bytes(&self) -> u64 {
         self.peers.iter().map(|peer| peer.link.get_replay_bytes()).sum()
     }

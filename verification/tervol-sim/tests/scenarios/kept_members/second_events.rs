@@ -9,6 +9,7 @@ use tervol_sim::Address::{Controller, Server};
 use tervol_sim::{
     Client, CrashKind, MessageKind, OperationId, RuleAction, Simulation, SimulationConfig, Slowdown, WriteId,
 };
+use tervol_storage::{DiskOperation, FileName};
 
 use super::{
     ABSENCE_DURATION, MISSED_BLOCKS, build_config, count_evictions, finish_with_read, get_report, start_absence,
@@ -35,6 +36,7 @@ define_tests!(
     replay_despite_lost_acknowledgments,
     repair_block_of_both_others_from_returning_member,
     evict_no_slow_member_during_verification,
+    keep_vote_of_unreadable_member_during_absence,
     resume_guest_beside_spare_after_restart_of_pinned_backup,
     evict_returning_member_whose_disk_stalls,
     keep_retiring_member_that_fails_beside_unverified_one,
@@ -335,6 +337,22 @@ fn evict_no_slow_member_during_verification(seed: u64) -> Outcome {
     simulation.run_steady_load(client, Duration::from_millis(20), 3 * READ_DURATION)?;
     assert_eq!(count_evictions(&simulation), 0);
     Ok(())
+}
+
+/// A resigns, and keeps failing as B's backup. Without its vote, no write could be saved.
+fn keep_vote_of_unreadable_member_during_absence(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_absence_of_filled_member(seed)?;
+    simulation.limit_data_reads(1000 * DATA_BYTES);
+    simulation.fail_disk_operations(a, |operation| {
+        matches!(operation, DiskOperation::Read { file: FileName::Data { .. }, .. })
+    });
+    for index in 0..100 {
+        simulation.submit_read(client, get_block_bytes(index % 32 * 256 * BLOCKS_PER_REGION + 1));
+        simulation.run_for(Duration::from_millis(100))?;
+    }
+    assert_eq!((simulation.get_count("controller.vote_lost"), simulation.find_primary(0)), (0, Some(b)));
+    let write = simulation.submit_write(client, get_block_bytes(0));
+    simulation.wait_for_success(RESUME_DURATION, write)
 }
 
 fn resume_guest_beside_spare_after_restart_of_pinned_backup(seed: u64) -> Outcome {
