@@ -370,7 +370,9 @@ impl Replica {
             Role::Primary(primary) => primary.has_kept_backup(),
             Role::Follower(follower) => follower.may_be_only_backup(&self.local),
         };
-        if self.local.config.members.iter().filter(|member| member.has_vote).count() >= REPLICA_COUNT && !may_keep_member {
+        if self.local.config.members.iter().filter(|member| member.has_vote).count() >= REPLICA_COUNT
+            && !may_keep_member
+        {
             self.local.mark_suspect(context);
         }
         if matches!(&self.role, Role::Primary(primary) if primary.has_successor(context.server)) {

@@ -568,8 +568,7 @@ impl Primary {
         }
         let retention_bytes = self.get_retention_bytes(context.server);
         let is_rebuilding = self.peers.iter().any(|peer| peer.rebuild.is_some());
-        let is_commit_blocked =
-            self.has_kept_backup() && !self.can_commit(local, context.server);
+        let is_commit_blocked = self.has_kept_backup() && !self.can_commit(local, context.server);
         for Peer { link, rebuild, .. } in &mut self.peers {
             let is_probed =
                 rebuild.is_none() && !link.is_kept() || self.membership.is_joining(link.endpoint.replica_id);

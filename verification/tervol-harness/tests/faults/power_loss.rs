@@ -74,8 +74,9 @@ fn restart_servers_in_every_order() -> Result<()> {
 }
 
 /// The learner returns first, then one of the two members. The other never returns.
+/// With a kept third member, that election would need it.
 fn check_power_loss_during_rebuild(is_primary_lost: bool) -> Result<()> {
-    let options = FaultOptions { server_count: 5, has_faulty_disks: true, ..FaultOptions::default() };
+    let options = FaultOptions { server_count: 5, has_faulty_disks: true, ..FaultOptions::without_backlog() };
     let mut scenario = Scenario::start(options)?;
     let learner = scenario.start_rebuild(MIB)?;
     scenario.wait_for_counter(&learner, "base_lane_bytes_received", 6 * MIB)?;
