@@ -72,6 +72,7 @@ pub(super) struct SessionProgress {
     log_rate: f64,
     completion: CounterRate,
     proof: CounterRate,
+    proof_advanced_at: Timestamp,
     /// `transferred_bytes` at the first report, and at the first one after the copy.
     copy_start: Sample,
     copy_end: Option<Sample>,
@@ -84,6 +85,7 @@ impl SessionProgress {
         Self {
             completion: CounterRate::new(now, report.state.completed_bytes),
             proof: CounterRate::new(now, report.state.proved_bytes),
+            proof_advanced_at: now,
             copy_start: Sample { time: now, byte_count: report.state.transferred_bytes },
             copy_end: None,
             learner_wait_start: None,
@@ -108,6 +110,9 @@ impl SessionProgress {
         let session_age = now - self.first_reported_at;
         self.completion.record_sample(now, report.state.completed_bytes, session_age);
         self.proof.record_sample(now, report.state.proved_bytes, session_age);
+        if report.state.proved_bytes > self.report.state.proved_bytes {
+            self.proof_advanced_at = now;
+        }
         let is_proving = report.state.phase == RebuildPhase::Proving;
         if is_proving {
             self.copy_end.get_or_insert(Sample { time: now, byte_count: report.state.transferred_bytes });
@@ -135,8 +140,12 @@ impl SessionProgress {
     fn estimate_proof_seconds(&self) -> Option<f64> {
         let RebuildState { completed_bytes, proved_bytes, total_bytes, .. } = self.report.state;
         let lag_bytes = completed_bytes.saturating_sub(proved_bytes) as f64;
+        // The proof pauses while the volume cannot commit, which says nothing about its rate after the copy.
+        let is_paused = completed_bytes < total_bytes
+            && !self.report.is_waiting_for_learner_digest
+            && self.reported_at - self.proof_advanced_at >= STABLE_SESSION_AGE;
         // A proof that is slower than the copy falls behind in proportion to the copied data.
-        let (final_lag_bytes, rate) = match self.has_stable_rates() && proved_bytes > 0 {
+        let (final_lag_bytes, rate) = match self.has_stable_rates() && proved_bytes > 0 && !is_paused {
             true => (lag_bytes * total_bytes as f64 / completed_bytes.max(1) as f64, self.proof.compute_rate()),
             // Most of a young session's lag is what one sender is ahead of another.
             false if completed_bytes < total_bytes => return Some(0.0),

@@ -412,3 +412,12 @@ fn estimate_remaining_time_before_the_first_large_digest() {
     let estimated_seconds = fixture.get_status().rebuilds[0].remaining_seconds.unwrap();
     assert!((49..200).contains(&estimated_seconds), "estimated_seconds={estimated_seconds}");
 }
+
+/// The copy has 16 MiB/s and needs 14 s more. The proof has stopped after 4 s, as when the volume loses its last backup.
+#[test]
+fn estimate_remaining_time_while_the_proof_is_paused() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(3);
+    fixture.propose_members(&[primary, backup]);
+    (0..=100).for_each(|step| report_proof_progress(&mut fixture, step * (8 << 20), step.min(8) * (8 << 20), 0));
+    assert_eq!(fixture.get_status().rebuilds[0].remaining_seconds, Some(14));
+}
