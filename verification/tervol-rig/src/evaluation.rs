@@ -9,6 +9,7 @@ use tervol_harness::bench::matrix::client::Placements;
 use tervol_harness::report::{Latencies, Sample, VolumeReport};
 use tervol_harness::volume::{BLOCK_SIZE, Operation};
 use tervol_matrix::RebuiltReplica;
+use tervol_protocol::REPLICA_COUNT;
 
 use crate::case::Case;
 use crate::latency::{LatencyGroup, VolumeWrites, group_volumes};
@@ -35,8 +36,12 @@ impl Incident {
         self.count_lost_replicas(volume) > 0
     }
 
+    /// A volume with a running move has a fourth replica, which is not replaced.
     fn count_lost_replicas(&self, volume: &str) -> usize {
-        self.failed_servers.iter().filter(|server| self.initial_placements.has_replica(volume, server)).count()
+        let count_replicas = |servers: &[String]| {
+            servers.iter().filter(|server| self.initial_placements.has_replica(volume, server)).count()
+        };
+        count_replicas(&self.failed_servers).min(REPLICA_COUNT.saturating_sub(count_replicas(&self.survivors)))
     }
 }
 
