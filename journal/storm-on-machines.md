@@ -139,3 +139,106 @@ A second host died 20 s into the rebuild, so that 15 volumes had one replica lef
 
 **The questions.** Does the search end the waiting for the window, and how fast is the same storm without pacing, which bounds what any rule can reach on these machines?
 Why do volumes wait over a second for a host that goes silent? What does a rolling restart of all hosts cost? And does a second host's failure now end with every volume rebuilt?
+
+Four runs in an hour on one cluster of the same size, each once. The host was cut off instead of killed. Plain TCP carried 38 to 352 MB/s per idle server, and 172 in the median.
+**The machines were much noisier than before:** single ones lost 50 to 60% of their time to the hypervisor, and the guests' p99 was 25 to 120 ms without a fault. No p99 ratio below is valid.
+
+| Build and setting | Replicas | Steal | Half, 90% and all promoted, s | Time ratio | Write p50, degraded and rebuilding, ms | Their p99, ms | CPU s per GB |
+|---|--:|--:|---|--:|---|---|--:|
+| 2c179727, default | 53 | 13% | 31, 56, 67 | 5.0 | 7.0, 7.7 | 39, 41 | 8.7 |
+| 2c179727, `--pacing off` | 52 | 19% | 17, 32, 71 | 3.6 | 9.0, 6.1 | 67, 54 | 7.1 |
+| A development build: tolerances from the guests' tail, and the cheaper merge | 44 | 22% | 25, 43, 52 | 3.4 | 8.2, 10.5 | 100, 1,813 | 5.5 |
+
+- **The search did not end the waiting.** The path window still cost a factor of 1.8 against no pacing, for no visible benefit.
+- **No pacing rule reaches twice the limit on these machines.** Unpaced, 90% took 32 s, against a limit of 13 s for two replicas per target. The limit assumes the rate of idle machines, but guests and tunnels already keep their cores 59% busy.
+- **The tail is the stolen machines.** Unpaced, the last replicas left a target that was flagged after 60 s, and started again elsewhere. With real sizes, that minute is negligible.
+- In the third run, one busy volume had a p99 of 560 ms before the rebuild, and then a backlog of 9 s. The median group's p99 went from 98 to 183 ms. So that build was faster, but not gentler.
+- The stalls of 1 s after the cut were [handovers to the silent host](handover-stalls.md#a-silent-target). With that fix, in the third run, the longest was 0.4 s instead of 1.1.
+- Two volumes with one backup waited 1.2 s at the same moment. They shared that backup's server, whose log shows nothing. A pause of the machine is a guess.
+- `status` predicted 3 to 5 minutes for the last 45 s. It follows the slowest session, which speeds up as the others end.
+
+The third run:
+
+| Part | Measure | Result |
+|---|---|---|
+| **Run** | Size | Separate machines: 40 servers in hosts of 5, with links of 172 MB/s, and 4 gateways. The 5 killed servers held 44 replicas of 1024 MiB. Guests sent 20000 requests/s, and every read was checked. All 140.00 GiB of the volumes were read back, and their replicas compared |
+| | Time | **52.0 s, or 3.39 times the limit**, from the first placement until full redundancy. Before it, the configured replacement delay took 25.7 s |
+| | Limit | **15.4 s**, the highest of disk_reads 1.8 s, disk_writes 1.5 s, egress 8.2 s, ingress 15.4 s. Ingress: the bytes of one target over the link rate that guests leave it, for the slowest target. Egress: all bytes over the rate that guests leave all survivors. CPU time is not counted |
+| | Noise | **Invalid for p99 ratios:** aa_ratio>1.15, steal_fraction>0.02, rebuild_before_fault. CPU steal 21.9% |
+| | Events since the kill | 34 `election_started`, 34 `primary_elected`, 44 `eviction`, 45 `promotion`, 44 `learner_placed`, 44 `learner_removed`, 44 `session_started`, 1 `retirement`, 8 `stale_session_refused`, 1 `guest_throttled` |
+| **Since the kill, s** | Detection and election of a new primary | 19 replicas: half 0.40, 90% 0.43, last 0.44, tail 0.01<br>14 servers: half 0.41, 90% 0.43, last 0.44, tail 0.01 |
+| **Since the first placement, s** | Waiting for a session | 44 replicas: half 0.12, 90% 0.34, last 0.34, tail 0.00<br>34 servers: half 0.24, 90% 0.34, last 0.34, tail 0.00 |
+| | Copy | 44 replicas: half 23.43, 90% 42.37, last 51.29, tail 8.92<br>34 servers: half 22.96, 90% 42.37, last 51.29, tail 8.92 |
+| | Proof | 44 replicas: half 25.03, 90% 42.37, last 51.84, tail 9.47<br>34 servers: half 23.27, 90% 42.37, last 51.84, tail 9.47 |
+| | Promotion | 44 replicas: half 25.07, 90% 42.60, last 52.02, tail 9.42<br>34 servers: half 23.43, 90% 42.60, last 52.02, tail 9.42 |
+| **Guests' requests, ms** | Before the fault | Writes: median 7.28, slowest 1% from 83.73 to 1223.8<br>Reads: median 6.61, slowest 1% from 73.14 to 535.9 |
+| | First 3 s after the kill | Writes: median 7.14, slowest 1% from 79.14 to 403.8<br>Reads: median 6.43, slowest 1% from 75.32 to 291.2 |
+| | Degraded, without a rebuild | Writes: median 8.15, slowest 1% from 99.96 to 2001.8<br>Reads: median 7.43, slowest 1% from 93.68 to 565.6 |
+| | During the rebuild | Writes: median 10.45, slowest 1% from 1813.04 to 9590.1<br>Reads: median 9.34, slowest 1% from 1396.44 to 3168.6 |
+| **Volumes' write p99** | The worst of 22 groups | **32.80 times**: 9030.49 ms during the rebuild, 275.33 ms before the fault, and 564.45 ms (2.05 times) while degraded. volume-3, unaffected |
+| | The median group | **2.44 times**: 182.81 ms during the rebuild, 75.02 ms before the fault, and 97.97 ms (1.31 times) while degraded. volume-18 pooled with 3 more, unaffected |
+| | Any group | Up to 3.82 times while degraded, and up to 18.78 between two phases before the fault. The longest stall after the failover was 785 ms |
+| **Until 90% were promoted** | Computing: all cores, with polling | **16%** of the time; by server from 0 to 24% |
+| | Computing: the shard's thread, with polling | **34%** of the time; by server from 0 to 51% |
+| | That thread waiting for a core | **16%** of the time; by server from 0 to 28% |
+| | The cores that process its packets, with all their work | **59%** of the time; by server from 4 to 84% |
+| | Its cores withheld by a hypervisor | **17%** of the time; by server from 0 to 59% |
+| | Sending | **22%** of the time; by server from 0 to 50% |
+| | Receiving | **23%** of the time; by server from 0 to 37% |
+| | On disk: a request is in flight | **27%** of the time; by server from 0 to 48% |
+| | What the servers waited for, as targets | copy limited by `network` 54%, the other servers 44%, proving 1%, session start or first report 1% |
+| | What the unfinished replicas waited for | copy limited by `network` 97%, proving 2%, session start or first report 1%, no session 1% |
+| **Why the last were last** | Medians of all replicas | Waited 0.1 s, and then took 24.7 s |
+| | The last server | server-16: done at 52.0 s with 2 replicas. Guests used 18% of its ingress, and all traffic 30% until then. Its shard ran 33% of that time, with 43% steal. Waits: copy limited by `network` 98%, proving 2% |
+
+### A rolling restart
+
+`server restart --all` took ten hosts of four servers through a restart, with 2c179727, 13 GiB per server and the same load. Each server stayed down for 2 s. The storm below followed on that cluster, and its read-back covers these writes.
+
+| Phase | First host | The other nine: half, and the slowest |
+|---|---|---|
+| Until all four are safe to stop, after the first of them | 0.2 s | 0.2 s, 2.0 s |
+| Stop | 0.3 s | 0.2 s, 0.5 s |
+| From the start until all replicas have the missed writes | Within the next row | 1.5 s, 2.9 s |
+| Verification | 91 s | Not awaited |
+
+All hosts took 149 s, of which the nine took 56. There was no eviction. The limit for a host is its 2 s of absence, so a step took three times that; the scripts that restarted the servers polled once per second.
+The verification read about 150 MB/s per server, a tenth of the disks' rate. The write p99 was 279 ms in the minute before, 80 ms during that verification, and 193 ms during the nine restarts, so the noise hides any cost.
+
+### Slow links and a second host, finished
+
+With 2c179727, a second host was cut off 20 s into the rebuild. Hosts have four servers here, so that two are no mass outage. **Every volume was rebuilt, and every block verified.**
+Twelve volumes had one replica left, and waited for up to 58 s. Their copies got 11 to 30 MB/s, because they shared links with ordinary rebuilds. A proof pauses while its volume cannot commit, and `status` took that for its rate: it predicted
+8 minutes with 7 s left. It now leaves a paused proof out. A move that ran at the fault also showed that the report counted its target as a lost replica.
+
+| Part | Measure | Result |
+|---|---|---|
+| **Run** | Size | Separate machines: 40 servers in hosts of 4, with links of 50 MB/s, and 4 gateways. The 8 killed servers held 105 replicas of 1024 MiB. Guests sent 20000 requests/s, and every read was checked. All 170.00 GiB of the volumes were read back, and their replicas compared |
+| | Time | **322.5 s, or 2.67 times the limit**, from the first placement until full redundancy. Before it, the configured replacement delay took 20.8 s |
+| | Limit | **120.8 s**, the highest of disk_reads 4.7 s, disk_writes 2.9 s, egress 80.7 s, ingress 120.8 s. Ingress: the bytes of one target over the link rate that guests leave it, for the slowest target. Egress: all bytes over the rate that guests leave all survivors. CPU time is not counted |
+| | Noise | **Invalid for p99 ratios:** aa_ratio>1.15, steal_fraction>0.02, rebuild_before_fault. CPU steal 16.8% |
+| | Events since the kill | 139 `election_started`, 139 `primary_elected`, 105 `eviction`, 105 `promotion`, 116 `learner_placed`, 114 `learner_removed`, 162 `session_started`, 31 `session_ended`, 4 `move_started`, 83 `stale_session_refused`, 1 `slow_flag_cleared`, 7 `guest_throttled` |
+| **Since the kill, s** | Detection and election of a new primary | 51 replicas: half 41.34, 90% 42.21, last 42.25, tail 0.04<br>26 servers: half 41.37, 90% 42.24, last 42.25, tail 0.01 |
+| **Since the first placement, s** | Waiting for a session | 105 replicas: half 0.28, 90% 50.46, last 82.31, tail 31.85<br>32 servers: half 41.22, 90% 68.03, last 82.31, tail 14.28 |
+| | Copy | 105 replicas: half 228.19, 90% 290.14, last 322.46, tail 32.32<br>32 servers: half 265.91, 90% 306.27, last 322.46, tail 16.19 |
+| | Proof | 105 replicas: half 228.97, 90% 290.14, last 322.46, tail 32.32<br>32 servers: half 265.91, 90% 309.33, last 322.46, tail 13.13 |
+| | Promotion | 105 replicas: half 247.26, 90% 290.44, last 322.47, tail 32.03<br>32 servers: half 273.62, 90% 309.36, last 322.47, tail 13.10 |
+| **Guests' requests, ms** | Before the fault | Writes: median 10.87, slowest 1% from 743.17 to 3704.1<br>Reads: median 9.78, slowest 1% from 646.26 to 1134.3 |
+| | First 3 s after the kill | Writes: median 8.80, slowest 1% from 48.88 to 527.6<br>Reads: median 7.83, slowest 1% from 36.08 to 304.4 |
+| | Degraded, without a rebuild | Writes: median 7.64, slowest 1% from 43.91 to 449.7<br>Reads: median 6.75, slowest 1% from 39.50 to 115.9 |
+| | During the rebuild | Writes: median 13.55, slowest 1% from 3916.97 to 57919.9<br>Reads: median 12.13, slowest 1% from 1901.22 to 56014.6 |
+| **Volumes' write p99** | The worst of 17 groups | **741.86 times**: 46315.26 ms during the rebuild, 62.43 ms before the fault, and 54.35 ms (0.87 times) while degraded. volume-12 pooled with 4 more, affected |
+| | The median group | **1.85 times**: 70.92 ms during the rebuild, 38.35 ms before the fault, and 17.03 ms (0.44 times) while degraded. volume-3 pooled with 1 more, unaffected |
+| | Any group | Up to 2.19 times while degraded, and up to 92.99 between two phases before the fault. The longest stall after the failover was 55993 ms |
+| **Until 90% were promoted** | Computing: all cores, with polling | **19%** of the time; by server from 6 to 22% |
+| | Computing: the shard's thread, with polling | **40%** of the time; by server from 12 to 49% |
+| | That thread waiting for a core | **23%** of the time; by server from 12 to 31% |
+| | The cores that process its packets, with all their work | **65%** of the time; by server from 52 to 76% |
+| | Its cores withheld by a hypervisor | **11%** of the time; by server from 1 to 50% |
+| | Sending | **38%** of the time; by server from 0 to 66% |
+| | Receiving | **41%** of the time; by server from 9 to 59% |
+| | On disk: a request is in flight | **21%** of the time; by server from 13 to 32% |
+| | What the servers waited for, as targets | copy limited by `network` 83%, the other servers 15%, copy limited by `target_disk` 1% |
+| | What the unfinished replicas waited for | copy limited by `network` 94%, no session 5%, copy limited by `target_disk` 1% |
+| **Why the last were last** | Medians of all replicas | Waited 0.3 s, and then took 207.1 s |
+| | The last server | server-11: done at 322.5 s with 3 replicas. Guests used 12% of its ingress, and all traffic 37% until then. Its shard ran 35% of that time, with 27% steal. Waits: copy limited by `network` 99%, copy limited by `source_disk` 1% |
