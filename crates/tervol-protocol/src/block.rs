@@ -28,12 +28,20 @@ pub const END_REGION: u64 = MAX_VOLUME_BYTES / REGION_BYTES;
 /// another core has a long latency.
 #[inline]
 pub fn prefetch_bytes(data: &[u8]) {
+    data.iter().step_by(64).for_each(prefetch_value);
+}
+
+/// Starts loading the cache line in which `value` begins.
+#[inline]
+pub fn prefetch_value<T>(value: &T) {
     #[cfg(target_arch = "x86_64")]
-    for line in data.chunks(64) {
+    // SAFETY: a prefetch has no effect on the program's state, and every x86-64 processor has it.
+    unsafe {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        // SAFETY: a prefetch has no effect on the program's state, and every x86-64 processor has it.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
-    }
+        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(value).cast())
+    };
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = value;
 }
 
 /// Returns the indexes of the blocks in `regions`.

@@ -155,6 +155,10 @@ impl Throttle {
         &self.scheduler
     }
 
+    pub fn is_writeback_urgent(&self) -> bool {
+        (self.is_writeback_urgent)()
+    }
+
     pub fn is_foreground_idle(&self) -> bool {
         let foreground_time = self.last_foreground_time.get().max(self.other_foreground_time.get());
         self.runtime.get_time() - foreground_time >= FOREGROUND_IDLE_TIMEOUT

@@ -15,6 +15,12 @@ use crate::replica::DiskReplica;
 
 /// Enough to fill the deepest writeback queue.
 const CONCURRENT_BATCH_COUNT: usize = 8;
+/// The requests of a batch share a permit, a step and a system call. It is also the depth of shallow writeback.
+const SHALLOW_BATCH_REQUEST_COUNT: usize = 4;
+/// Half the depth of urgent writeback.
+const URGENT_BATCH_REQUEST_COUNT: usize = 16;
+/// Sorting takes the event loop about 20 ns per address.
+const MAX_INLINE_SORT_COUNT: usize = 4096;
 /// A longer run from the heap is copied, because each of its pages takes a descriptor of the device.
 const MAX_UNCOPIED_RUN_BYTES: usize = 32 << 10;
 
@@ -39,13 +45,15 @@ impl Io {
     async fn write_batches(
         &self,
         replica: &DiskReplica,
-        mut addresses: Vec<Address>,
+        addresses: Vec<Address>,
         buffer: &Bytes,
         class: IoClass,
         report_progress: impl Fn(usize),
     ) {
-        addresses.sort_unstable();
-        addresses.dedup();
+        let addresses = match addresses.len() {
+            ..=MAX_INLINE_SORT_COUNT => sort_addresses(addresses),
+            _ => self.compute(|| sort_addresses(addresses)).await,
+        };
         let remaining = Cell::new(&addresses[..]);
         let write_batches = || async {
             while !remaining.get().is_empty() && !replica.is_deleted() {
@@ -54,8 +62,12 @@ impl Io {
                     .throttle
                     .get_background_page_count(Direction::Write)
                     .min(self.throttle.get_scheduler().get_max_writeback_bytes(class) / BLOCK_SIZE);
-                let batch =
-                    replica.modify_state(|state| state.dirty_blocks.lock_batch(&mut addresses, max_block_count));
+                let is_urgent = class == IoClass::Writeback && self.throttle.is_writeback_urgent();
+                let max_request_count =
+                    if is_urgent { URGENT_BATCH_REQUEST_COUNT } else { SHALLOW_BATCH_REQUEST_COUNT };
+                let batch = replica.modify_state(|state| {
+                    state.dirty_blocks.lock_batch(&mut addresses, max_block_count, max_request_count)
+                });
                 let address_count = remaining.replace(addresses).len() - addresses.len();
                 if let Some((first_address, _)) = batch.first() {
                     let segment = locate_address(*first_address).0;
@@ -89,6 +101,13 @@ impl Io {
         let file = FileName::Data { replica_id: replica.id, segment };
         self.write_replica_extents(replica, class, (file, length, runs.clone().count()), build_writes).await;
     }
+}
+
+/// Also removes duplicates.
+fn sort_addresses(mut addresses: Vec<Address>) -> Vec<Address> {
+    addresses.sort_unstable();
+    addresses.dedup();
+    addresses
 }
 
 /// Returns the blocks of `run` in an aligned buffer. That is no copy if they are consecutive in `source` or in one short write.

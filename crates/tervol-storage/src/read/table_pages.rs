@@ -11,7 +11,7 @@ use super::file_view::FileView;
 use super::view::{CachePolicy, PageBuffers};
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::file_name::FileName;
-use crate::geometry::{REGION_BLOCK_COUNT, Region};
+use crate::geometry::{REGION_BLOCK_COUNT, Region, get_index_in_region, get_region};
 use crate::io::IoClass;
 use crate::map::RegionEntry;
 use crate::table::{ALL_INDEXES, HEAD_PAGE_COUNT, PageLocation, PageReference, StoredRegion, TablePage};
@@ -53,6 +53,17 @@ impl FileView {
                 .map_or(TablePage::Lost, TablePage::Loaded),
         };
         StoredRegion { region, page, deltas: deltas.cloned() }
+    }
+
+    /// Starts loading the versions of `block` into the processor's cache, as far as they are in memory.
+    pub fn prefetch_versions(&self, reader: &BlockReader, block: u64) {
+        let (entry, deltas) = self.get_region(get_region(block));
+        let index = get_index_in_region(block);
+        deltas.inspect(|deltas| deltas.prefetch_versions(index));
+        if entry.page_count > 0 {
+            let page = reader.page_cache.find_page(self.get_replica().cache_key, entry.first_page, false);
+            page.inspect(|page| page.prefetch_versions(index));
+        }
     }
 
     /// Gives `content` the cached head versions instead of its missing page, if they suffice for `stamps` and `indexes`.

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tervol_protocol::{BLOCK_SIZE, Lsn, Record, RecordBody};
+use tervol_protocol::{BLOCK_SIZE, Lsn, Record, RecordBody, prefetch_value};
 
 use super::ReplicaState;
 use super::pending_record::PendingRecord;
 use crate::geometry::{
-    Address, Extent, REGION_BLOCK_COUNT, Region, get_indexes, get_region, get_regions, intersect_region,
+    Address, Extent, REGION_BLOCK_COUNT, Region, get_index_in_region, get_indexes, get_region, get_regions,
+    intersect_region,
 };
 use crate::map::MapChange;
 use crate::space::UnitKind;
@@ -18,6 +19,8 @@ use crate::wal::{Piece, RedirectedWrite, WalTicket};
 /// A write of this many blocks gives its region a home. Shorter ones are packed, which needs no file system allocation
 /// per block and turns random writes into sequential ones.
 const MIN_HOME_BLOCK_COUNT: usize = 16;
+/// About as many cache misses as a core keeps in flight.
+const PREFETCH_RECORD_COUNT: usize = 16;
 
 /// One new version, before it has an address.
 pub(crate) struct NewVersion {
@@ -98,6 +101,9 @@ impl ReplicaState {
     pub fn apply_through(&mut self, lsn: Lsn) -> bool {
         let old_count = self.unapplied.len();
         while let Some(pending) = self.unapplied.pop_front_if(|pending| pending.record.position.lsn <= lsn) {
+            if (old_count - self.unapplied.len()) % PREFETCH_RECORD_COUNT == 1 {
+                self.prefetch_writes(lsn);
+            }
             self.metadata.applied = pending.record.position;
             match &pending.redirect {
                 Some(redirect) if redirect.is_written() => self.apply_redirected_write(&redirect.write),
@@ -108,6 +114,23 @@ impl ReplicaState {
             }
         }
         self.unapplied.len() < old_count
+    }
+
+    /// Starts loading what the next writes through `lsn` will change. Each would otherwise wait for a chain of cache misses.
+    fn prefetch_writes(&self, lsn: Lsn) {
+        let records = self.unapplied.iter().take(PREFETCH_RECORD_COUNT).map(|pending| &*pending.record);
+        let find_target = |record: &Record| match record.body {
+            RecordBody::Write { first_block, .. } => {
+                Some((self.map.find_region(get_region(first_block))?, get_index_in_region(first_block)))
+            }
+            _ => None,
+        };
+        let targets = records.take_while(|record| record.position.lsn <= lsn).filter_map(find_target);
+        targets.clone().filter_map(|((_, deltas), _)| deltas).for_each(|deltas| prefetch_value(&**deltas));
+        for ((entry, deltas), index) in targets {
+            deltas.inspect(|deltas| deltas.prefetch_versions(index));
+            entry.get_home().inspect(|home| self.dirty_blocks.prefetch_block(home.get_address(index)));
+        }
     }
 
     fn apply_record(&mut self, record: &Record) {

@@ -47,6 +47,8 @@ impl Store {
             self.engine.context.throttle.record_foreground_request();
         }
         let view = self.capture_view(id, blocks.clone(), true);
+        // A caller starts a batch of reads before it polls one, so their cache misses overlap.
+        view.iter().for_each(|view| view.own.prefetch_versions(&self.engine.reader, blocks.start));
         let stamps = self.find_stamps(id, snapshot);
         async move {
             let view = view?;

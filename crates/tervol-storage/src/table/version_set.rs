@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{BlockChecksum, Lsn};
+use tervol_protocol::{BlockChecksum, Lsn, prefetch_value};
 
 use super::checksum::StoredChecksum;
 use crate::frame::FormatVersion;
@@ -111,6 +111,12 @@ impl VersionSet {
     fn find_positions(&self, indexes: &Range<usize>) -> Range<usize> {
         let count_before = |end| count_indexes_before(&self.data_versions, end, |version| version.index);
         count_before(indexes.start)..count_before(indexes.end)
+    }
+
+    /// Starts loading the versions that a search for block `index` examines first.
+    pub fn prefetch_versions(&self, index: usize) {
+        let estimate = self.data_versions.len() * index / REGION_BLOCK_COUNT;
+        self.data_versions.iter().skip(estimate.saturating_sub(1)).take(4).for_each(prefetch_value);
     }
 
     pub fn get_data_versions(&self, indexes: &Range<usize>) -> &[DataVersion] {
