@@ -4,6 +4,8 @@ mod allocator;
 mod config;
 mod data_directory;
 mod default_memory;
+mod default_shards;
+mod disks;
 mod gateway_metrics;
 pub mod ownership;
 mod volume_metrics;
@@ -49,9 +51,6 @@ const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 const FIXED_MEMORY: ByteSize = ByteSize::mib(176);
 /// A busy shard holds 30 to 50 MiB in I/O buffers and in the heaps of its threads, outside the shared budgets.
 const MIN_MEMORY_PER_SHARD: ByteSize = ByteSize(tervol_server::runtime::MIN_SHARD_MEMORY_BYTES);
-/// A machine may run a server for each of several disks, and the kernel needs cores for their I/O.
-const CORES_PER_DEFAULT_SHARD: usize = 4;
-const MAX_DEFAULT_SHARD_COUNT: usize = 4;
 const MIN_WAL_SIZE: ByteSize = ByteSize::mib(8);
 
 pub async fn run_controller(config_path: &Path) -> Result<()> {
@@ -86,7 +85,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     config.memory_limit = Some(memory_limit);
     let (mut store, limits) = resolve_storage_settings(&config)?;
     store.requires_converted_checksums = !data_path.join(tervol_storage::CONVERSION_MARKER_FILE).exists();
-    let shards = resolve_shard_options(&config)?;
+    let shards = resolve_shard_options(&config, &data_path)?;
     let disk_quotas = resolve_disk_quotas(&config)?;
     let affordable_shard_count = count_affordable_shards(&config)?;
     let _log_guard = start_logging()?;
@@ -398,11 +397,11 @@ fn count_affordable_shards(config: &ServerConfig) -> Result<usize> {
 }
 
 /// Each shard has its own I/O buffers, so the default count also depends on `memory_limit`.
-fn resolve_shard_options(config: &ServerConfig) -> Result<ShardOptions> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+fn resolve_shard_options(config: &ServerConfig, data_directory: &Path) -> Result<ShardOptions> {
+    let server_count = default_shards::estimate_server_count(data_directory);
     let memory_limit = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT);
     let affordable_count = count_affordable_shards(config)?;
-    let default_count = (core_count / CORES_PER_DEFAULT_SHARD).min(affordable_count).clamp(1, MAX_DEFAULT_SHARD_COUNT);
+    let default_count = default_shards::Cores::read().count_shards(server_count).min(affordable_count);
     let count = validate_shard_count(config.shard_count.unwrap_or(default_count))?;
     let required_memory = ByteSize(count as u64 * MIN_MEMORY_PER_SHARD.0);
     ensure!(
@@ -413,6 +412,13 @@ fn resolve_shard_options(config: &ServerConfig) -> Result<ShardOptions> {
         count,
         min_replica_count: config.min_shard_replicas.unwrap_or(ShardOptions::default().min_replica_count),
     })
+}
+
+/// Returns the `shard_count` of `server_count` servers that share one disk, if their default would be too high.
+pub fn limit_local_shard_count(server_count: usize, memory_bytes: Option<u64>) -> Option<usize> {
+    let cores = default_shards::Cores::read();
+    let affordable_count = (memory_bytes.unwrap_or(DEFAULT_MEMORY_LIMIT.0) / MIN_MEMORY_LIMIT.0) as usize;
+    Some(cores.count_local_shards(server_count)).filter(|count| *count < cores.count_shards(1).min(affordable_count))
 }
 
 fn validate_shard_count(count: usize) -> Result<usize> {

@@ -226,9 +226,18 @@ impl LocalCluster {
 
     /// Takes effect when the node next starts.
     pub fn set_config_value(&self, name: &str, key: &str, value: impl Into<toml::Value>) -> Result<()> {
+        self.update_config(name, |config| config.insert(key.to_owned(), value.into()))
+    }
+
+    /// Takes effect when the node next starts.
+    pub fn remove_config_value(&self, name: &str, key: &str) -> Result<()> {
+        self.update_config(name, |config| config.remove(key))
+    }
+
+    fn update_config<T>(&self, name: &str, update: impl FnOnce(&mut toml::Table) -> T) -> Result<()> {
         let path = self.get_cluster_directory().join(format!("config/{name}.toml"));
         let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
-        config.insert(key.to_owned(), value.into());
+        update(&mut config);
         Ok(fs::write(path, config.to_string())?)
     }
 

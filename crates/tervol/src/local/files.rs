@@ -127,7 +127,12 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 max_backlog_size: state.settings.max_backlog_bytes.map(ByteSize),
                 disk_bandwidth: None,
                 disk_iops: None,
-                shard_count: state.settings.server_shard_count,
+                shard_count: state.settings.server_shard_count.or_else(|| {
+                    crate::node::limit_local_shard_count(
+                        state.iter_nodes(Role::Server).count(),
+                        state.settings.memory_bytes,
+                    )
+                }),
                 min_shard_replicas: state.settings.min_shard_replica_count,
             };
             write_config(&node.config_file, &config)

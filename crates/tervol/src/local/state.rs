@@ -40,7 +40,7 @@ pub struct Settings {
     /// Memory budget of each server and gateway [default: 1GiB]
     #[arg(long = "memory-limit", value_name = "SIZE", value_parser = crate::node::parse_memory_limit)]
     pub memory_bytes: Option<u64>,
-    /// Shards of each server [default: a quarter of the cores, at most 4]
+    /// Shards of each server [default: half of the cores per server, at least a quarter of all cores, at most 4]
     #[arg(long = "server-shards", value_name = "COUNT", value_parser = crate::node::parse_shard_count)]
     pub server_shard_count: Option<usize>,
     /// Replicas that a shard gets before new volumes use the next one [default: 1]

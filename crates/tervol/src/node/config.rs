@@ -78,7 +78,7 @@ pub struct ServerConfig {
     pub disk_bandwidth: Option<ByteSize>,
     /// The same for requests per second.
     pub disk_iops: Option<u64>,
-    /// Threads that each have their own replicas, WAL and connections. Defaults to a quarter of the cores, at most 4.
+    /// Threads that each have their own replicas, WAL and connections. Defaults to half of the cores per data disk, at most 4.
     pub shard_count: Option<usize>,
     /// New volumes use a further shard only when each one before it has this many replicas.
     pub min_shard_replicas: Option<u64>,

@@ -3,18 +3,17 @@
 //! The metadata of a server grows with its disk. Servers do not know of each other, so each takes the share of the machine's memory
 //! that its disk has of the machine's disks. Above `BASE_BYTES` each, they therefore take at most half of it together.
 
-use std::fs;
 use std::path::Path;
 
 use tervol_server::runtime::{MemoryLimits, read_memory_limits};
+
+use super::disks::{list_disk_sizes, read_file_system_bytes};
 
 /// The default of a small disk, unless the server's own control group is smaller.
 pub const BASE_BYTES: u64 = 1 << 30;
 const MAX_BYTES: u64 = 16 << 30;
 /// 1 GiB per 2 TB.
 const DISK_DIVISOR: u64 = 2_000_000_000_000 / BASE_BYTES;
-/// The unit of `/sys/block/*/size`, whatever the device's sector size is.
-const SECTOR_BYTES: u64 = 512;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Machine {
@@ -28,12 +27,10 @@ pub struct Machine {
 impl Machine {
     /// `data_directory` need not exist. An unreadable size counts as zero.
     pub fn read(data_directory: &Path) -> Self {
-        let directory = std::path::absolute(data_directory).unwrap_or_default();
-        let file_system = directory.ancestors().find_map(|path| rustix::fs::statvfs(path).ok());
         let system = rustix::system::sysinfo();
         Self {
-            disk_bytes: file_system.map_or(0, |file_system| file_system.f_blocks * file_system.f_frsize),
-            all_disk_bytes: sum_disk_bytes(Path::new("/sys/block")),
+            disk_bytes: read_file_system_bytes(data_directory),
+            all_disk_bytes: list_disk_sizes(Path::new("/sys/block")).into_iter().sum(),
             memory_bytes: system.totalram * u64::from(system.mem_unit),
             group_limits: read_memory_limits(),
         }
@@ -47,14 +44,6 @@ impl Machine {
         let group_bytes = self.group_limits.own_bytes.into_iter().chain(self.group_limits.ancestor_bytes).min();
         limit_bytes.clamp(BASE_BYTES, MAX_BYTES).min(group_bytes.unwrap_or(u64::MAX) / 4 * 3) >> 20 << 20
     }
-}
-
-/// Omits virtual devices, which have no `device` link and would count their disks twice.
-fn sum_disk_bytes(block_directory: &Path) -> u64 {
-    let paths = fs::read_dir(block_directory).into_iter().flatten().flatten().map(|entry| entry.path());
-    let read_sectors =
-        |path: std::path::PathBuf| fs::read_to_string(path.join("size")).ok()?.trim().parse::<u64>().ok();
-    paths.filter(|path| path.join("device").exists()).filter_map(read_sectors).sum::<u64>() * SECTOR_BYTES
 }
 
 #[cfg(test)]
@@ -87,17 +76,5 @@ mod tests {
             };
             assert_eq!(machine.compute_memory_limit() >> 20, expected_mib, "machine={machine:?}");
         }
-    }
-
-    #[test]
-    fn sum_only_physical_disks() {
-        let root = tempfile::tempdir().unwrap();
-        for (name, size, child) in
-            [("nvme0n1", "8\n", "device"), ("sda", "2\n", "device"), ("sdb", "", "device"), ("dm-0", "10\n", "dm")]
-        {
-            fs::create_dir_all(root.path().join(name).join(child)).unwrap();
-            fs::write(root.path().join(name).join("size"), size).unwrap();
-        }
-        assert_eq!(sum_disk_bytes(root.path()), 10 * SECTOR_BYTES);
     }
 }

@@ -51,6 +51,7 @@ impl Testbed {
             let mut cores = list_cores()?;
             ensure!(cores.len() > servers.len() * core_count, "core_count={} is too low", cores.len());
             for node in &servers {
+                testbed.cluster.remove_config_value(&node.name, "shard_count")?;
                 run_on_cores(&cores.split_off(cores.len() - core_count), || testbed.cluster.start_node(&node.name))?;
             }
             run_on_cores(&cores, || testbed.cluster.start_all_nodes())?;
