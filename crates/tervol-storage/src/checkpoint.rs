@@ -152,11 +152,18 @@ impl Checkpointer {
 
     async fn write_checkpoints(self: Rc<Self>, replica: Rc<DiskReplica>) {
         while replica.read_state(|state| !state.is_deleted && !state.checkpoint.runs.is_idle()) {
-            replica.modify_state(|state| state.checkpoint.runs.start_run());
+            let (counted_block_count, block_count) = replica.modify_state(|state| {
+                state.checkpoint.runs.start_run();
+                (state.checkpoint.next_round_block_count.take(), state.dirty_blocks.count_new_addresses())
+            });
+            if let Some(counted_block_count) = counted_block_count {
+                let added_block_count = block_count.saturating_sub(counted_block_count);
+                self.wal.record_second_checkpoint(self.runtime.get_time(), added_block_count);
+            }
             // A round starts the checkpoints of all replicas at once.
             self.io.yield_to_guests().await;
             self.write_checkpoint(&replica).await;
-            replica.update_state(|state| state.checkpoint.runs.complete_run());
+            replica.update_state(|state| state.checkpoint.complete_run());
         }
     }
 
@@ -201,9 +208,15 @@ impl Checkpointer {
         }
         let is_complete = metadata.coverage.is_complete;
 
-        let report_progress = |block_count| self.wal.record_round_progress(block_count);
+        replica.modify_state(|state| state.checkpoint.unwritten_block_count = Some(dirty_addresses.len()));
+        let report_progress = |block_count| {
+            replica.modify_state(|state| state.checkpoint.record_writeback(block_count));
+            self.wal.record_round_progress(block_count);
+        };
         let write_data = async {
             self.io.write_back_blocks(replica, dirty_addresses, IoClass::Writeback, report_progress).await;
+            // Duplicate addresses are not reported.
+            replica.modify_state(|state| state.checkpoint.unwritten_block_count = Some(0));
             let files = replica.update_state(|state| state.checkpoint.take_unflushed_files(replica.id));
             join_all(files.into_iter().map(|file| self.io.flush_file(replica, file))).await;
         };
@@ -268,7 +281,8 @@ impl Checkpointer {
         let mut block_count = 0;
         for replica in &self.replicas.list_all() {
             if replica.get_wal_pin().is_some() {
-                block_count += replica.read_state(|state| state.dirty_blocks.count_new_addresses());
+                block_count +=
+                    replica.modify_state(|state| state.checkpoint.join_round(state.dirty_blocks.count_new_addresses()));
                 checkpoints.push(self.request_checkpoint(replica));
             }
         }

@@ -30,6 +30,10 @@ pub(crate) struct CheckpointState {
     merged_regions: RoaringBitmap,
     captured_merged_regions: RoaringBitmap,
     pub runs: RunCounter,
+    /// What the running checkpoint has yet to write back. `None` until it has captured the state.
+    pub unwritten_block_count: Option<usize>,
+    /// A round has started during the running checkpoint, and has counted this many blocks for the next one.
+    pub next_round_block_count: Option<usize>,
 }
 
 impl CheckpointState {
@@ -63,6 +67,24 @@ impl CheckpointState {
         if covers_all_changes {
             self.first_change = None;
         }
+    }
+
+    /// Returns the blocks that the checkpoints of the replica write back in a round that starts now.
+    pub fn join_round(&mut self, new_block_count: usize) -> usize {
+        if self.runs.is_running() {
+            // A checkpoint that has not captured the state yet takes the new blocks itself.
+            self.next_round_block_count = Some(self.unwritten_block_count.map_or(0, |_| new_block_count));
+        }
+        self.unwritten_block_count.unwrap_or(0) + new_block_count
+    }
+
+    pub fn record_writeback(&mut self, block_count: usize) {
+        self.unwritten_block_count = self.unwritten_block_count.map(|count| count - block_count);
+    }
+
+    pub fn complete_run(&mut self) {
+        self.unwritten_block_count = None;
+        self.runs.complete_run();
     }
 
     pub fn finish_checkpoint(&mut self) {

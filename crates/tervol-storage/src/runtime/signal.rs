@@ -61,6 +61,10 @@ impl RunCounter {
         self.completed_run == self.requested_run
     }
 
+    pub fn is_running(&self) -> bool {
+        self.started_run > self.completed_run
+    }
+
     /// The task calls this unless `is_idle`. Otherwise it must end, without a suspension since `complete_run`.
     pub fn start_run(&mut self) {
         self.started_run = self.requested_run;

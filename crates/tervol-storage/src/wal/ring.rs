@@ -173,7 +173,14 @@ impl Wal {
     /// The checkpoints of the round write back `block_count` blocks.
     pub fn start_round(&self, now: Timestamp, block_count: usize) {
         let mut ring = self.ring.borrow_mut();
-        ring.round = Some(CheckpointRound::new(ring.head, now, block_count));
+        ring.round = Some(CheckpointRound::new(ring.get_extent(), now, block_count));
+    }
+
+    /// See [`CheckpointRound::restart_if_tail_moved`].
+    pub fn record_second_checkpoint(&self, now: Timestamp, added_block_count: usize) {
+        let mut ring = self.ring.borrow_mut();
+        let extent = ring.get_extent();
+        ring.round.iter_mut().for_each(|round| round.restart_if_tail_moved(extent, now, added_block_count));
     }
 
     pub fn record_round_progress(&self, block_count: usize) {

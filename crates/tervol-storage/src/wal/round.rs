@@ -34,7 +34,11 @@ impl RingExtent {
 /// A round frees its space all at once, at its end. It starts at `ROUND_START_FILL`, and its writeback is unpaced only
 /// while `is_late` is true, because each block that is overwritten meanwhile saves one request. If the disk is too slow
 /// for that schedule, `get_head_limit` admits writes in proportion to the round's progress, so they do not stall until its end.
+///
+/// A replica whose checkpoint is running at the start needs a second one. If the first moves the tail, the round restarts for
+/// the second, because the allowance of one round cannot last for two checkpoints of all writes.
 pub(super) struct CheckpointRound {
+    start_tail: u64,
     start_head: u64,
     start_time: Timestamp,
     block_count: usize,
@@ -42,8 +46,16 @@ pub(super) struct CheckpointRound {
 }
 
 impl CheckpointRound {
-    pub fn new(start_head: u64, start_time: Timestamp, block_count: usize) -> Self {
-        Self { start_head, start_time, block_count, written_block_count: 0 }
+    pub fn new(wal: RingExtent, start_time: Timestamp, block_count: usize) -> Self {
+        Self { start_tail: wal.tail, start_head: wal.head, start_time, block_count, written_block_count: 0 }
+    }
+
+    /// A second checkpoint of the round starts, with `added_block_count` blocks that were written since the round's start. From
+    /// `UNPACED_FILL` on, a new allowance would only fill the ring.
+    pub fn restart_if_tail_moved(&mut self, wal: RingExtent, now: Timestamp, added_block_count: usize) {
+        if wal.tail > self.start_tail && wal.head < wal.get_fill_position(UNPACED_FILL) {
+            *self = Self::new(wal, now, self.block_count.saturating_sub(self.written_block_count) + added_block_count);
+        }
     }
 
     pub fn record_progress(&mut self, block_count: usize) {

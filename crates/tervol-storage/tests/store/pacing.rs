@@ -174,3 +174,28 @@ fn start_no_bulk_read_while_writes_wait_for_the_writeback_of_a_checkpoint() {
     run_guests(&mut driver, &mut guests, SECOND);
     assert!(guests[0].completed_count > 0 && read.take().is_some_and(|result| result.is_ok()));
 }
+
+/// An index rewrite, a snapshot or a timer can start a checkpoint at any fill of the WAL.
+#[test]
+fn admit_writes_during_a_round_that_starts_within_a_checkpoint() {
+    let measure_max_latency = |checkpoint_step_count: Option<u32>| {
+        let mut driver = open_store(StoreOptions { wal_bytes: 16 * MIB, ..StoreOptions::default() });
+        let create_record = |lsn: u64| create_write(lsn, lsn * 1237 % 4096 * 2 + 1..lsn * 1237 % 4096 * 2 + 2);
+        commit_record(&mut driver, &create_write(1, get_region_blocks(0..1)));
+        (1..32).for_each(|region| {
+            commit_record(&mut driver, &create_write(1 + region, get_region_blocks(region..region + 1)))
+        });
+        write_checkpoint(&mut driver);
+        let mut guests = [Guest { last_lsn: 32, ..Guest::new(REPLICA, 12, create_record) }];
+        if let Some(step_count) = checkpoint_step_count {
+            run_guests(&mut driver, &mut guests, step_count * STEP_DURATION);
+            drop(driver.store.checkpoint(REPLICA));
+        }
+        run_guests(&mut driver, &mut guests, 4 * SECOND);
+        guests[0].max_latency
+    };
+    let expected = measure_max_latency(None);
+    // The first round starts after about 120 steps.
+    let latencies = [30, 60, 90, 100, 110, 115].map(|step_count| measure_max_latency(Some(step_count)));
+    assert!(latencies.iter().all(|latency| *latency <= expected), "latencies={latencies:?} expected={expected:?}");
+}

@@ -110,7 +110,24 @@ fn bound_the_files_under_partial_writes_and_trims() {
 
 #[test]
 fn share_one_budget_among_replicas_even_if_merges_hang() {
-    let mut fixture = Fixture::with_filled_regions(0);
+    check_budget_with_hanging_merges(Fixture::with_filled_regions(0));
+}
+
+/// About one order of completions in six exceeds the bound, by up to 4%.
+#[test]
+fn share_one_budget_for_any_order_of_completions() {
+    let check_seeds = || {
+        for seed in 101..164 {
+            let mut fixture = Fixture::with_filled_regions(0);
+            fixture.driver.rng = rand::SeedableRng::seed_from_u64(seed);
+            check_budget_with_hanging_merges(fixture);
+        }
+        Ok(())
+    };
+    tervol_known_issue::expect_known_failure("the files exceed their bound", check_seeds).unwrap();
+}
+
+fn check_budget_with_hanging_merges(mut fixture: Fixture) {
     let replica_ids: Vec<_> = (10..14).map(ReplicaId).collect();
     replica_ids.iter().for_each(|id| _ = create_complete_replica(&fixture.driver.store, *id));
     for lsn in 1..=60 {
@@ -128,7 +145,7 @@ fn share_one_budget_among_replicas_even_if_merges_hang() {
             fixture.driver.wait_for_ticket(ticket);
             fixture.driver.store.apply_through(*id, Lsn(lsn));
             let bytes = fixture.count_replica_bytes();
-            assert!(bytes <= 16 * MIB * 11 / 10 + WAL_BYTES, "lsn={lsn} bytes={bytes}");
+            assert!(bytes <= 16 * MIB * 11 / 10 + WAL_BYTES, "the files exceed their bound: lsn={lsn} bytes={bytes}");
         }
     }
 }
