@@ -165,7 +165,7 @@ fn main() -> anyhow::Result<()> {
             options,
             socket_path,
             shard_count,
-            poll_duration: Default::default(),
+            polling: Default::default(),
             has_group_access: false,
             is_user_isolated: false,
             metrics_address: None,

@@ -23,7 +23,6 @@ mod usage;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tervol_nbd::ListenError;
 use tervol_transport::Network;
@@ -49,7 +48,7 @@ pub struct RuntimeConfig {
     /// From 1 to `MAX_GATEWAY_SHARD_COUNT`.
     pub shard_count: usize,
     /// For each shard's network.
-    pub poll_duration: Duration,
+    pub polling: tervol_transport::PollingOptions,
     /// Limit on the data of all unanswered requests. At least 64 MiB.
     pub request_memory_bytes: usize,
     /// The NBD socket. Export names are volume names.

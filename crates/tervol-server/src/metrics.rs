@@ -8,6 +8,8 @@ use crate::replicas::ReplicaSet;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Gauges {
     shards: usize,
+    pub(crate) saturated_shards: usize,
+    pub(crate) transfer_connections: usize,
     replicas: usize,
     primaries: usize,
     capacity_bytes: u64,
@@ -27,6 +29,8 @@ impl Gauges {
         self.usage += shard.usage;
         *self = Self {
             shards: self.shards + shard.shards,
+            saturated_shards: self.saturated_shards + shard.saturated_shards,
+            transfer_connections: self.transfer_connections + shard.transfer_connections,
             replicas: self.replicas + shard.replicas,
             primaries: self.primaries + shard.primaries,
             capacity_bytes: shard.capacity_bytes,
@@ -47,6 +51,8 @@ pub(crate) fn collect_gauges(set: &ReplicaSet) -> Gauges {
     let status = set.effects.store.get_status();
     Gauges {
         shards: 1,
+        saturated_shards: 0,
+        transfer_connections: 0,
         replicas: set.replicas.len(),
         primaries: set.replicas.values().filter_map(|replica| replica.get_primary_report(&set.server)).count(),
         capacity_bytes: status.capacity_bytes,
@@ -70,6 +76,8 @@ pub(crate) fn add_server_metrics(metrics: &mut MetricSet, counters: Counters, ga
     add_fields! {
         metrics, Gauges { usage } = gauges;
         shards: add_gauge("Shards of this server, each with its own thread"),
+        saturated_shards: add_gauge("Shards whose thread limits their guests, and which use spare cores"),
+        transfer_connections: add_gauge("Connections with guest traffic that run on a transfer thread"),
         replicas: add_gauge("Replicas on this server"),
         primaries: add_gauge("Replicas on this server that are primaries"),
         capacity_bytes: add_gauge("Size of the file systems that hold replicas"),

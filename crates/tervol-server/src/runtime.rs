@@ -137,7 +137,6 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
             _ = sender.send(());
             return std::future::pending().await;
         }
-        disk.set_saturation(network.is_saturated());
         // What has the longer path starts first: a backup's copy before the local WAL write, a read before its probe.
         if !queue.has_queued_durable_write() {
             disk.submit_requests(&queue);
@@ -208,6 +207,11 @@ fn handle_request(
             }
             core.handle_input(now, input);
         }
-        ShardRequest::Metrics(sender) => drop(sender.send((core.get_counters(), core.get_gauges()))),
+        ShardRequest::Metrics(sender) => {
+            let mut gauges = core.get_gauges();
+            gauges.saturated_shards = network.is_saturated().into();
+            gauges.transfer_connections = network.count_moved_connections();
+            _ = sender.send((core.get_counters(), gauges));
+        }
     }
 }

@@ -12,7 +12,7 @@ pub use accept::serve_tcp_connections;
 pub use cluster_info_file::ClusterInfoFile;
 pub use network::{
     FrameDecoder, FrameError, MAX_FRAME_BYTES, Network, NetworkError, NetworkEvent, NetworkOptions, NodeVersions,
-    SegmentCounts, ShardAcceptor, StandbyNodes,
+    PollingOptions, SegmentCounts, ShardAcceptor, StandbyNodes,
 };
 pub use pki::{
     ActivePeer, CertificateAuthority, CertificateInfo, Credentials, CredentialsError, Identity, IssueRequest,

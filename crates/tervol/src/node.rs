@@ -11,6 +11,7 @@ pub mod ownership;
 mod volume_metrics;
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use tervol_metrics::MetricsEndpoint;
 use tervol_protocol::{BootId, ClusterVersion, DiskId, MAX_SHARD_COUNT, ShardOptions, VersionRange};
 use tervol_server::{ReplicationLimits, ServerOptions};
 use tervol_storage::{DiskQuota, QuotaUnit, StoreOptions};
-use tervol_transport::{ClusterInfoFile, Credentials, Network, NetworkOptions, RevocationStore, Role};
+use tervol_transport::{ClusterInfoFile, Credentials, Network, NetworkOptions, PollingOptions, RevocationStore, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::allocator::{limit_freed_memory, start_purge_thread};
@@ -137,7 +138,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     network.set_cluster_info(info_file.read_info());
     network.wait_for_admission().await?;
     let configure_network = move |network: &mut Network| {
-        network.configure_shard_thread(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
+        network.configure_shard_thread(resolve_polling_options(config.poll_duration, config.saturation_iops));
     };
     let metrics = start_metrics(config.metrics_address, "tervol_server")
         .await?
@@ -198,7 +199,7 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         options: GatewayOptions { name, boot_id: BootId(rand::random()), instance, failure_timeout, batch_interval },
         socket_path,
         shard_count: resolve_gateway_shard_count(config.shard_count)?,
-        poll_duration: config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION),
+        polling: resolve_polling_options(config.poll_duration, config.saturation_iops),
         // The rest is for the connections' buffers, and for freed memory that the allocator has not yet returned.
         request_memory_bytes: (memory_limit.0 / 8 * 3) as usize,
         has_group_access: config.socket_group_access,
@@ -251,6 +252,10 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     }
     Ok(tervol_gateway::runtime::run(runtime_config, Some(restarter), network, shards, watch_signals(&STOP_SIGNALS)?)
         .await?)
+}
+
+fn resolve_polling_options(poll_duration: Option<Duration>, saturation_iops: Option<NonZeroU32>) -> PollingOptions {
+    PollingOptions { poll_duration: poll_duration.unwrap_or(DEFAULT_POLL_DURATION), saturation_iops }
 }
 
 /// An idle shard costs almost nothing, and the fewer volumes share one, the less their placement matters.

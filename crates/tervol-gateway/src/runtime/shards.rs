@@ -57,7 +57,7 @@ impl Shards {
         network: &Network,
         control_sender: &mpsc::Sender<Message>,
     ) -> JoinSet<()> {
-        let poll_duration = config.poll_duration;
+        let polling = config.polling;
         let mut drivers = JoinSet::new();
         for (shard_index, shard) in ShardIndex::iter_all().zip(&self.shards) {
             let _runtime_guard = shard.runtime.enter();
@@ -65,7 +65,7 @@ impl Shards {
             let shard = shard.clone();
             let control_sender = control_sender.clone();
             drivers.spawn(async move {
-                network.configure_shard_thread(poll_duration);
+                network.configure_shard_thread(polling);
                 drive_core(shard, network, control_sender).await;
             });
         }

@@ -65,7 +65,7 @@ pub fn build_runtime_config(socket_path: &std::path::Path) -> RuntimeConfig {
         options,
         socket_path: socket_path.to_owned(),
         shard_count: 3,
-        poll_duration: Default::default(),
+        polling: Default::default(),
         has_group_access: false,
         is_user_isolated: false,
         metrics_address: None,

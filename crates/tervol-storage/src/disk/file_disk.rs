@@ -21,6 +21,9 @@ const MIN_OFFLOADED_READ_COUNT: usize = 8;
 const MIN_DEEP_READ_COUNT: usize = 16;
 /// With fewer cores, that thread's polling would take time from the event loop.
 const MIN_OFFLOAD_CORE_COUNT: usize = 8;
+/// A kernel worker submits a longer background request, which takes the file system tens of microseconds. Waking one costs more than
+/// a short overwrite. The kernel itself passes a write that allocates to a worker.
+const MAX_INLINE_WRITE_BYTES: usize = 32 << 10;
 /// The event loop answers these reads before it takes more, so that their receiver works in parallel with it.
 const MAX_READ_COMPLETION_COUNT: usize = 48;
 const MAX_READ_COMPLETION_BYTES: usize = 256 << 10;
@@ -35,7 +38,6 @@ pub struct FileDisk {
     polled_ring: Option<Ring>,
     directory: Arc<Directory>,
     read_window: ReadWindow,
-    is_event_loop_saturated: bool,
     compute_pool: ComputePool,
     /// Holds at most one completion per request in flight.
     pool_sender: mpsc::UnboundedSender<DiskCompletion>,
@@ -92,17 +94,11 @@ impl FileDisk {
             directory: Arc::new(directory),
             read_window: ReadWindow::default(),
             compute_pool: ComputePool::new(),
-            is_event_loop_saturated: false,
             ring: None,
             polled_ring: None,
             pool_sender,
             pool_receiver,
         }
-    }
-
-    /// While `is_saturated`, the kernel thread also takes writeback, and with it the wake-ups of the kernel's workers.
-    pub fn set_saturation(&mut self, is_saturated: bool) {
-        self.is_event_loop_saturated = is_saturated;
     }
 
     /// Starts all requests of `queue`.
@@ -113,14 +109,14 @@ impl FileDisk {
                 ring.count_reads() + self.ring.as_ref().map_or(0, Ring::count_reads) >= MIN_DEEP_READ_COUNT
                     || queue.count_queued_reads() >= MIN_OFFLOADED_READ_COUNT
             });
-        let offloads_writeback = self.is_event_loop_saturated && self.polled_ring.is_some();
         while let Some(request) = queue.poll_request() {
             let Some(request) = self.read_window.intercept_request(request) else { continue };
-            let is_offloaded = match request.operation {
-                DiskOperation::Read { .. } => offloads_reads,
-                DiskOperation::Write { is_durable: false, .. } => offloads_writeback,
-                _ => false,
-            };
+            // Writeback alone is not worth the core that the kernel thread takes.
+            let is_offloaded = offloads_reads
+                && matches!(
+                    request.operation,
+                    DiskOperation::Read { .. } | DiskOperation::Write { is_durable: false, .. }
+                );
             self.push_request(queue, request, is_offloaded);
         }
         self.push_large_reads(queue);
@@ -128,8 +124,9 @@ impl FileDisk {
     }
 
     fn push_request(&mut self, queue: &DiskQueue, request: DiskRequest, is_offloaded: bool) {
-        // The file system takes tens of microseconds per request, and may wait for its journal.
-        let uses_worker = queue.is_background_request(request.id);
+        let is_short_write =
+            matches!(&request.operation, DiskOperation::Write { data, .. } if data.len() <= MAX_INLINE_WRITE_BYTES);
+        let uses_worker = !is_short_write && queue.is_background_request(request.id);
         let refused = match if is_offloaded { &mut self.polled_ring } else { &mut self.ring } {
             Some(ring) => ring.push_request(&self.directory, request, uses_worker),
             None => Some(request),

@@ -39,6 +39,7 @@ pub use self::connection::SegmentCounts;
 pub use self::frame::{FrameDecoder, FrameError, MAX_FRAME_BYTES};
 use self::links::{LinkTable, Priority};
 use self::polling::Poller;
+pub use self::polling::PollingOptions;
 pub use self::shard::ShardAcceptor;
 use self::shard::{Endpoint, ShardRouter};
 use self::timeouts::Timeouts;
@@ -217,10 +218,10 @@ impl Network {
         self.local_address
     }
 
-    /// Prepares the calling thread for guest requests. It caches freed memory, and stays awake for `poll_duration` after each
-    /// message while it is saturated, or a guest waits for every reply.
-    pub fn configure_shard_thread(&mut self, poll_duration: Duration) {
-        self.poller = Poller::start(poll_duration);
+    /// Prepares the calling thread for guest requests. It caches freed memory, and polls after each message while it is
+    /// saturated, or a guest waits for every reply.
+    pub fn configure_shard_thread(&mut self, options: PollingOptions) {
+        self.poller = Poller::start(options);
         tervol_allocator::enable_thread_cache();
         self.tasks.spawn(async {
             loop {
@@ -233,6 +234,12 @@ impl Network {
     /// Returns whether the calling shard's thread limits its guests, so that other threads should take what work they can.
     pub fn is_saturated(&self) -> bool {
         self.poller.as_ref().is_some_and(|poller| poller.state.is_saturated())
+    }
+
+    /// Counts the foreground connections that run on a transfer thread.
+    pub fn count_moved_connections(&mut self) -> usize {
+        let links = self.links.get_links().iter().filter(|link| link.lane == Lane::Foreground);
+        links.filter_map(|link| link.get_connection()).filter(|connection| connection.transfer.is_offloaded()).count()
     }
 
     /// A leader passes a number that is greater than that of every earlier leader. `None` closes all connections.

@@ -8,6 +8,7 @@ mod saturation;
 mod serial_volumes;
 mod spare_cores;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -17,19 +18,35 @@ use tervol_protocol::Message;
 
 pub(super) use self::reactor::ReactorPoller;
 pub(super) use self::saturation::{EXIT_FRACTION, EXIT_SAMPLE_DURATION};
-use self::saturation::{SaturationMonitor, weigh_requests};
+use self::saturation::{SaturationMonitor, get_min_saturation_rate, weigh_requests};
 use self::serial_volumes::SerialVolumes;
 pub(super) use self::spare_cores::{CORE_COUNT, CoreClaim, SPARE_CORES, SpareCores};
 
+/// The default never polls.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PollingOptions {
+    /// How long a thread stays awake after a message. Zero also keeps the connections of a saturated shard on its thread.
+    pub poll_duration: Duration,
+    /// From this many requests per second, a shard counts as saturated even if its thread is not busy. It is off by default, because
+    /// the further threads double the CPU time of a request. They also lower the latency at rates that one thread barely carries, so
+    /// set it for a volume that has the cores to itself. See `journal/data-path-batches.md`.
+    pub saturation_iops: Option<NonZeroU32>,
+}
+
 /// What the connections of a shard know of its [`Poller`], on any thread.
 pub(crate) struct PollingState {
-    pub poll_duration: Duration,
+    pub options: PollingOptions,
     is_saturated: AtomicBool,
 }
 
 impl PollingState {
-    pub fn new(poll_duration: Duration) -> Arc<Self> {
-        Arc::new(Self { poll_duration, is_saturated: false.into() })
+    pub fn new(options: PollingOptions) -> Arc<Self> {
+        Arc::new(Self { options, is_saturated: false.into() })
+    }
+
+    /// Returns `None` unless the shard is saturated, and else the least requests per second at which that can begin.
+    pub fn find_saturation_rate(&self) -> Option<f64> {
+        self.is_saturated().then(|| get_min_saturation_rate(self.options.saturation_iops))
     }
 
     pub fn is_saturated(&self) -> bool {
@@ -51,16 +68,16 @@ pub(crate) struct Poller {
 }
 
 impl Poller {
-    /// Returns `None` if `poll_duration` is zero.
-    pub fn start(poll_duration: Duration) -> Option<Self> {
-        (!poll_duration.is_zero()).then(|| Self {
-            volumes: SerialVolumes::new(poll_duration, Instant::now()),
-            saturation: SaturationMonitor::new(Instant::now()),
+    /// Returns `None` if `options.poll_duration` is zero.
+    pub fn start(options: PollingOptions) -> Option<Self> {
+        (!options.poll_duration.is_zero()).then(|| Self {
+            volumes: SerialVolumes::new(options.poll_duration, Instant::now()),
+            saturation: SaturationMonitor::new(options.saturation_iops, Instant::now()),
             core_claim: None,
             batch_time: None,
             batch_request_count: 0,
             has_serial_message: false,
-            state: PollingState::new(poll_duration),
+            state: PollingState::new(options),
             reactor: ReactorPoller::start(),
         })
     }
@@ -90,7 +107,7 @@ impl Poller {
             self.state.is_saturated.store(is_saturated, Ordering::Relaxed);
         }
         if std::mem::take(&mut self.has_serial_message) || is_saturated && batch_time.is_some() {
-            self.reactor.poll_until(now + self.state.poll_duration, is_saturated);
+            self.reactor.poll_until(now + self.state.options.poll_duration, is_saturated);
         }
     }
 

@@ -59,6 +59,8 @@ pub struct ServerConfig {
     /// How long to poll for the next message of a guest that waits for each reply. Zero disables polling.
     #[serde(default, with = "crate::duration")]
     pub poll_duration: Option<Duration>,
+    /// The requests per second from which a shard uses spare cores even if its thread is not busy.
+    pub saturation_iops: Option<std::num::NonZeroU32>,
     /// Applies when the data directory is formatted.
     pub wal_size: Option<ByteSize>,
     /// Scales the retained log and the defaults of the next two.
@@ -116,6 +118,8 @@ pub struct GatewayConfig {
     /// How long to poll for the next message of a guest that waits for each reply. Zero disables polling.
     #[serde(default, with = "crate::duration")]
     pub poll_duration: Option<Duration>,
+    /// The requests per second from which a shard uses spare cores even if its thread is not busy.
+    pub saturation_iops: Option<std::num::NonZeroU32>,
     /// The least time between two batches of a volume with requests in flight. Off by default, because 1 ms doubles the p99 at
     /// 5,000 writes/s. It also saves a third of the CPU time, so set it if the nodes lack that. See `journal/cpu-cost.md`.
     #[serde(default, with = "crate::duration")]

@@ -30,6 +30,7 @@ mod rebuild_interruptions;
 mod rebuild_races;
 mod recovery;
 mod resize;
+mod saturated_shards;
 mod scenario;
 mod server_memory;
 mod shards;

@@ -1,12 +1,13 @@
 //! Finds out whether a shard is saturated: its thread hardly sleeps, although its batches are already so large that larger ones
 //! would save nothing. It stays saturated until its load falls clearly below what the thread has carried by itself.
 
+use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use tervol_protocol::{Fenced, GuestRequest, GuestRequestBody, Message, Operation, PrimaryMessage, RecordBody};
 
-/// One burst of a guest's queue does not saturate a thread for this time.
-const ENTRY_SAMPLE_DURATION: Duration = Duration::from_millis(20);
+/// One burst of a guest's queue does not saturate a thread for this time. The backlog that builds up meanwhile grows with it.
+const ENTRY_SAMPLE_DURATION: Duration = Duration::from_millis(10);
 /// Outlasts the pauses of a checkpoint.
 pub(in crate::network) const EXIT_SAMPLE_DURATION: Duration = Duration::from_millis(250);
 /// Of the rate at which the thread became saturated.
@@ -41,7 +42,14 @@ pub(super) fn weigh_requests(message: &Message) -> usize {
     }
 }
 
+/// Returns the requests per second below which a shard never becomes saturated.
+pub(super) fn get_min_saturation_rate(saturation_iops: Option<NonZeroU32>) -> f64 {
+    saturation_iops.map_or(MIN_REQUESTS_PER_SECOND, |iops| MIN_REQUESTS_PER_SECOND.min(iops.get().into()))
+}
+
 pub(super) struct SaturationMonitor {
+    /// See [`super::PollingOptions::saturation_iops`].
+    saturation_iops: Option<NonZeroU32>,
     sample_start: Instant,
     /// The thread's CPU time at `sample_start`. It is read only after a sample with a high load, because that takes a system call.
     start_cpu_time: Option<Duration>,
@@ -52,8 +60,15 @@ pub(super) struct SaturationMonitor {
 }
 
 impl SaturationMonitor {
-    pub fn new(now: Instant) -> Self {
-        Self { sample_start: now, start_cpu_time: None, request_count: 0, batch_count: 0, exit_rate: None }
+    pub fn new(saturation_iops: Option<NonZeroU32>, now: Instant) -> Self {
+        Self {
+            saturation_iops,
+            sample_start: now,
+            start_cpu_time: None,
+            request_count: 0,
+            batch_count: 0,
+            exit_rate: None,
+        }
     }
 
     pub fn is_saturated(&self) -> bool {
@@ -67,10 +82,12 @@ impl SaturationMonitor {
         if duration < if self.is_saturated() { EXIT_SAMPLE_DURATION } else { ENTRY_SAMPLE_DURATION } {
             return;
         }
-        let sample = std::mem::replace(self, Self::new(now));
+        let sample = std::mem::replace(self, Self::new(self.saturation_iops, now));
         let rate = sample.request_count as f64 / duration.as_secs_f64();
         if sample.exit_rate.is_some_and(|exit_rate| rate >= exit_rate) {
             self.exit_rate = sample.exit_rate;
+        } else if let Some(iops) = self.saturation_iops.map(|iops| f64::from(iops.get())).filter(|iops| rate >= *iops) {
+            self.exit_rate = Some(iops * EXIT_FRACTION);
         } else if rate >= MIN_REQUESTS_PER_SECOND / 2.0 {
             let cpu_time = *self.start_cpu_time.insert(read_cpu_time());
             let busy_duration = sample.start_cpu_time.map_or(Duration::ZERO, |start| cpu_time.saturating_sub(start));
@@ -96,7 +113,7 @@ mod tests {
     impl Thread {
         fn new() -> Self {
             let now = Instant::now();
-            Self { monitor: SaturationMonitor::new(now), now, cpu_time: Duration::ZERO }
+            Self { monitor: SaturationMonitor::new(None, now), now, cpu_time: Duration::ZERO }
         }
 
         /// Returns for how many milliseconds of one second the thread is saturated.
@@ -113,11 +130,21 @@ mod tests {
 
     #[test]
     fn report_only_a_busy_thread_with_a_high_rate_and_large_batches() {
-        assert_eq!(Thread::new().run_load(20, 500, 95), 960);
+        assert_eq!(Thread::new().run_load(20, 500, 95), 980);
         // The disk is the limit; batches can still grow; background work takes the time.
         for (batch_size, interval_us, busy_percent) in [(20, 500, 70), (4, 100, 100), (15, 1000, 100)] {
             assert_eq!(Thread::new().run_load(batch_size, interval_us, busy_percent), 0, "batch_size={batch_size}");
         }
+    }
+
+    #[test]
+    fn report_an_idle_thread_from_the_configured_rate() {
+        let mut thread = Thread::new();
+        thread.monitor.saturation_iops = NonZeroU32::new(1000);
+        assert_eq!(thread.run_load(1, 1250, 5), 0);
+        assert!(thread.run_load(1, 1000, 5) >= 980);
+        assert_eq!(thread.run_load(1, 1250, 5), 1000);
+        assert!(thread.run_load(1, 2000, 5) <= 500);
     }
 
     #[test]

@@ -106,6 +106,10 @@ impl Transfer {
         }
     }
 
+    pub fn is_offloaded(&self) -> bool {
+        matches!(self.location, Location::Offloaded(_))
+    }
+
     pub fn has_unsent_bytes(&self) -> bool {
         matches!(&self.location, Location::Local(stream) if !stream.tls.records.output.get_bytes().is_empty())
     }
@@ -165,9 +169,9 @@ impl Transfer {
 
     /// The local stream has transferred `byte_count` bytes since `start_time`.
     fn offload_if_busy(&mut self, context: &mut Context, start_time: Instant, byte_count: usize) {
-        let is_saturated = self.polling.as_ref().is_some_and(|polling| polling.is_saturated());
+        let saturation_rate = self.polling.as_ref().and_then(|polling| polling.find_saturation_rate());
         if let Some(Move { reason, min_bytes_per_second }) =
-            self.policy.record_transfer(start_time..Instant::now(), byte_count, is_saturated)
+            self.policy.record_transfer(start_time..Instant::now(), byte_count, saturation_rate)
             && let Some(lease) = lease_thread(reason)
             && let Ok(socket) = self.get_socket().try_clone_to_owned()
             && let Location::Local(stream) = std::mem::replace(&mut self.location, Location::Moving)

@@ -24,8 +24,11 @@ use crate::network::wakeups::yield_to_reactor;
 
 /// Limit per direction and turn. The plaintext and the ciphertext of a batch fit in a core's cache.
 const BATCH_BYTES: usize = 256 << 10;
-/// The socket is not read while this many batches wait for the node's thread.
-const MAX_RECEIVED_BATCH_COUNT: usize = 8;
+/// Replaces it for the small requests of a saturated shard. A guest's queue passes about ten threads, which work in parallel only
+/// if it is in as many batches.
+const SATURATED_BATCH_BYTES: usize = 64 << 10;
+/// The socket is not read while full batches of this size wait for the node's thread.
+const MAX_RECEIVED_BYTES: usize = 2 << 20;
 /// Bytes that complete no message show only that the peer is alive, so they wake the node's thread at most this often.
 const PARTIAL_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 /// A thread that is this busy with large requests limits their guest, so it polls on a spare core too.
@@ -69,8 +72,10 @@ impl OffloadedStream {
     ) -> Self {
         let runtime = lease.runtime.clone();
         let signal = Arc::<SendSignal>::default();
-        let (batch_sender, batches) = mpsc::channel(MAX_RECEIVED_BATCH_COUNT);
+        let batch_bytes = if lease.has_core() { SATURATED_BATCH_BYTES } else { BATCH_BYTES };
+        let (batch_sender, batches) = mpsc::channel(MAX_RECEIVED_BYTES / batch_bytes);
         let worker = Worker {
+            batch_bytes,
             lease,
             polling,
             busy_duration: Duration::ZERO,
@@ -124,6 +129,8 @@ impl Drop for OffloadedStream {
 }
 
 struct Worker {
+    /// Limit per direction and turn.
+    batch_bytes: usize,
     lease: Arc<ThreadLease>,
     polling: Option<Arc<PollingState>>,
     signal: Arc<SendSignal>,
@@ -171,7 +178,7 @@ impl Worker {
         self.busy_duration += now - start_time;
         if let Some(polling) = self.polling.as_ref().filter(|_| should_poll && self.transferred_bytes > previous_bytes)
         {
-            POLLER.with(|poller| poller.poll_until(now + polling.poll_duration, self.lease.has_core()));
+            POLLER.with(|poller| poller.poll_until(now + polling.options.poll_duration, self.lease.has_core()));
         }
         Ok(())
     }
@@ -181,7 +188,9 @@ impl Worker {
         if self.batch_sender.poll_ready(context).map_err(io::Error::other)?.is_pending() {
             return Ok(false);
         }
-        let result = READ_BUFFER.with_borrow_mut(|buffer| stream.read_frames(context, buffer, &mut self.batch.frames));
+        let result = READ_BUFFER.with_borrow_mut(|buffer| {
+            stream.read_frames(context, &mut buffer[..self.batch_bytes], &mut self.batch.frames)
+        });
         let read_bytes = *result.as_ref().unwrap_or(&0);
         self.batch.read_bytes += read_bytes;
         self.transferred_bytes += read_bytes;
@@ -189,14 +198,14 @@ impl Worker {
             self.report_time = Instant::now();
             self.batch_sender.start_send(take(&mut self.batch)).map_err(io::Error::other)?;
         }
-        Ok(result? == BATCH_BYTES)
+        Ok(result? == self.batch_bytes)
     }
 
     /// Returns whether more output may be ready. Otherwise, further output or room for it wakes `context`.
     fn send_batch(&mut self, context: &mut Context, stream: &mut FrameStream) -> io::Result<bool> {
         self.signal.waker.register(context.waker());
         let queue = self.signal.queue.get().unwrap_or(&self.empty_queue);
-        let Poll::Ready(written_bytes) = stream.poll_send(context, queue, BATCH_BYTES)? else { return Ok(false) };
+        let Poll::Ready(written_bytes) = stream.poll_send(context, queue, self.batch_bytes)? else { return Ok(false) };
         self.transferred_bytes += written_bytes;
         Ok(!stream.tls.records.output.get_bytes().is_empty() || !queue.is_empty())
     }
@@ -237,7 +246,10 @@ mod tests {
         let socket = transfer.get_socket().try_clone_to_owned().unwrap();
         let Location::Local(stream) = transfer.location else { unreachable!("a new transfer is local") };
         let lease = ThreadLease::from_current_runtime(CORES.claim_spare_core());
-        let polling = Some(PollingState::new(Duration::from_micros(500)));
+        let polling = Some(PollingState::new(crate::PollingOptions {
+            poll_duration: Duration::from_micros(500),
+            saturation_iops: None,
+        }));
         // No rate is below the minimum of zero.
         transfer.location = Location::Offloaded(OffloadedStream::start(lease, stream, socket, 0.0, polling));
         assert!(CORES.claim_spare_core().is_none());

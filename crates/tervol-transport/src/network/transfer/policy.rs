@@ -9,9 +9,12 @@ use crate::network::polling::EXIT_FRACTION;
 
 const SAMPLE_DURATION: Duration = Duration::from_millis(50);
 /// Requests queue up while a saturated shard waits for the sample.
-const SATURATED_SAMPLE_DURATION: Duration = Duration::from_millis(10);
+const SATURATED_SAMPLE_DURATION: Duration = Duration::from_millis(5);
 /// Below this, the hand-offs cost more than the foreground connection's own work.
 const MIN_FOREGROUND_BYTES_PER_SECOND: f64 = 64e6;
+/// A connection of a saturated shard moves if it carries this much per request of the shard's least saturating rate. By default,
+/// that is `MIN_FOREGROUND_BYTES_PER_SECOND`.
+const MIN_SATURATED_REQUEST_BYTES: f64 = 3200.0;
 /// Without polling, each hand-off also takes two wake-ups, so the connection must be this busy with requests of this size.
 const MIN_BUSY_FRACTION: f64 = 0.15;
 const MIN_MEAN_REQUEST_BYTES: usize = 16 << 10;
@@ -67,18 +70,18 @@ impl OffloadPolicy {
         };
     }
 
-    /// Returns `None` if the connection should stay on its shard.
+    /// Returns `None` if the connection should stay on its shard. `saturation_rate` is that of `PollingState::find_saturation_rate`.
     pub fn record_transfer(
         &mut self,
         interval: Range<Instant>,
         byte_count: usize,
-        is_shard_saturated: bool,
+        saturation_rate: Option<f64>,
     ) -> Option<Move> {
         let now = interval.end;
         self.sample_bytes += byte_count;
         self.busy_duration += now - interval.start;
         let duration = now - self.sample_start;
-        if duration < if is_shard_saturated { SATURATED_SAMPLE_DURATION } else { SAMPLE_DURATION } {
+        if duration < if saturation_rate.is_some() { SATURATED_SAMPLE_DURATION } else { SAMPLE_DURATION } {
             return None;
         }
         let sample = std::mem::replace(self, Self { next_move_time: self.next_move_time, ..Self::new(self.lane, now) });
@@ -88,17 +91,17 @@ impl OffloadPolicy {
                 Move { reason: MoveReason::BaseLane, min_bytes_per_second: MIN_BASE_BYTES_PER_SECOND / 8.0 };
             return (bytes_per_second >= MIN_BASE_BYTES_PER_SECOND).then_some(base_move);
         }
-        if bytes_per_second < MIN_FOREGROUND_BYTES_PER_SECOND {
-            return None;
-        }
         let busy_fraction = sample.busy_duration.div_duration_f64(duration);
         let has_large_requests = sample.sample_bytes >= sample.request_count * MIN_MEAN_REQUEST_BYTES;
-        if is_shard_saturated && !has_large_requests {
+        if let Some(rate) = saturation_rate.filter(|_| !has_large_requests) {
+            let entry_bytes_per_second = rate * MIN_SATURATED_REQUEST_BYTES;
             // It also returns when the saturation ends.
-            let min_bytes_per_second = MIN_FOREGROUND_BYTES_PER_SECOND / 2.0;
-            return Some(Move { reason: MoveReason::Saturation { busy_fraction }, min_bytes_per_second });
+            let min_bytes_per_second = entry_bytes_per_second / 2.0;
+            let saturation_move = Move { reason: MoveReason::Saturation { busy_fraction }, min_bytes_per_second };
+            return (bytes_per_second >= entry_bytes_per_second).then_some(saturation_move);
         }
         let should_move = has_large_requests
+            && bytes_per_second >= MIN_FOREGROUND_BYTES_PER_SECOND
             && busy_fraction >= MIN_BUSY_FRACTION
             && !sample.has_serial_message
             && now >= self.next_move_time;
@@ -121,7 +124,8 @@ mod tests {
             let now = start + Duration::from_millis(*milliseconds);
             policy.request_count += 10;
             policy.has_serial_message = is_serial;
-            policy.record_transfer(now - Duration::from_micros(busy_us)..now, byte_count, is_saturated).is_some()
+            let saturation_rate = is_saturated.then_some(20_000.0);
+            policy.record_transfer(now - Duration::from_micros(busy_us)..now, byte_count, saturation_rate).is_some()
         };
         (1..1500).filter(is_moved).collect()
     }
@@ -136,7 +140,7 @@ mod tests {
 
     #[test]
     fn move_the_fast_connections_of_a_saturated_shard() {
-        assert_eq!(list_moves(Lane::Foreground, 100_000, 100, false, true)[..2], [10, 20]);
+        assert_eq!(list_moves(Lane::Foreground, 100_000, 100, false, true)[..2], [5, 10]);
         assert!(list_moves(Lane::Foreground, 50_000, 100, false, true).is_empty());
     }
 
