@@ -35,6 +35,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Transfer threads](transfer-threads.md)
 - [When to poll](polling.md)
 - [Several threads for one volume](data-path-threads.md)
+- [Stalls and work per batch on a busy volume](data-path-batches.md)
 - [The cost of a small request](small-requests.md)
 - [Erasing the WAL after a purge](wal-erasure.md)
 - [Which servers share a host](hosts.md)
