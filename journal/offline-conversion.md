@@ -63,6 +63,8 @@ Wrong guesses, which the scenarios showed:
 - The damage that the comparison had found on a backup was never repaired, because no repair may start then. Those regions are now compared again afterwards.
 - It was not enough that the controllers know a hold. A backup that had missed both `HoldRegions` and the config applied `Converted`, and served a stale block of a snapshot.
   The primary now waits until each backup has acknowledged its config. Only a volume with a held region waits, and not for a backup of release 0.3.1, which names no config.
+  A model tester added a restart of that backup, an election, its eviction and a controller recovery, and got no stale block. The cost is that such a volume serves nothing while a backup
+  reaches the primary but no controller. Sending it the config's holds was not built: it would store them as unreported, and could report them again after a resolution.
 
 A server refuses an unfinished conversion of 0.3.1, although it would be safe: the comparison would read all data during the outage, and a misdirected write could still hit a block with only a CRC32C.
 The manifest refuses unknown fields, so a file marks a directory whose remaining regions need peers.

@@ -28,6 +28,10 @@ define_tests!(
     serve_volume_beside_block_that_is_damaged_on_all_members,
     refuse_stale_block_of_snapshot,
     refuse_stale_block_of_snapshot_on_backup_that_has_missed_the_hold,
+    refuse_stale_block_after_restart_of_backup_that_has_missed_the_hold,
+    refuse_stale_block_after_election_beside_backup_that_has_missed_the_hold,
+    refuse_stale_block_after_eviction_of_backup_that_has_missed_the_hold,
+    refuse_stale_block_after_controller_recovery_beside_backup_that_has_missed_the_hold,
     read_unconverted_snapshot_once_a_second_member_returns,
     keep_drained_member_that_differs_before_its_conversion,
     hold_stale_block_before_promoting_its_copy,
@@ -254,12 +258,80 @@ fn refuse_stale_block_of_snapshot(seed: u64) -> Outcome {
     Ok(())
 }
 
-/// B gets neither the primary's `HoldRegions` nor the config with the hold, and is the only member that gets the read.
 fn refuse_stale_block_of_snapshot_on_backup_that_has_missed_the_hold(seed: u64) -> Outcome {
-    let (mut simulation, _, [_, b, _], comparison_rule) = start_uncompared_cluster(seed)?;
+    let (mut simulation, _, [_, config_rule]) = start_missed_hold(seed)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.disable_rule(config_rule);
+    assert_snapshot_refused(simulation.run_for(TIMEOUT));
+    Ok(())
+}
+
+/// After `inject_event`, the read may get no data while B misses the hold, and must fail once no message is lost any more.
+fn check_event_after_missed_hold(seed: u64, inject_event: impl Fn(&mut Simulation, [usize; 3]) -> Outcome) -> Outcome {
+    let (mut simulation, members, rules) = start_missed_hold(seed)?;
+    let outcome = inject_event(&mut simulation, members).and_then(|()| {
+        simulation.run_for(TIMEOUT / 10)?;
+        rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
+        simulation.run_for(TIMEOUT)
+    });
+    assert_snapshot_refused(outcome);
+    simulation.clear_violation();
+    wait_for_comparison(&mut simulation, 0)
+}
+
+fn refuse_stale_block_after_restart_of_backup_that_has_missed_the_hold(seed: u64) -> Outcome {
+    check_event_after_missed_hold(seed, |simulation, [_, b, _]| {
+        simulation.restart_server(b, CrashKind::PowerLoss);
+        Ok(())
+    })
+}
+
+/// With an odd seed, the former primary returns at once.
+fn refuse_stale_block_after_election_beside_backup_that_has_missed_the_hold(seed: u64) -> Outcome {
+    check_event_after_missed_hold(seed, |simulation, [a, ..]| {
+        simulation.crash_server(a, CrashKind::PowerLoss);
+        simulation.run_for(if seed % 2 == 1 { SETTLE_DURATION / 10 } else { TIMEOUT / 10 })?;
+        simulation.start_server(a);
+        Ok(())
+    })
+}
+
+/// B returns with a config in which it is still a member, after the others have ended the conversion.
+fn refuse_stale_block_after_eviction_of_backup_that_has_missed_the_hold(seed: u64) -> Outcome {
+    check_event_after_missed_hold(seed, |simulation, [a, b, _]| {
+        let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+            let ends = [envelope.source, envelope.destination];
+            ends.contains(&Address::Server(a)) && ends.contains(&Address::Server(b))
+        });
+        wait_for_comparison(simulation, 0)?;
+        assert!(!simulation.list_members(0).contains(&b));
+        simulation.disable_rule(rule);
+        Ok(())
+    })
+}
+
+fn refuse_stale_block_after_controller_recovery_beside_backup_that_has_missed_the_hold(seed: u64) -> Outcome {
+    let (mut simulation, _, rules) = start_missed_hold(seed)?;
+    simulation.destroy_controllers(&[]);
+    simulation.replace_controllers(Vec::new())?;
+    rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
+    let outcome = simulation.start_controller_recovery(None, 4).and_then(|()| {
+        simulation.finish_controller_recovery()?;
+        simulation.run_for(TIMEOUT)
+    });
+    assert_snapshot_refused(outcome);
+    simulation.clear_violation();
+    wait_for_comparison(&mut simulation, 0)?;
+    wait_for_held_regions(&mut simulation, 0, &[0])
+}
+
+/// B gets neither the primary's `HoldRegions` nor the config with the hold, and is the only member that gets the read.
+/// Returns the rules that intercept the read and the config.
+fn start_missed_hold(seed: u64) -> Outcome<(Simulation, [usize; 3], [RuleId; 2])> {
+    let (mut simulation, _, members @ [_, b, _], comparison_rule) = start_uncompared_cluster(seed)?;
     simulation.inject_crc_collision(b, 0, 0);
     simulation.convert_checksums(b, 0)?;
-    simulation.add_rule(RuleAction::Drop, move |envelope| {
+    let reader_rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
         envelope.destination != Address::Server(b)
             && matches!(&envelope.message, Message::ReaderRequest(request) if !request.tag.is_confirmation())
     });
@@ -274,10 +346,7 @@ fn refuse_stale_block_of_snapshot_on_backup_that_has_missed_the_hold(seed: u64) 
     });
     simulation.disable_rule(comparison_rule);
     wait_for_held_regions(&mut simulation, 0, &[0])?;
-    simulation.run_for(TIMEOUT / 10)?;
-    simulation.disable_rule(config_rule);
-    assert_snapshot_refused(simulation.run_for(TIMEOUT));
-    Ok(())
+    Ok((simulation, members, [reader_rule, config_rule]))
 }
 
 fn assert_snapshot_refused(outcome: Outcome) {
