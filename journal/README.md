@@ -553,7 +553,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A shutdown stopped the gateway before it unmounted its devices](bugs/shutdown-lost-cached-data.md)
 - [A change of the leader locked volumes, which then did not fail over](bugs/silent-peer-locked-volumes.md)
 - [The simulator accepted several kinds of failure](bugs/simulator-excuses.md)
-- [Four false alarms of the simulator](bugs/simulator-false-alarms-of-faulty-disks.md)
+- [False alarms of the simulator](bugs/simulator-false-alarms-of-faulty-disks.md)
 - [The simulator did not recognize a disk that had lost its ID](bugs/simulator-missed-a-lost-disk-id.md)
 - [One slow backup delays every read during a checksum conversion](bugs/slow-backup-delays-unconverted-reads.md)
 - [A slow backup without a spare server throttles its guest (open)](bugs/slow-backup-without-spare-throttles-guest.md)

@@ -61,6 +61,16 @@ impl Audit {
         Err(Difference::Detected(reason.to_owned()))
     }
 
+    /// Returns the LSN through which the replica has every write to `region`, also in the middle of a rebuild.
+    pub fn find_complete_lsn(&self, replica_id: ReplicaId, region: u64) -> Option<Lsn> {
+        let replica = self.recovery.replicas.iter().find(|replica| replica.replica_id == replica_id)?;
+        if region < replica.coverage.verified_region {
+            return Some(get_last_position(replica).lsn);
+        }
+        let mut watermarks = replica.coverage.verified_watermarks.iter();
+        watermarks.find(|watermark| region < watermark.end_region).map(|watermark| watermark.lsn)
+    }
+
     /// Applies the replica's whole log, and returns whether it then has that version of `block`.
     pub fn has_version(&mut self, replica_id: ReplicaId, block: u64, stamp: Lsn) -> bool {
         let Some(replica) = self.recovery.replicas.iter().find(|replica| replica.replica_id == replica_id) else {

@@ -139,6 +139,10 @@ impl SimulatedDisk {
             .is_some_and(|positions| positions.iter().rev().any(|other| *other == position))
     }
 
+    pub fn iter_flushed_positions(&self, replica_id: ReplicaId) -> impl Iterator<Item = Position> {
+        self.flushed_positions.get(&replica_id).into_iter().flatten().copied()
+    }
+
     pub fn record_flushed(&mut self, replica_id: ReplicaId, position: Position) {
         self.flushed_positions.entry(replica_id).or_default().push(position);
     }

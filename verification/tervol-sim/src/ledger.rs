@@ -129,6 +129,11 @@ impl Ledger {
         position.lsn == Lsn(0) || position.lsn <= last.lsn && self.find_position(last, position.lsn) == position
     }
 
+    /// Returns whether the record at `position` changes one of `blocks`.
+    pub fn changes_blocks(&self, position: Position, blocks: &Range<u64>) -> bool {
+        self.records.get(&position).is_some_and(|record| record.overlaps_blocks(blocks))
+    }
+
     /// Returns the blocks and snapshots that are equal at `position` and at `last`, or `None` if that log lacks `position`.
     pub fn compute_unchanged_content(&self, position: Position, last: Position) -> Option<Model> {
         let mut model = self.compute_model(position, &[]).ok().filter(|_| self.is_in_log(position, last))?;

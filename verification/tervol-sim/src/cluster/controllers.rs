@@ -297,10 +297,18 @@ impl Simulation {
     }
 
     /// Three or more witnesses must unlock the controllers without one of them, so the operator omits a destroyed one only from fewer.
+    /// During a change of the witnesses, the previous set and the new one each need a read quorum.
     fn list_omitted_witnesses(&self, mut lock: tervol_api::ControllerLock) -> Vec<String> {
-        let needs_all = self.get_cluster_state().collect_witness_ids().len() < tervol_protocol::REPLICA_COUNT;
-        let destroyed = (0..self.servers.len()).filter(|server| needs_all && self.servers[*server].is_destroyed);
-        lock.changed_disk_servers.extend(destroyed.map(|server| Address::Server(server).to_string()));
+        let state = self.get_cluster_state();
+        let destroyed_servers = (0..self.servers.len()).filter(|server| self.servers[*server].is_destroyed);
+        let destroyed_names = Vec::from_iter(destroyed_servers.map(|server| Address::Server(server).to_string()));
+        let is_blocked = [&state.collect_witness_ids(), &state.get_witnesses().previous_ids].iter().any(|ids| {
+            ids.len() < tervol_protocol::REPLICA_COUNT
+                && destroyed_names.iter().any(|name| ids.contains(&tervol_protocol::ServerId::from_name(name)))
+        });
+        if is_blocked {
+            lock.changed_disk_servers.extend(destroyed_names);
+        }
         lock.changed_disk_servers
     }
 }

@@ -1,7 +1,8 @@
 //! Compares a learner with the reference model at its promotion.
 //!
-//! No proof can exclude damage that follows its read. So detected damage is accepted, but only in a block whose own data or
-//! metadata was hit after the proof had reached it. Earlier damage is accepted only in a backup that rejoins without a restart, and with
+//! No proof can exclude damage that follows its read. So detected damage is accepted, but only in a block whose own data,
+//! metadata or later WAL record was hit after the proof had reached it.
+//! Earlier damage is accepted only in a backup that rejoins without a restart, and with
 //! `skips_old_blocks` in the versions that a returning member already had. A difference that no checksum detects is never accepted.
 //! A read ahead of the digest, or in an earlier epoch, counts only if the disk has seen it, since the first session of this process.
 //! Whether a replica may skip those versions follows from the injected faults, and not from what it reports.
@@ -346,6 +347,15 @@ impl Simulation {
             Ok(blocks) if !is_log_short => {
                 // Recovery then loads a checkpoint from before the session. The proof has read the successors of its pages.
                 let is_checkpoint_stale = history.has_lost_manifests(&disk.damage_log) && !has_target();
+                // A checkpoint overwrites a block in place, and until its end only the record explains the new data.
+                let recovered_position = open_audit().and_then(|audit| audit.find_last_position(replica_id));
+                let has_lost_overwrite = |block: u64| {
+                    let is_lost =
+                        |position: &Position| recovered_position.as_ref().is_ok_and(|last| position.lsn > last.lsn);
+                    let mut lost_positions = disk.iter_flushed_positions(replica_id).filter(is_lost);
+                    lost_positions.any(|position| ledger.changes_blocks(position, &(block..block + 1)))
+                        && disk.damage_log.has_file_damage(history.get_proof_time(block), |file| file == FileName::Wal)
+                };
                 for (block, dependencies) in &blocks {
                     let proof_time =
                         if is_checkpoint_stale { history.first_session_time } else { history.get_proof_time(*block) };
@@ -362,7 +372,7 @@ impl Simulation {
                         history.is_hit_after_proof(&disk.damage_log, proof_time, dependency)
                             || !proof.is_rejoin() && reads.is_hit_after_access(&disk.damage_log, *block, dependency)
                     };
-                    if !dependencies.iter().any(is_hit) {
+                    if !dependencies.iter().any(is_hit) && !has_lost_overwrite(*block) {
                         return Err(Difference::Detected(format!(
                             "block={block} is unreadable, but no fault has hit dependencies={dependencies:?} since its proof"
                         )));

@@ -1,12 +1,16 @@
 //! The operator's forced recovery, and how the checks continue after it.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tervol_api::{RecoveryOutcome, RecoveryPlan, WriteLoss};
 use tervol_controller::AdminRequest;
-use tervol_protocol::{AttachmentGeneration, Position, ReplicaLocation, VolumeConfig};
-use tervol_storage::FileName;
+use tervol_protocol::{
+    AttachmentGeneration, BLOCKS_PER_REGION, Lsn, Position, ReplicaLocation, VolumeConfig, VolumeId, get_region_blocks,
+};
+use tervol_storage::{BlockDependency, FileName};
 
 use super::{Simulation, parse_volume_name};
 use crate::audit::{Audit, Difference};
@@ -185,6 +189,39 @@ impl Simulation {
         Ok(match replicas.filter(|replica| replica.is_ahead).max_by_key(|replica| replica.complete_lsn) {
             Some(best) => (0..self.servers.len()).find(|server| Address::Server(*server).to_string() == best.server),
             None => server,
+        })
+    }
+
+    /// Returns whether the volume's sole member has lost the table page of one of `blocks` to an injected fault, and its log has a
+    /// write to that region which no former member has. Only a forced recovery makes such a block readable.
+    pub(super) fn has_lost_last_table_page(&self, volume_id: VolumeId, blocks: &Range<u64>) -> bool {
+        let Some(record) = self.get_cluster_state().get_volumes().get(&volume_id) else { return false };
+        let [member] = &record.config.members[..] else { return false };
+        let get_disk = |location: &ReplicaLocation| self.servers[self.find_server(location)].get_disk(volume_id);
+        let open_audit = |location| Audit::open(get_disk(location).content.clone(), &self.config.store);
+        let location = &member.location;
+        let Ok(last) = open_audit(location).and_then(|audit| audit.find_last_position(location.replica_id)) else {
+            return false;
+        };
+        let learners = record.config.learners.iter().map(|learner| &learner.location);
+        let former_members = learners.filter(|location| self.checker.member_ids.contains(&location.replica_id));
+        let audits =
+            Vec::from_iter(former_members.filter_map(|former| Some((former.replica_id, open_audit(former).ok()?))));
+        let ledger = &self.checker.ledgers[&volume_id];
+        let has_uncopied_write = |block: u64| {
+            let region = block / BLOCKS_PER_REGION;
+            let copied_lsns = audits.iter().filter_map(|(id, audit)| audit.find_complete_lsn(*id, region));
+            let lsns = copied_lsns.max().unwrap_or_default().0 + 1..=last.lsn.0;
+            let mut positions = lsns.map(|lsn| ledger.find_position(last, Lsn(lsn)));
+            positions.any(|position| ledger.changes_blocks(position, &get_region_blocks(region..region + 1)))
+        };
+        let is_damaged_table_page = |dependency: &BlockDependency| {
+            matches!(dependency, BlockDependency::Bytes(file @ FileName::Table { .. }, _)
+                if get_disk(location).damage_log.has_file_damage(Duration::ZERO, |other| other == *file))
+        };
+        let damaged_blocks = open_audit(location).and_then(|mut audit| audit.list_damaged_blocks(location.replica_id));
+        damaged_blocks.into_iter().flatten().any(|(block, dependencies)| {
+            blocks.contains(&block) && dependencies.iter().any(is_damaged_table_page) && has_uncopied_write(block)
         })
     }
 

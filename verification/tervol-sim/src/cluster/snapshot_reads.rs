@@ -171,6 +171,9 @@ impl Simulation {
             (Err(IoError::VolumeDeleted), _) if !self.get_cluster_state().get_volumes().contains_key(volume_id) => {
                 Ok("reads_of_deleted_snapshots")
             }
+            (Err(IoError::Unreadable), _) if self.has_lost_last_table_page(*volume_id, &blocks) => {
+                Ok("snapshot_reads_awaiting_forced_recovery")
+            }
             (Err(error), _) => Err(error.to_string()),
         }
     }
