@@ -167,7 +167,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A catch-up used a full server's whole reserve](bugs/catch-up-used-whole-reserve.md)
 - [The simulator dated a lost write from its submission](bugs/checker-dated-lost-write-from-submission.md)
 - [The checker expected no snapshots after a forced recovery](bugs/checker-expected-no-snapshots.md)
-- [The simulator omits the WAL from the dependencies of an overwritten block (open)](bugs/checker-omits-wal-of-overwritten-block.md)
+- [The simulator omitted the WAL from the dependencies of an overwritten block](bugs/checker-omits-wal-of-overwritten-block.md)
 - [The simulator took a repeated snapshot report for a new acknowledgment](bugs/checker-took-repeated-report-for-new.md)
 - [The client configuration accepted paths that need a shell](bugs/client-accepted-unexpanded-paths.md)
 - [A client was refused during a long rollback](bugs/client-refused-during-long-rollback.md)
@@ -556,7 +556,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [False alarms of the simulator](bugs/simulator-false-alarms-of-faulty-disks.md)
 - [The simulator did not recognize a disk that had lost its ID](bugs/simulator-missed-a-lost-disk-id.md)
 - [One slow backup delays every read during a checksum conversion](bugs/slow-backup-delays-unconverted-reads.md)
-- [A slow backup without a spare server throttles its guest (open)](bugs/slow-backup-without-spare-throttles-guest.md)
+- [A slow backup without a spare server throttled every burst](bugs/slow-backup-without-spare-throttles-guest.md)
 - [A disk stall at SIGTERM lost the stop record](bugs/slow-disk-lost-stop-record.md)
 - [Controllers with slow disks elected no leader](bugs/slow-disks-prevented-election.md)
 - [A slow name lookup made every dial fail](bugs/slow-name-lookup.md)

@@ -281,6 +281,10 @@ pub enum ControlCommand {
         volume_id: VolumeId,
         #[n(1)]
         replica_id: ReplicaId,
+        /// No server could replace it, so it falls behind only as far as a backlog allows. Needs cluster version 8.
+        #[n(2)]
+        #[cbor(default)]
+        must_stay: bool,
     },
     /// Asks for one `Echo` of this size. The next `PerformanceReport` has its rate.
     #[n(7)]

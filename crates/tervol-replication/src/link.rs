@@ -2,6 +2,7 @@
 
 mod absence;
 mod backlog_reader;
+mod slow_replay;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -105,6 +106,8 @@ pub(crate) struct FollowerLink {
     /// The connection has ended since the follower's last message.
     pub is_disconnected: bool,
     absence: Option<Absence>,
+    /// Until then, a slow backup paces the guest instead of falling further behind.
+    slow_replay_retry_time: Timestamp,
     /// From the last acknowledgment.
     pub base_lane_count: u64,
     pub is_copy_paused: bool,
@@ -171,6 +174,7 @@ impl FollowerLink {
             is_confirmation_due: false,
             is_disconnected: false,
             absence: None,
+            slow_replay_retry_time: now,
             acknowledged_bytes: 0,
             confirmed_probe_sequence: 0,
             base_lane_count: 0,

@@ -307,9 +307,9 @@ impl Replica {
         }
     }
 
-    pub fn handle_bypass_request(&mut self, context: &mut Context, replica_id: ReplicaId) {
+    pub fn handle_bypass_request(&mut self, context: &mut Context, replica_id: ReplicaId, must_stay: bool) {
         if let Role::Primary(primary) = &mut self.role {
-            primary.start_bypass(context.server, replica_id);
+            primary.start_bypass(context.server, replica_id, must_stay);
         }
     }
 

@@ -281,8 +281,10 @@ impl RunningServer {
             ControlCommand::TestLink { peer_id, byte_count } => {
                 self.set.effects.outputs.push_back(build_echo(self.set.server.now, peer_id, byte_count))
             }
-            ControlCommand::BypassFollower { volume_id, replica_id } => {
-                self.set.deliver(volume_id, |replica, context| replica.handle_bypass_request(context, replica_id));
+            ControlCommand::BypassFollower { volume_id, replica_id, must_stay } => {
+                self.set.deliver(volume_id, |replica, context| {
+                    replica.handle_bypass_request(context, replica_id, must_stay)
+                });
             }
             ControlCommand::PrioritizeVerification { verified_counts } => {
                 self.verifier.verified_counts = verified_counts
@@ -321,7 +323,7 @@ impl RunningServer {
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let status = self.set.effects.store.get_status();
         self.set.server.set_disk_full(status.is_disk_full, status.is_wal_exhausted);
-        self.set.server.set_backlog_space(status.has_backlog_file_space);
+        self.set.server.set_backlog_space(status.has_backlog_file_space, status.can_double_backlog_files);
         // Reclaimable space does not count, because the checkpoint that frees it needs free space.
         let is_reserve_low = status.free_bytes < status.reserved_bytes / 2;
         self.set.server.set_low_reserve(is_reserve_low.then_some(status.free_bytes));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{ControlCommand, ReplicaLocation, ServerId, Timestamp};
+use tervol_protocol::{ClusterVersion, ControlCommand, ReplicaLocation, ServerId, Timestamp};
 
 use super::failure_domains::count_domain_peers;
 use super::handover::iter_candidates;
@@ -66,13 +66,14 @@ impl SlowReplicaPolicy {
         }
         self.next_bypass_at = view.now + tervol_protocol::BYPASS_DURATION / 4;
         view.has_passed(self.next_bypass_at);
-        let command =
-            ControlCommand::BypassFollower { volume_id: view.config.volume_id, replica_id: follower.replica_id };
-        is_replaceable(view, follower).then_some((primary.server_id, command))
+        let (volume_id, must_stay) = (view.config.volume_id, !is_replaceable(view, follower));
+        let command = ControlCommand::BypassFollower { volume_id, replica_id: follower.replica_id, must_stay };
+        let can_replay = view.state.get_cluster_version() >= ClusterVersion::V8 && count_prompt_members(view) >= 2;
+        (!must_stay || can_replay).then_some((primary.server_id, command))
     }
 }
 
-/// A bypassed follower may never catch up. Without a replacement, the third replica is worth more than the guest's speed.
+/// A bypassed follower may never catch up. Without a replacement, the third replica is worth more than the guest's throughput.
 fn is_replaceable(view: &VolumeView, follower: &ReplicaLocation) -> bool {
     let retained_servers: Vec<_> =
         view.iter_voters().filter(|voter| *voter != follower).map(|voter| voter.server_id).collect();

@@ -70,6 +70,11 @@ fn compare_no_server_with_those_of_another_pool() {
     assert!(slow_ids.iter().all(|server_id| !get_details(&fixture, *server_id).status.is_slow));
 }
 
+/// Returns whether a primary was allowed to leave a slow follower behind for good.
+fn is_evictable(fixture: &Fixture) -> bool {
+    fixture.sent.iter().any(|(_, command)| matches!(command, ControlCommand::BypassFollower { must_stay: false, .. }))
+}
+
 #[test]
 fn leave_slow_server_only_for_one_in_its_zone() {
     for (zone_server_count, expected_move_count) in [(1, 0), (2, 1)] {
@@ -80,9 +85,7 @@ fn leave_slow_server_only_for_one_in_its_zone() {
         report_burst(&mut fixture);
         report_slow_servers(&mut fixture, 120, &[slow_id]);
         assert_eq!(fixture.count_events(EventKind::MoveStarted), expected_move_count);
-        let is_bypassed =
-            fixture.sent.iter().any(|(_, command)| matches!(command, ControlCommand::BypassFollower { .. }));
-        assert_eq!(is_bypassed, expected_move_count > 0);
+        assert_eq!(is_evictable(&fixture), expected_move_count > 0);
     }
 }
 
@@ -97,7 +100,7 @@ fn move_the_primary_role_first_and_data_later() {
     assert!(fixture.find_primary().is_some_and(|server_id| server_id != primary));
     assert_eq!(get_details(&fixture, primary).status.slow_cause, Some(DelayCause::DiskWrite));
     report_slow_servers(&mut fixture, 25, &[primary]);
-    assert!(fixture.sent.iter().any(|(_, command)| matches!(command, ControlCommand::BypassFollower { .. })));
+    assert!(is_evictable(&fixture));
     assert_eq!(fixture.count_events(EventKind::MoveStarted), 0);
 
     report_slow_servers(&mut fixture, 6, &[primary]);

@@ -114,6 +114,19 @@ impl FollowerLink {
         self.absence.as_mut().expect("the backup is absent").phase = Phase::Replaying(replay);
     }
 
+    /// Lets the lag grow by one window. A backup that has not been absent starts to replay where it is.
+    pub(super) fn raise_replay_lag_target(&mut self, log: &Log, server: &mut ServerState) {
+        let lag_target_bytes = self.get_lag_bytes(log) + server.limits.window_bytes;
+        if let Some(replay) = self.find_replay_mut() {
+            replay.lag_target_bytes = lag_target_bytes;
+            return;
+        }
+        server.counters.absences_started += 1;
+        let replay =
+            Replay { reader: BacklogReader::default(), end_lsn: None, lag_target_bytes, progress_time: server.now };
+        self.absence = Some(Absence { start_time: server.now, phase: Phase::Replaying(replay) });
+    }
+
     pub(super) fn record_replay_progress(&mut self, now: Timestamp, byte_count: u64) {
         if let Some(replay) = self.find_replay_mut() {
             replay.lag_target_bytes = replay.lag_target_bytes.saturating_sub(byte_count / SHRINK_DIVISOR);

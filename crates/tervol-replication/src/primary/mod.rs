@@ -379,7 +379,7 @@ impl Primary {
         local.finish_recovery(context, self.epoch_start_lsn);
         let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
         self.update_absences(local, context);
-        self.update_bypass(context.server);
+        self.update_bypass(local, context);
         self.membership.is_retirement_allowed = self.divergence_monitor.allows_retirement(local, context.server);
         self.membership.requires_former_member = conversion::requires_former_member(local);
         self.membership.is_promotion_allowed = !local.is_uncompared() || self.membership.requires_former_member;

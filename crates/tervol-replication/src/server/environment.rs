@@ -74,6 +74,8 @@ pub struct ServerEnvironment {
     pub is_wal_exhausted: bool,
     /// False while the disk is too full for any backlog.
     pub has_backlog_space: bool,
+    /// The backlogs of all volumes take at most half of the space that they may.
+    pub can_double_backlogs: bool,
     /// The end of this process's last pause or disk stall. Earlier silence does not count against a peer.
     pub responsive_since: Timestamp,
 }

@@ -85,6 +85,7 @@ impl ServerState {
             is_disk_full: false,
             is_wal_exhausted: false,
             has_backlog_space: true,
+            can_double_backlogs: true,
             responsive_since: Timestamp::default(),
         };
         Self {
@@ -139,7 +140,8 @@ impl ServerState {
         self.reserve.set_low_free_bytes(free_bytes);
     }
 
-    pub fn set_backlog_space(&mut self, has_backlog_space: bool) {
+    pub fn set_backlog_space(&mut self, has_backlog_space: bool, can_double_backlogs: bool) {
+        self.environment.can_double_backlogs = can_double_backlogs;
         self.environment.has_backlog_space = has_backlog_space;
     }
 

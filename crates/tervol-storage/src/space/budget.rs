@@ -183,6 +183,10 @@ impl SpaceBudget {
         self.has_backlog_file_space() && total_bytes <= self.get_usable_bytes() / BACKLOG_FILE_DIVISOR
     }
 
+    pub fn can_double_backlog_files(&self) -> bool {
+        self.can_grow_backlog_file(self.backlog_file_bytes + self.other_load.backlog_file_bytes)
+    }
+
     pub fn set_other_load(&mut self, load: SpaceLoad) {
         self.other_load = load;
     }

@@ -20,6 +20,8 @@ pub struct StoreStatus {
     pub backlog_file_bytes: u64,
     /// If false, all backlog frames must be dropped.
     pub has_backlog_file_space: bool,
+    /// The backlog files of all stores take at most half of their limit.
+    pub can_double_backlog_files: bool,
     /// Free space that is kept for the writes in the WAL and for metadata.
     pub reserved_bytes: u64,
     /// False if descriptors, inodes or the memory for block maps have run out.
@@ -119,6 +121,7 @@ impl Store {
             available_bytes: space.get_budget().get_available_bytes(),
             backlog_file_bytes: space.get_budget().get_backlog_file_bytes(),
             has_backlog_file_space: space.get_budget().has_backlog_file_space() && !space.has_blocked_write(),
+            can_double_backlog_files: space.get_budget().can_double_backlog_files(),
             reserved_bytes: space.get_budget().get_reserve_bytes(),
             can_create_replica: !disk_space.is_out_of_files && !map_budget.is_full(),
             is_disk_full: space.is_disk_full() || map_budget.is_full(),

@@ -3,6 +3,7 @@
 mod evictions;
 pub mod pins;
 mod second_events;
+mod slow_backup;
 
 use std::ops::Range;
 use std::time::Duration;
