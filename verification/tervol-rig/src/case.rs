@@ -49,6 +49,8 @@ pub struct Case {
     pub name: &'static str,
     pub server_count: usize,
     pub server_core_count: usize,
+    /// Further lines of each server's configuration file.
+    pub server_settings: &'static str,
     /// A busy loop of normal priority competes for each server core.
     pub has_cpu_contention: bool,
     /// Each server's control group may use this many cores, as under a container's `cpu.max`.
@@ -103,6 +105,7 @@ pub fn list_cases() -> Vec<Case> {
         name: "storm-fifo",
         server_count: 6,
         server_core_count: 3,
+        server_settings: "",
         has_cpu_contention: false,
         cpu_quota_core_count: None,
         has_cpu_limit: true,
@@ -153,7 +156,7 @@ pub fn list_cases() -> Vec<Case> {
         name: "convergence",
         link_limit: LinkLimit::SpareServers(25e6),
         volume_bytes: 1 << 30,
-        load: Some(uniform_writes),
+        load: Some(uniform_writes.clone()),
         targets: create_targets(None, 1.1),
         ..single.clone()
     };
@@ -203,6 +206,14 @@ pub fn list_cases() -> Vec<Case> {
             ..storm.clone()
         },
         single.clone(),
+        Case {
+            name: "single-large",
+            // The defaults for a `memory_limit` of 8 GiB, divided by 1,024 like the volume's 4 TiB.
+            server_settings: "metadata_cache_size = \"512KiB\"\nmetadata_delta_size = \"1MiB\"",
+            load: Some(uniform_writes),
+            targets: Targets { p99_ratio: Some(1.5), ..single.targets },
+            ..single.clone()
+        },
         Case {
             name: "single-far",
             delay: Some(PathDelay { round_trip: Duration::from_millis(10), jitter: Duration::ZERO }),

@@ -127,9 +127,10 @@ impl Testbed {
             let link = Link::create(&name, number, &link_cores[usize::from(number) - 1])?;
             let disk = cores.run_pinned(|| Disk::create(&name, disk_bytes))?;
             let settings = format!(
-                "data_directory = {:?}\nlisten_address = \"{}:7100\"\nhost = {name:?}\ncontrollers = {node_addresses:?}",
+                "data_directory = {:?}\nlisten_address = \"{}:7100\"\nhost = {name:?}\ncontrollers = {node_addresses:?}\n{}",
                 disk.mount_point.join("data"),
                 link.ip,
+                case.server_settings,
             );
             case.delay.map(|delay| start_delay(&link, SERVER_SUBNET, delay)).transpose()?;
             // The server inherits the group, so it knows its quota from the start, as in a container.
