@@ -140,6 +140,27 @@ impl Checkpointer {
         });
     }
 
+    /// Like [`Self::request_index_rewrite`] for a replica that may have guests: checkpoints continue while the groups of a large
+    /// index are written.
+    pub async fn rewrite_index_in_background(self: &Rc<Self>, replica: &Rc<DiskReplica>) {
+        // A pending rewrite may have captured earlier state.
+        let rewrite_count = 1 + u64::from(replica.read_state(ReplicaState::is_rewrite_pending));
+        let end_generation = replica.get_index_extent().generation + rewrite_count;
+        for _ in 0..rewrite_count {
+            if !replica.read_state(|state| state.should_prepare_frames(self.options.max_inline_rewrite_bytes)) {
+                break;
+            }
+            self.start_index_rewrite(replica);
+            replica.wait_until(|state| !state.next_index.has_writer()).await;
+            self.request_checkpoint(replica).await;
+            if replica.get_index_extent().generation >= end_generation {
+                // A generation is installed before its manifest is durable.
+                return self.request_checkpoint(replica).await;
+            }
+        }
+        self.request_index_rewrite(replica).await;
+    }
+
     /// Like [`Self::request_checkpoint`], but the checkpoint starts a new generation of the index, which holds no earlier state.
     pub fn request_index_rewrite(self: &Rc<Self>, replica: &Rc<DiskReplica>) -> impl Future<Output = ()> + use<> {
         replica.modify_state(|state| {

@@ -93,7 +93,7 @@ impl Engine {
             manifest.clone(),
             checkpointer.clone(),
         );
-        let frame_recoverer = FrameRecoverer::new(&context, index_reader.clone(), groups.clone());
+        let frame_recoverer = FrameRecoverer::new(&context, index_reader.clone(), groups.clone(), checkpointer.clone());
         Self {
             backlog_file: BacklogFile::new(&context),
             context,

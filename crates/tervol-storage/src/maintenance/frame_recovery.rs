@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use crate::checkpoint::Checkpointer;
 use crate::context::StoreContext;
 use crate::error::FormatError;
 use crate::index::{GroupCache, IndexReader};
@@ -17,11 +18,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(15);
 /// The delay is at least this fraction, so that a bad sector is read less and less often.
 const LATE_RETRY_DELAY_DIVISOR: u32 = 64;
 
-/// Requests the rewrite that removes the earlier index files, once none of them is needed.
-fn release_old_generations(state: &mut ReplicaState) {
+fn needs_old_generation(state: &ReplicaState) -> bool {
     let generation = state.index_extent.generation;
-    state.is_rewrite_requested |=
-        state.map.iter_frame_references(generation).all(|reference| reference.generation == generation);
+    state.map.iter_frame_references(generation).any(|reference| reference.generation != generation)
 }
 
 pub(crate) struct FrameRecoverer {
@@ -29,12 +28,13 @@ pub(crate) struct FrameRecoverer {
     replicas: Rc<ReplicaRegistry>,
     index_reader: Rc<IndexReader>,
     groups: Rc<GroupCache>,
+    checkpointer: Rc<Checkpointer>,
 }
 
 impl FrameRecoverer {
-    pub fn new(context: &StoreContext, index_reader: Rc<IndexReader>, groups: Rc<GroupCache>) -> Rc<Self> {
+    pub fn new(context: &StoreContext, index_reader: Rc<IndexReader>, groups: Rc<GroupCache>, checkpointer: Rc<Checkpointer>) -> Rc<Self> {
         let StoreContext { runtime, replicas, .. } = context.clone();
-        Rc::new(Self { runtime, replicas, index_reader, groups })
+        Rc::new(Self { runtime, replicas, index_reader, groups, checkpointer })
     }
 
     /// Starts the due retries of `replica`, unless its previous ones are running.
@@ -52,8 +52,9 @@ impl FrameRecoverer {
                 next_index = index + 1;
                 has_old_generation |= frame.generation.is_some();
             }
-            if has_old_generation {
-                owner.modify_state(release_old_generations);
+            // The rewrite removes the earlier index files.
+            if has_old_generation && !owner.read_state(needs_old_generation) {
+                recoverer.checkpointer.start_index_rewrite(&owner);
             }
             owner.modify_state(|state| state.is_recovering_frames = false);
         });

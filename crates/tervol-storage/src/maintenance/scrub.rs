@@ -66,7 +66,7 @@ impl MetadataScrubber {
         while let Some(replica) = next_replica {
             if !self.verify_index(&replica).await {
                 has_damage = true;
-                self.checkpointer.request_index_rewrite(&replica).await;
+                self.checkpointer.rewrite_index_in_background(&replica).await;
             }
             replica.modify_state(|state| state.is_sweep_due |= std::mem::take(&mut state.is_unswept_since_start));
             next_replica = self.replicas.find_source(&replica).map(|(source, _)| source);

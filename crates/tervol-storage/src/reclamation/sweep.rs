@@ -128,7 +128,7 @@ impl Sweeper {
 
     async fn forget_closed_gaps(&self, replica: &Rc<DiskReplica>, empty_gaps: &BTreeSet<StampRange>) {
         // Neither a crash nor damage to the index log may bring back a merged version: a new clone would read it.
-        self.checkpointer.request_index_rewrite(replica).await;
+        self.checkpointer.rewrite_index_in_background(replica).await;
         if !replica.is_deleted() {
             self.replicas.change_replica(replica, |state| {
                 Arc::make_mut(&mut state.metadata.volume_state.catalog)

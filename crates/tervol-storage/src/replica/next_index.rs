@@ -49,13 +49,17 @@ impl ReplicaState {
         self.map.iter_groups(0..END_GROUP).map(|(index, group)| (index, group.summary, group.history.clone())).collect()
     }
 
+    pub fn should_prepare_frames(&self, max_inline_bytes: u64) -> bool {
+        let size_bytes = self.index_extent.base_length + self.map.get_tail_change_count() as u64 * ENCODED_CHANGE_BYTES;
+        size_bytes > max_inline_bytes && self.has_only_current_frames() && !self.is_deleted
+    }
+
     /// Returns the groups for `IndexWriter::prepare_frames`, or requests the rewrite from the next checkpoint.
     pub fn start_rewrite(&mut self, max_inline_bytes: u64) -> Option<Vec<CapturedGroup>> {
         if self.is_rewrite_pending() {
             return None;
         }
-        let size_bytes = self.index_extent.base_length + self.map.get_tail_change_count() as u64 * ENCODED_CHANGE_BYTES;
-        if size_bytes <= max_inline_bytes || !self.has_only_current_frames() {
+        if !self.should_prepare_frames(max_inline_bytes) {
             self.is_rewrite_requested = true;
             return None;
         }

@@ -13,6 +13,10 @@ use crate::scenarios::*;
 
 const NEXT_INDEX_FILE: FileName = FileName::Index { replica_id: REPLICA, generation: 1 };
 
+fn hang_next_index_writes(operation: &DiskOperation) -> Fault {
+    if matches!(operation, DiskOperation::Write { file: NEXT_INDEX_FILE, .. }) { Fault::Hang } else { Fault::None }
+}
+
 struct Fixture {
     driver: Driver,
     records: Vec<Arc<Record>>,
@@ -54,10 +58,7 @@ impl Fixture {
             ..StoreOptions::new_tiny()
         };
         let mut fixture = Self::new(seed, options);
-        fixture.driver.select_fault = |operation| match operation {
-            DiskOperation::Write { file: NEXT_INDEX_FILE, .. } => Fault::Hang,
-            _ => Fault::None,
-        };
+        fixture.driver.select_fault = hang_next_index_writes;
         while !fixture.driver.disk.list_files().contains(&NEXT_INDEX_FILE) {
             fixture.write_uniformly(512, 1, 2);
         }
@@ -142,7 +143,7 @@ fn continue_checkpoints_during_a_rewrite_and_keep_their_changes() {
 }
 
 #[test]
-fn discard_prepared_frames_when_the_scrub_requests_a_rewrite() {
+fn repeat_a_pending_rewrite_when_the_scrub_requests_one() {
     crate::check_seeds(8, |seed| {
         let mut fixture = Fixture::with_hanging_rewrite(seed);
         fixture.write_uniformly(768, 4, 2);
@@ -152,6 +153,27 @@ fn discard_prepared_frames_when_the_scrub_requests_a_rewrite() {
         fixture.driver.run_for(SECOND);
         fixture.driver.select_fault = |_| Fault::None;
         fixture.driver.wait_until(|_| scrub.borrow().is_some());
+        fixture.verify_after_restart();
+    });
+}
+
+#[test]
+fn continue_checkpoints_during_the_rewrite_of_a_damaged_log() {
+    crate::check_seeds(4, |seed| {
+        let options = StoreOptions { index_rewrite_bytes: 1 << 30, ..StoreOptions::new_tiny() };
+        let mut fixture = Fixture::new(seed, options);
+        fixture.write_uniformly(512, 4, 2);
+        write_checkpoint(&mut fixture.driver);
+        assert!(fixture.driver.disk.flip_bit(FileName::Index { replica_id: REPLICA, generation: 0 }, 30, 0));
+        fixture.driver.select_fault = hang_next_index_writes;
+        let scrub = fixture.driver.spawn_future(fixture.driver.store.scrub_metadata(REPLICA));
+        fixture.driver.wait_until(|driver| driver.disk.list_files().contains(&NEXT_INDEX_FILE));
+        // These wrap the WAL.
+        fixture.write_uniformly(768, 12, 2);
+        write_checkpoint(&mut fixture.driver);
+        assert!(scrub.borrow().is_none());
+        fixture.driver.select_fault = |_| Fault::None;
+        fixture.driver.wait_until(|_| *scrub.borrow() == Some(true));
         fixture.verify_after_restart();
     });
 }
