@@ -9,6 +9,8 @@ pub enum Mutation {
     SkipPrimarySessionCheck,
     SkipControllerSessionCheck,
     SkipMergeRule,
+    InstallBasePageOverPage,
+    InstallBasePageDuringMerge,
     StoreOnlyCrc,
     SkipChecksumBinding,
     SkipAppendVerification,

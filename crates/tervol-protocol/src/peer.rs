@@ -259,7 +259,7 @@ pub struct BaseAssignment {
 pub struct ChunkFlow {
     /// The lane does not yield to guests.
     pub is_urgent: bool,
-    /// No chunk continues this one, so the learner writes it at once.
+    /// The learner writes this chunk at once, because no chunk continues it, or because the lane is slow.
     pub is_last_of_read: bool,
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tervol_protocol::REGION_BYTES;
 
+use crate::geometry::REGION_BLOCK_COUNT;
 use crate::map::MapChange;
 use crate::memory::{MemoryBudget, MemoryKind};
 use crate::table::{DataVersion, HEAD_PAGE_COUNT};
@@ -54,6 +55,8 @@ pub struct StoreOptions {
     pub min_fragment_count: usize,
     /// A table page that needs more disk pages starts with the versions of the head, which are read without the others.
     pub max_plain_page_count: usize,
+    /// A learner writes the table page of a region at once if one layer has this many blocks there. For fewer, deltas are cheaper.
+    pub min_base_page_block_count: usize,
 }
 
 impl Default for StoreOptions {
@@ -85,6 +88,7 @@ impl StoreOptions {
             min_redirect_bytes: REGION_BYTES,
             min_fragment_count: 32,
             max_plain_page_count: HEAD_PAGE_COUNT,
+            min_base_page_block_count: REGION_BLOCK_COUNT / 2,
         }
     }
 
@@ -141,6 +145,7 @@ impl StoreOptions {
             min_redirect_bytes: 16 << 10,
             min_fragment_count: 2,
             max_plain_page_count: 0,
+            min_base_page_block_count: 4,
         }
     }
 }

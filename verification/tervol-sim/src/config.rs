@@ -198,6 +198,7 @@ impl SimulationConfig {
                 min_fragment_count: [1, 1, 2, 4, 32][(seed % 5) as usize],
                 min_redirect_bytes: choose(random, &[8, 16, 1024]) << 10,
                 max_inline_rewrite_bytes: [0, 0, 1 << 20][(seed / 23 % 3) as usize],
+                min_base_page_block_count: [1, 1, 3, 128][(seed / 11 % 4) as usize],
                 max_plain_page_count: [0, 0, 0, 2][(seed / 19 % 4) as usize],
             },
             replication_limits: ReplicationLimits {

@@ -28,6 +28,8 @@ const MAX_BUFFERED_REGIONS: usize = 8;
 const MAX_READ_AHEAD_MILLISECONDS: u64 = 250;
 /// The learner writes the regions with less data together, unless the operator's limit delays the next one.
 const MIN_SEPARATE_REGION_BYTES: u64 = 64 << 10;
+/// A slow lane asks for the write of a part of a region after this fraction of its timeout.
+const BATCH_TIMEOUT_DIVISOR: u32 = 5;
 const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
 /// Bounds what waits for the learner's disk.
 const MAX_UNWRITTEN_BYTES: u64 = 8 << 20;
@@ -74,6 +76,8 @@ pub(crate) struct BaseLane {
     /// When the oldest entry of each was last removed.
     receipt_progress_time: Timestamp,
     write_progress_time: Timestamp,
+    /// Of the first chunk since the last one that has asked the learner to write.
+    batch_start_time: Option<Timestamp>,
     has_learner_guest: bool,
     is_learner_saturated: bool,
     window_bytes: u64,
@@ -104,6 +108,7 @@ impl BaseLane {
             unwritten_chunks: BTreeMap::new(),
             receipt_progress_time: now,
             write_progress_time: now,
+            batch_start_time: None,
             has_learner_guest: true,
             is_learner_saturated: false,
             window_bytes: 0,
@@ -294,6 +299,9 @@ impl BaseLane {
             && (self.last_read_bytes >= MIN_SEPARATE_REGION_BYTES
                 || self.buffers.len() == 1
                 || self.is_rate_limited(server));
+        let batch_age = server.now - *self.batch_start_time.get_or_insert(server.now);
+        let is_last_of_read = is_last_of_read || batch_age >= server.timeouts.base_chunk / BATCH_TIMEOUT_DIVISOR;
+        self.batch_start_time.take_if(|_| is_last_of_read);
         let flow = ChunkFlow { is_urgent: path_key.is_urgent, is_last_of_read };
         let message = self.endpoint.create_message(PrimaryMessage::BaseChunk { sequence, versions, flow });
         let volume_id = self.endpoint.volume_id;

@@ -1,21 +1,29 @@
 //! The learner's end of the base lane.
 //!
-//! Chunks are small to keep network queues short, and are joined up to `BATCH_BYTES` to save disk requests.
+//! Chunks are small to keep network queues short. Those of one read are joined, so that the store gets whole regions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use tervol_protocol::{BlockVersions, ChunkFlow, ChunkReceipt, Fenced, ServerId, Session, Timestamp};
+use tervol_protocol::{
+    BLOCKS_PER_REGION, BlockVersions, ChunkFlow, ChunkReceipt, ClusterVersion, Fenced, REGION_BYTES, ServerId, Session,
+    Timestamp,
+};
 
 use super::versions;
 use crate::local_state::LocalState;
 use crate::server::link_shaper::QueuedReceipt;
 use crate::{Context, Job, JobTag};
 
-const BATCH_BYTES: u64 = 256 << 10;
-/// Each chunk may cover another region, whose merge takes memory and CPU time however small the chunk is.
-const MAX_BATCH_CHUNK_COUNT: usize = 64;
+/// Covers the longest read of a base lane.
+const MAX_BATCH_BYTES: u64 = REGION_BYTES * 3 / 2;
+/// The merge of a region takes memory and CPU time however little data it has.
+const MAX_BATCH_REGION_COUNT: usize = 64;
+/// A region in chunks of one block.
+const MAX_BATCH_CHUNK_COUNT: usize = BLOCKS_PER_REGION as usize;
+/// A batch ends this long after its last chunk. A sender below `ClusterVersion::V8` does not end one before its lane would time out,
+/// so this then counts from the first chunk.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(100);
 
 /// Consecutive chunks that wait to be merged together.
@@ -24,7 +32,8 @@ struct Batch {
     sequences: Range<u64>,
     chunks: Vec<BlockVersions>,
     byte_count: u64,
-    start_time: Timestamp,
+    region_count: usize,
+    deadline: Timestamp,
 }
 
 pub(crate) struct BaseReceiver {
@@ -80,21 +89,31 @@ impl BaseReceiver {
             arrival_time: now,
         });
 
-        let is_continued = |batch: &Batch| {
-            batch.sequences.end == sequence
-                && batch.chunks.last().is_some_and(|last| versions::can_concatenate(last, &versions))
-        };
         let mut open_batch = self.batches.extract_if(.., |batch| batch.sender == sender).next();
-        if let Some(batch) = open_batch.take_if(|batch| !is_continued(batch)) {
+        if let Some(batch) = open_batch.take_if(|batch| batch.sequences.end != sequence) {
             self.start_merge(context, batch);
         }
-        let sequences = sequence..sequence;
-        let mut batch =
-            open_batch.unwrap_or(Batch { sender, sequences, chunks: Vec::new(), byte_count: 0, start_time: now });
+        let mut batch = open_batch.unwrap_or(Batch {
+            sender,
+            sequences: sequence..sequence,
+            chunks: Vec::new(),
+            byte_count: 0,
+            region_count: 0,
+            deadline: now + MAX_BATCH_DELAY,
+        });
+        let find_region = |chunk: &BlockVersions| chunk.runs.first().map(|run| run.first_block / BLOCKS_PER_REGION);
+        batch.region_count += usize::from(batch.chunks.last().and_then(find_region) != find_region(&versions));
         batch.sequences.end = next_sequence;
         batch.byte_count += byte_count;
+        if context.server.cluster_version >= ClusterVersion::V8 {
+            batch.deadline = now + MAX_BATCH_DELAY;
+        }
         batch.chunks.push(versions);
-        if batch.byte_count >= BATCH_BYTES || batch.chunks.len() == MAX_BATCH_CHUNK_COUNT || flow.is_last_of_read {
+        if flow.is_last_of_read
+            || batch.byte_count >= MAX_BATCH_BYTES
+            || batch.region_count == MAX_BATCH_REGION_COUNT
+            || batch.chunks.len() == MAX_BATCH_CHUNK_COUNT
+        {
             self.start_merge(context, batch);
         } else {
             self.batches.push(batch);
@@ -104,7 +123,7 @@ impl BaseReceiver {
     /// A slow lane must see progress before its batch is full.
     pub fn merge_overdue_batches(&mut self, context: &mut Context) {
         let now = context.server.now;
-        for batch in Vec::from_iter(self.batches.extract_if(.., |batch| now - batch.start_time >= MAX_BATCH_DELAY)) {
+        for batch in Vec::from_iter(self.batches.extract_if(.., |batch| now >= batch.deadline)) {
             self.start_merge(context, batch);
         }
     }

@@ -66,27 +66,3 @@ pub(crate) fn filter_trimmed_blocks(versions: &BlockVersions) -> BlockVersions {
         data_runs.flat_map(|run| (run.first_block..u64::MAX).take(run.block_count as usize)).collect();
     filter_blocks(versions, |block, stamp| stamp > Lsn(0) && !written_blocks.contains(&block))
 }
-
-fn get_end_block(versions: &BlockVersions) -> Option<u64> {
-    versions.runs.last().and_then(|run| run.first_block.checked_add(run.block_count.into()))
-}
-
-/// Returns whether the runs of `second` start after the last one of `first`.
-pub(crate) fn can_concatenate(first: &BlockVersions, second: &BlockVersions) -> bool {
-    get_end_block(first).zip(second.runs.first()).is_some_and(|(end_block, run)| end_block <= run.first_block)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn concatenate_nothing_after_a_run_whose_end_overflows() {
-        let create_versions = |first_block| BlockVersions {
-            runs: vec![VersionRun { first_block, block_count: 2, stamp: Lsn(1), has_data: false }],
-            ..BlockVersions::default()
-        };
-        assert!(can_concatenate(&create_versions(0), &create_versions(2)));
-        assert!(!can_concatenate(&create_versions(u64::MAX), &create_versions(2)));
-    }
-}

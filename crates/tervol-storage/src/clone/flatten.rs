@@ -47,7 +47,7 @@ impl Cloner {
                 return Ok(());
             }
             self.version_merger
-                .start_merge(replica.clone(), vec![versions], MergeKind::Restoration { watermark: None })
+                .start_merge(replica.clone(), versions, MergeKind::Restoration { watermark: None })
                 .await?;
         }
     }

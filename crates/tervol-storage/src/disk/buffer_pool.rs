@@ -100,8 +100,16 @@ impl PooledBuffer {
     /// The content is that of an earlier transfer, so the caller must overwrite all of it. Uses the heap while the
     /// calling thread's pool is exhausted, or its next chunk is not resident yet.
     pub fn allocate(length: usize) -> Self {
-        let slice = POOL.with_borrow_mut(|pool| pool.allocate_slice(length));
-        Self(slice.unwrap_or_else(|| Storage::Heap(allocate_zeroed_buffer(length))))
+        Self::take_from_pool(length).unwrap_or_else(|| Self::allocate_on_heap(length))
+    }
+
+    pub fn take_from_pool(length: usize) -> Option<Self> {
+        POOL.with_borrow_mut(|pool| pool.allocate_slice(length)).map(Self)
+    }
+
+    /// Touches all of the buffer, which may take a page fault per page.
+    pub fn allocate_on_heap(length: usize) -> Self {
+        Self(Storage::Heap(allocate_zeroed_buffer(length)))
     }
 
     pub fn freeze(self) -> Bytes {

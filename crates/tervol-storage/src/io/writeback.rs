@@ -42,6 +42,34 @@ impl Io {
         self.write_batches(replica, addresses, buffer, IoClass::Bulk, drop).await;
     }
 
+    /// Writes `extents` of one chunk as bulk work, without a flush. Each is a first address and aligned data. They are no dirty
+    /// blocks, so nothing may refer to them yet.
+    pub async fn write_unreferenced_blocks(&self, replica: &DiskReplica, extents: &[(Address, Bytes)]) {
+        let max_length = self.throttle.get_background_page_count(Direction::Write) * BLOCK_SIZE;
+        let mut transfers = Vec::<(FileName, usize, Vec<(u64, Bytes)>)>::new();
+        for (address, data) in extents {
+            let (segment, first_offset) = locate_address(*address);
+            for (part, offset) in data.chunks(max_length).zip((first_offset..).step_by(max_length)) {
+                let write = (offset, data.slice_ref(part));
+                match transfers.last_mut() {
+                    Some((_, length, writes))
+                        if *length + part.len() <= max_length && writes.len() < SHALLOW_BATCH_REQUEST_COUNT =>
+                    {
+                        *length += part.len();
+                        writes.push(write);
+                    }
+                    _ => transfers.push((FileName::Data { replica_id: replica.id, segment }, part.len(), vec![write])),
+                }
+            }
+        }
+        join_all(transfers.iter().map(|(file, length, writes)| {
+            self.write_replica_extents(replica, IoClass::Bulk, (*file, *length, writes.len()), || {
+                writes.iter().cloned()
+            })
+        }))
+        .await;
+    }
+
     async fn write_batches(
         &self,
         replica: &DiskReplica,

@@ -32,7 +32,12 @@ pub(crate) struct FrameRecoverer {
 }
 
 impl FrameRecoverer {
-    pub fn new(context: &StoreContext, index_reader: Rc<IndexReader>, groups: Rc<GroupCache>, checkpointer: Rc<Checkpointer>) -> Rc<Self> {
+    pub fn new(
+        context: &StoreContext,
+        index_reader: Rc<IndexReader>,
+        groups: Rc<GroupCache>,
+        checkpointer: Rc<Checkpointer>,
+    ) -> Rc<Self> {
         let StoreContext { runtime, replicas, .. } = context.clone();
         Rc::new(Self { runtime, replicas, index_reader, groups, checkpointer })
     }

@@ -19,6 +19,11 @@ impl BlockMap {
         &self.garbage_regions | RoaringBitmap::from_iter(&self.merging_regions)
     }
 
+    /// Returns whether the running merge step covers `region`.
+    pub fn is_merging(&self, region: Region) -> bool {
+        self.merging_regions.contains(&region)
+    }
+
     pub fn mark_garbage(&mut self, region: Region) {
         self.garbage_regions.insert(region);
     }

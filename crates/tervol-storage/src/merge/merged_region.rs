@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tervol_protocol::Lsn;
+use bytes::Bytes;
+use tervol_protocol::{DiskId, Lsn, ReplicaId};
 
+use crate::disk::{PAGE_SIZE, allocate_zeroed_buffer};
 use crate::geometry::{Extent, REGION_BLOCK_COUNT, Region};
 use crate::map::MapChange;
 use crate::replica::ReplicaState;
 use crate::space::{CompactionPlan, CompactionPriority, UnitKind};
 use crate::table::{
-    ALL_INDEXES, BlockEntry, EncodedPage, Retention, SplitPolicy, StoredRegion, VersionSet, hash_live_versions,
-    hash_page,
+    ALL_INDEXES, BlockEntry, EncodedPage, PageLocation, Retention, SplitPolicy, StoredRegion, VersionSet,
+    hash_live_versions, hash_page,
 };
 
 /// What the regions of one step share.
@@ -44,6 +46,25 @@ fn iter_extents(set: &VersionSet) -> impl Iterator<Item = Extent> {
     set.data_versions.iter().map(|version| Extent::from_address(version.address))
 }
 
+/// Returns the first page and the bytes of each run of consecutive pages. `merged_regions` ascend by their pages.
+pub(super) fn build_page_runs(
+    disk_id: DiskId,
+    replica_id: ReplicaId,
+    merged_regions: &[MergedRegion],
+) -> Vec<(u32, Bytes)> {
+    let written_regions: Vec<_> = merged_regions.iter().filter(|merged| !merged.pages.is_empty()).collect();
+    let build_run = |run: &[&MergedRegion]| {
+        let first_page = run[0].pages.start;
+        let mut buffer = allocate_zeroed_buffer((run[run.len() - 1].pages.end - first_page) as usize * PAGE_SIZE);
+        for MergedRegion { region, encoded_page, pages, .. } in run {
+            let location = PageLocation { disk_id, replica_id, region: *region, first_page: pages.start };
+            encoded_page.write_page(location, &mut buffer[(pages.start - first_page) as usize * PAGE_SIZE..]);
+        }
+        (first_page, buffer.freeze())
+    };
+    written_regions.chunk_by(|left, right| left.pages.end == right.pages.start).map(build_run).collect()
+}
+
 impl MergedRegion {
     /// Returns `None` if the page stays as it is. Also returns whether the page then holds exactly the live versions.
     pub fn compute(old: StoredRegion, parameters: &MergeParameters) -> (Option<Self>, bool) {
@@ -63,7 +84,7 @@ impl MergedRegion {
         (Self::from_page(old, page, split_policy.as_ref(), plan.map(|plan| plan.priority)), is_exact)
     }
 
-    fn from_page(
+    pub fn from_page(
         old: StoredRegion,
         page: VersionSet,
         split_policy: Option<&SplitPolicy>,
@@ -96,6 +117,15 @@ impl MergedRegion {
             compaction_priority,
             pages: 0..0,
         })
+    }
+
+    pub fn reserve_pages(&mut self, state: &mut ReplicaState) {
+        let page_count = self.encoded_page.count_disk_pages();
+        if page_count > 0 {
+            let first_page = state.map.allocator.reserve_units(UnitKind::TablePage, page_count);
+            let first_page = first_page.expect("a table is smaller than 16 TiB");
+            self.pages = first_page..first_page + page_count;
+        }
     }
 
     pub fn abandon_page(&self, state: &mut ReplicaState) {

@@ -8,11 +8,11 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use tervol_protocol::{DiskId, ReplicaId, Timestamp};
 
-use super::merged_region::{MergeParameters, MergedRegion};
+use super::merged_region::{MergeParameters, MergedRegion, build_page_runs};
 use super::page_demand::is_page_needed_by_clones;
 use super::pass::MergeScope;
 use crate::context::StoreContext;
-use crate::disk::{COMPUTE_JOB_COUNT, PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
+use crate::disk::{COMPUTE_JOB_COUNT, PAGE_BYTES, PAGE_SIZE};
 use crate::file_name::FileName;
 use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region};
 use crate::index::GroupCache;
@@ -22,8 +22,8 @@ use crate::options::StoreOptions;
 use crate::read::BlockReader;
 use crate::replica::{DiskReplica, GroupPin, MAX_STEP_GROUP_COUNT, MergeCycle, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
-use crate::space::{Pressure, SpaceAccount, UnitKind};
-use crate::table::{ALL_INDEXES, BlockEntry, PageCache, PageLocation, SplitPolicy, StoredRegion};
+use crate::space::{Pressure, SpaceAccount};
+use crate::table::{ALL_INDEXES, BlockEntry, PageCache, StoredRegion};
 
 /// Unless space is short, a merge for unmerged space must be able to free this many blocks per page that it writes.
 const MIN_UNMERGED_BLOCKS_PER_REGION: u64 = 4;
@@ -72,21 +72,6 @@ impl ReplicaState {
     fn queue_postponed_merges(&mut self, now: Timestamp) {
         self.kept_pages.iter_due_regions(now).for_each(|region| self.map.mark_garbage(region));
     }
-}
-
-/// Returns the first page and the bytes of each run of consecutive pages. `merged_regions` ascend by their pages.
-fn build_page_runs(disk_id: DiskId, replica_id: ReplicaId, merged_regions: &[MergedRegion]) -> Vec<(u32, Bytes)> {
-    let written_regions: Vec<_> = merged_regions.iter().filter(|merged| !merged.pages.is_empty()).collect();
-    let build_run = |run: &[&MergedRegion]| {
-        let first_page = run[0].pages.start;
-        let mut buffer = allocate_zeroed_buffer((run[run.len() - 1].pages.end - first_page) as usize * PAGE_SIZE);
-        for MergedRegion { region, encoded_page, pages, .. } in run {
-            let location = PageLocation { disk_id, replica_id, region: *region, first_page: pages.start };
-            encoded_page.write_page(location, &mut buffer[(pages.start - first_page) as usize * PAGE_SIZE..]);
-        }
-        (first_page, buffer.freeze())
-    };
-    written_regions.chunk_by(|left, right| left.pages.end == right.pages.start).map(build_run).collect()
 }
 
 pub(crate) struct TableMerger {
@@ -299,12 +284,7 @@ impl TableMerger {
         let loss_count = replica.read_state(|state| state.map.get_loss_count());
         let parameters = replica.read_state(|state| MergeParameters {
             retention: state.get_retention(),
-            split_policy: (self.reader.are_split_pages_enabled.get() && !state.metadata.is_retired).then(|| {
-                SplitPolicy {
-                    head_stamps: state.head_stamps.clone(),
-                    max_plain_page_count: self.options.max_plain_page_count,
-                }
-            }),
+            split_policy: self.reader.find_split_policy(state),
             min_fragment_count: self.options.min_fragment_count,
             converted_versions,
         });
@@ -338,13 +318,7 @@ impl TableMerger {
                 self.replicas.change_replica(replica, |state| state.map.update_page_hash(region, None));
             }
         }
-        for merged in merged_regions.iter_mut().filter(|merged| merged.encoded_page.count_disk_pages() > 0) {
-            let page_count = merged.encoded_page.count_disk_pages();
-            let first_page =
-                replica.modify_state(|state| state.map.allocator.reserve_units(UnitKind::TablePage, page_count));
-            let first_page = first_page.expect("a table is smaller than 16 TiB");
-            merged.pages = first_page..first_page + page_count;
-        }
+        replica.modify_state(|state| merged_regions.iter_mut().for_each(|merged| merged.reserve_pages(state)));
         merged_regions.sort_by_key(|merged| merged.pages.start);
         let (disk_id, replica_id) = (self.disk_id, replica.id);
         let (runs, merged_regions) =

@@ -6,21 +6,28 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
+use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
 use tervol_protocol::mutation::Mutation;
-use tervol_protocol::{BlockChecksum, BlockVersions, LayerId, LineageId, Lsn, VersionRun, mutation};
+use tervol_protocol::{BlockVersions, DiskId, LayerId, Lsn, mutation};
 
+use super::base_page::{BasePage, BasePagePlan, DenseLayer};
+use super::incoming::{IncomingVersion, group_by_region, join_versions};
+use super::merged_region::build_page_runs;
 use crate::context::StoreContext;
-use crate::disk::{PAGE_SIZE, PooledBuffer};
+use crate::disk::{PAGE_BYTES, PAGE_SIZE, PooledBuffer};
 use crate::error::ReadError;
-use crate::geometry::{
-    Address, END_BLOCK, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_index_in_region, get_region,
-};
+use crate::file_name::FileName;
+use crate::geometry::{Address, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_region};
 use crate::index::GroupCache;
 use crate::io::{Io, IoClass};
 use crate::map::{MapExcess, RegionEntry, get_group};
+use crate::options::StoreOptions;
 use crate::read::{BlockReader, CachePolicy, View};
 use crate::replica::{DiskReplica, NewVersion, ReplicaRegistry, ReplicaState};
-use crate::table::{BranchPointReads, LiveVersions, RegionContent, StoredChecksum, Tombstone};
+use crate::table::{
+    BranchPointReads, LiveVersions, PageCache, RegionContent, StoredChecksum, StoredRegion, TablePage, Tombstone,
+};
 
 /// A base lane may send a full region in small pieces, so a few blocks that lie close together get a home.
 const MIN_HOME_BLOCK_COUNT: usize = 4;
@@ -28,13 +35,8 @@ const MIN_HOME_BLOCK_COUNT: usize = 4;
 const MIN_HOME_REPLACEMENT_COUNT: usize = 64;
 /// One step of background work merges this many regions.
 const STEP_REGION_COUNT: usize = 16;
-
-struct IncomingVersion {
-    index: usize,
-    stamp: Lsn,
-    /// The checksum and the data; `None` for a tombstone.
-    content: Option<(BlockChecksum, Bytes)>,
-}
+/// The merge rule takes base chunks together until they have this much data, which bounds its step.
+const STEP_DATA_BYTES: usize = 256 << 10;
 
 /// What the incoming versions are known to include.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,6 +82,9 @@ impl MergeStart {
 }
 
 pub(crate) struct VersionMerger {
+    options: Rc<StoreOptions>,
+    disk_id: DiskId,
+    page_cache: Rc<PageCache>,
     replicas: Rc<ReplicaRegistry>,
     io: Rc<Io>,
     groups: Rc<GroupCache>,
@@ -88,41 +93,102 @@ pub(crate) struct VersionMerger {
 
 impl VersionMerger {
     pub fn new(context: &StoreContext, groups: Rc<GroupCache>, reader: Rc<BlockReader>) -> Rc<Self> {
-        let StoreContext { replicas, io, .. } = context.clone();
-        Rc::new(Self { replicas, io, groups, reader })
+        let StoreContext { options, disk_id, page_cache, replicas, io, .. } = context.clone();
+        Rc::new(Self { options, disk_id, page_cache, replicas, io, groups, reader })
     }
 
-    /// Starts the merge of all `parts` at once. The future resolves when the accepted blocks are written.
+    /// Starts the merge of `versions`. The future resolves when the accepted blocks are written.
     pub fn start_merge(
+        self: &Rc<Self>,
+        replica: Rc<DiskReplica>,
+        versions: BlockVersions,
+        kind: MergeKind,
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        self.spawn_merge(replica, vec![versions], kind, None)
+    }
+
+    /// Like [`Self::start_merge`] for consecutive chunks of a base lane.
+    pub fn start_base_merge(
+        self: &Rc<Self>,
+        replica: Rc<DiskReplica>,
+        chunks: Vec<BlockVersions>,
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        let find_region = |chunk: &BlockVersions| chunk.runs.first().map(|run| get_region(run.first_block));
+        let (mut merges, mut step, mut step_bytes) = (Vec::new(), Vec::new(), 0);
+        let mut spawn_merge =
+            |parts, plan| merges.push(self.spawn_merge(replica.clone(), parts, MergeKind::BaseChunk, plan));
+        let mut chunks = chunks.into_iter().peekable();
+        while let Some(region) = chunks.peek().map(find_region) {
+            let parts = Vec::from_iter(std::iter::from_fn(|| chunks.next_if(|chunk| find_region(chunk) == region)));
+            let dense = DenseLayer::find(&parts, &replica.get_catalog(), self.options.min_base_page_block_count);
+            if let Some(plan) = dense.and_then(|dense| replica.modify_state(|state| state.plan_base_page(dense))) {
+                spawn_merge(parts, Some(plan));
+                continue;
+            }
+            for part in parts {
+                step_bytes += part.payload.data.len();
+                step.push(part);
+                if step_bytes >= STEP_DATA_BYTES {
+                    spawn_merge(std::mem::take(&mut step), None);
+                    step_bytes = 0;
+                }
+            }
+        }
+        if !step.is_empty() {
+            spawn_merge(step, None);
+        }
+        try_join_all(merges).map_ok(drop)
+    }
+
+    fn spawn_merge(
         self: &Rc<Self>,
         replica: Rc<DiskReplica>,
         parts: Vec<BlockVersions>,
         kind: MergeKind,
+        plan: Option<BasePagePlan>,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
         let (sender, receiver) = oneshot::channel();
         let sequence = replica.register_merge();
         let start = replica.read_state(MergeStart::capture);
-        let lineage_id = replica.get_lineage_id();
+        let (lineage_id, catalog) = (replica.get_lineage_id(), replica.get_catalog());
+        let split_policy = replica.read_state(|state| self.reader.find_split_policy(state));
         let merger = self.clone();
         self.replicas.spawn_replica_task(&replica.clone(), async move {
-            // Allocated here, because each compute thread would otherwise keep a pool.
             let is_aligned =
                 matches!(&parts[..], [part] if part.payload.data.as_ptr().addr().is_multiple_of(PAGE_SIZE));
-            let buffer =
-                (!is_aligned).then(|| PooledBuffer::allocate(parts.iter().map(|part| part.payload.data.len()).sum()));
-            let join_parts = move || join_versions(parts, lineage_id, buffer);
-            let versions =
-                if kind == MergeKind::BaseChunk { merger.io.compute(join_parts).await } else { join_parts() };
-            let versions = match versions {
-                Ok(versions) => versions,
+            let length = parts.iter().map(|part| part.payload.data.len()).sum();
+            // Taken here, because each compute thread would otherwise keep a pool.
+            let pooled_buffer = (!is_aligned).then(|| PooledBuffer::take_from_pool(length));
+            let join_parts = move || {
+                let buffer =
+                    pooled_buffer.map(|buffer| buffer.unwrap_or_else(|| PooledBuffer::allocate_on_heap(length)));
+                let versions = join_versions(parts, lineage_id, buffer)?;
+                let page = plan.map(|plan| BasePage::compute(plan, &versions, &catalog, split_policy.as_ref()));
+                Ok((versions, page))
+            };
+            let result = if kind == MergeKind::BaseChunk { merger.io.compute(join_parts).await } else { join_parts() };
+            let (versions, page) = match result {
+                Ok(output) => output,
                 Err(error) => {
+                    if let Some(plan) = plan {
+                        merger.replicas.change_replica(&replica, |state| state.abandon_base_chunk(plan));
+                    }
                     replica.finish_merge(sequence);
                     return drop(sender.send(Err(error)));
                 }
             };
-            let addresses = merger.insert_versions(&replica, &versions, &start, kind).await;
+            let addresses = match page {
+                Some(page) => merger.store_base_page(&replica, page, &start).await,
+                None => None,
+            };
+            let addresses = match addresses {
+                Some(addresses) => addresses,
+                None => merger.insert_versions(&replica, &versions, &start, kind).await,
+            };
             replica.finish_merge(sequence);
-            merger.io.write_back_buffer(&replica, addresses, &versions.payload.data).await;
+            if !addresses.is_empty() {
+                merger.io.write_back_buffer(&replica, addresses, &versions.payload.data).await;
+            }
             // The deltas of a region with a lost page can be merged only after its repair.
             let is_blocked = |excess: MapExcess| match kind {
                 MergeKind::Repair => excess.has_change_excess,
@@ -133,7 +199,44 @@ impl VersionMerger {
                 let _ = sender.send(Ok(()));
             }
         });
-        async { receiver.await.unwrap_or(Err(ReadError::Deleted)) }
+        receiver.map(|result| result.unwrap_or(Err(ReadError::Deleted)))
+    }
+
+    /// Returns the addresses at which the region's other versions got dirty blocks, or `None` if no version was stored.
+    async fn store_base_page(
+        &self,
+        replica: &Rc<DiskReplica>,
+        mut page: BasePage,
+        start: &MergeStart,
+    ) -> Option<Vec<Address>> {
+        let region = page.merged.region;
+        replica.modify_state(|state| page.merged.reserve_pages(state));
+        let write_page = async {
+            for (first_page, buffer) in build_page_runs(self.disk_id, replica.id, std::slice::from_ref(&page.merged)) {
+                let target =
+                    (FileName::Table { replica_id: replica.id }, u64::from(first_page) * PAGE_BYTES, buffer.len());
+                // The digest of the region reads the page back.
+                self.io.write_replica_file(replica, IoClass::Bulk, target, || buffer.clone()).await;
+            }
+        };
+        futures::join!(write_page, self.io.write_unreferenced_blocks(replica, &page.extents));
+        let _pin = self.groups.load_group(replica, get_group(region), true).await;
+        self.page_cache.remove_page(replica.cache_key, page.merged.pages.start);
+        let is_gone = replica.is_gone();
+        self.replicas.change_replica(replica, |state| {
+            if is_gone || start.has_missed_digest(state, region) || !state.install_base_page(&page) {
+                state.abandon_base_chunk(page.plan);
+                state.map.allocator.free_table_pages(page.merged.pages);
+                return None;
+            }
+            if page.other_versions.is_empty() {
+                return Some(Vec::new());
+            }
+            let deltas = state.map.find_region(region).and_then(|(_, deltas)| deltas.cloned());
+            let own = StoredRegion { region, page: TablePage::Loaded(page.merged.page), deltas };
+            let content = RegionContent { own, sources: Vec::new() };
+            Some(state.merge_region(region, content, page.other_versions, MergeKind::BaseChunk))
+        })
     }
 
     /// Returns the addresses that got dirty blocks.
@@ -368,48 +471,4 @@ impl ReplicaState {
             self.insert_tombstone(region, create_tombstone(run.start as usize..run.end as usize));
         }
     }
-}
-
-fn get_run_blocks(run: &VersionRun) -> Range<u64> {
-    run.first_block..run.first_block.saturating_add(run.block_count.into())
-}
-
-fn group_by_region(BlockVersions { runs, payload }: &BlockVersions) -> BTreeMap<Region, Vec<IncomingVersion>> {
-    let mut contents = (0..payload.checksums.len()).map(|index| (payload.checksums[index], payload.get_block(index)));
-    let mut regions = BTreeMap::<Region, Vec<IncomingVersion>>::new();
-    for run in runs {
-        for block in get_run_blocks(run) {
-            let content = run.has_data.then(|| contents.next()).flatten();
-            let version = IncomingVersion { index: get_index_in_region(block), stamp: run.stamp, content };
-            regions.entry(get_region(block)).or_default().push(version);
-        }
-    }
-    regions
-}
-
-/// Validates `parts`, and copies their data into `buffer`, which has their total size. Without it, there is one part.
-fn join_versions(
-    mut parts: Vec<BlockVersions>,
-    lineage_id: LineageId,
-    buffer: Option<PooledBuffer>,
-) -> Result<BlockVersions, ReadError> {
-    let Some(mut buffer) = buffer else { return validate_versions(&parts[0], lineage_id).map(|()| parts.remove(0)) };
-    let mut versions = BlockVersions::default();
-    let mut offset = 0;
-    for part in parts {
-        validate_versions(&part, lineage_id)?;
-        buffer[offset..][..part.payload.data.len()].copy_from_slice(&part.payload.data);
-        offset += part.payload.data.len();
-        versions.runs.extend(part.runs);
-        versions.payload.checksums.extend(part.payload.checksums);
-    }
-    versions.payload.data = buffer.freeze();
-    Ok(versions)
-}
-
-fn validate_versions(versions: &BlockVersions, lineage_id: LineageId) -> Result<(), ReadError> {
-    let is_valid =
-        versions.runs.iter().all(|run| get_run_blocks(run).end <= END_BLOCK) && versions.is_valid(lineage_id);
-    let first_block = versions.runs.first().map_or(0, |run| run.first_block.min(END_BLOCK - 1));
-    if is_valid { Ok(()) } else { Err(ReadError::Damaged { blocks: first_block..first_block + 1 }) }
 }

@@ -21,8 +21,8 @@ use crate::geometry::{Region, get_blocks};
 use crate::index::GroupCache;
 use crate::io::{Io, IoClass, Throttle};
 use crate::options::StoreOptions;
-use crate::replica::{DiskReplica, ReplicaRegistry};
-use crate::table::{PageCache, StoredRegion};
+use crate::replica::{DiskReplica, ReplicaRegistry, ReplicaState};
+use crate::table::{PageCache, SplitPolicy, StoredRegion};
 
 /// What a view needs to load groups, table pages and data.
 pub(crate) struct BlockReader {
@@ -53,6 +53,14 @@ impl BlockReader {
             inherited_hashes: Default::default(),
             image_reads: Default::default(),
             are_split_pages_enabled: Cell::new(false),
+        })
+    }
+
+    /// Selects the layout of a replica's new table pages.
+    pub fn find_split_policy(&self, state: &ReplicaState) -> Option<SplitPolicy> {
+        (self.are_split_pages_enabled.get() && !state.metadata.is_retired).then(|| SplitPolicy {
+            head_stamps: state.head_stamps.clone(),
+            max_plain_page_count: self.options.max_plain_page_count,
         })
     }
 

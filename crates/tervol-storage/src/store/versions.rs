@@ -111,7 +111,7 @@ impl Store {
         id: ReplicaId,
         versions: BlockVersions,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
-        self.start_merge(id, vec![versions], MergeKind::Repair)
+        self.start_merge(id, versions, MergeKind::Repair)
     }
 
     /// Like [`Self::merge_versions`] for consecutive chunks of the base lane. It restores no lost block of a region with a watermark,
@@ -121,7 +121,8 @@ impl Store {
         id: ReplicaId,
         chunks: Vec<BlockVersions>,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
-        self.start_merge(id, chunks, MergeKind::BaseChunk)
+        let merge = self.get_replica(id).map(|replica| self.engine.version_merger.start_base_merge(replica, chunks));
+        async move { merge?.await }
     }
 
     /// Like [`Self::merge_versions`] for versions that may be outdated: a block whose stamp is lost stays damaged, unless
@@ -132,17 +133,17 @@ impl Store {
         versions: BlockVersions,
         watermark: Option<Lsn>,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
-        self.start_merge(id, vec![versions], MergeKind::Restoration { watermark })
+        self.start_merge(id, versions, MergeKind::Restoration { watermark })
     }
 
     fn start_merge(
         &self,
         id: ReplicaId,
-        parts: Vec<BlockVersions>,
+        versions: BlockVersions,
         kind: MergeKind,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
         let replica = self.find_replica(id).ok_or(ReadError::Deleted);
-        let merge = replica.map(|replica| self.engine.version_merger.start_merge(replica, parts, kind));
+        let merge = replica.map(|replica| self.engine.version_merger.start_merge(replica, versions, kind));
         async move { merge?.await }
     }
 

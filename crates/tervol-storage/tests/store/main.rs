@@ -2,6 +2,7 @@
 
 mod background_moves;
 mod backlog;
+mod base_pages;
 mod clones;
 mod controller_position;
 mod conversion;

@@ -18,6 +18,7 @@ macro_rules! define_tests {
     };
 }
 
+mod base_pages;
 mod catch_ups;
 mod checksums;
 mod clones;

@@ -7,9 +7,9 @@ use crate::divergence::{clones, detection, kept_copies};
 use crate::learner_log::released_records;
 use crate::support::{Outcome, list_seeds};
 use crate::{
-    catch_ups, checksums, conversion, damaged_survivors, elections, fencing, kept_members, old_disks, proof,
-    read_positions, read_probes, repairs, restored_controllers, second_faults, snapshots, stale_sessions, verification,
-    writers, writes,
+    base_pages, catch_ups, checksums, conversion, damaged_survivors, elections, fencing, kept_members, old_disks,
+    proof, read_positions, read_probes, repairs, restored_controllers, second_faults, snapshots, stale_sessions,
+    verification, writers, writes,
 };
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
@@ -74,6 +74,12 @@ define_mutation_tests! {
         (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "in its proof", .. });
         besides SkipDigestComparison:
         (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    install_base_page_over_page: InstallBasePageOverPage {
+        (base_pages::keep_table_page_that_overtakes_base_page, ReplicaDiffers { occasion: "in its proof", .. });
+    }
+    install_base_page_during_merge: InstallBasePageDuringMerge {
+        (base_pages::keep_base_versions_during_table_merge, ReplicaDiffers { .. });
     }
     restore_page_from_older_peer: RestorePageFromOlderPeer {
         (damaged_survivors::repair_lost_stamps_of_sole_member_after_unsaved_write, SnapshotDiffers { .. } | ReplicaDiffers { .. });
