@@ -254,6 +254,9 @@ pub struct BaseAssignment {
     pub limits: BaseLimits,
 }
 
+/// The regions of one base chunk. Below `ClusterVersion::V8`, it has only one.
+pub const MAX_CHUNK_REGION_COUNT: usize = 64;
+
 /// What flow control needs to know about a chunk. No promise depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChunkFlow {

@@ -88,6 +88,11 @@ pub enum Job {
         blocks: Range<u64>,
         stamps: RangeInclusive<Lsn>,
     },
+    /// Like `ReadVersions`, but the prefix may cover several regions with little data.
+    ReadSparseRegions {
+        blocks: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+    },
     /// Like `ReadVersions` for all stamps.
     ReadVersionsForPeer(Range<u64>),
     /// Omits tombstones and damaged versions, and so never fails.

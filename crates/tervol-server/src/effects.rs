@@ -145,6 +145,10 @@ impl ReplicaIo for ReplicaEffects<'_> {
                 let read = store.read_version_prefix(id, blocks, stamps, region_block_count + extra_block_count);
                 self.spawn_job(tag, read, create_versions_output)
             }
+            Job::ReadSparseRegions { blocks, stamps } => {
+                let read = store.read_sparse_regions(id, blocks, stamps, tervol_protocol::BLOCKS_PER_REGION as usize);
+                self.spawn_job(tag, read, create_versions_output)
+            }
             Job::ReadVersionsForPeer(blocks) => {
                 self.spawn_job(tag, store.read_versions_for_peer(id, blocks), create_versions_output)
             }

@@ -210,6 +210,7 @@ impl SimulationConfig {
                 max_backlog_bytes: [0, 24 << 10, 512 << 10, u64::MAX, u64::MAX][(seed / 23 % 5) as usize],
                 backlog_frame_bytes: [1, 8 << 10, 32 << 10][(seed / 29 % 3) as usize],
                 skips_old_blocks: seed / 17 % 8 == 7,
+                min_sparse_region_count: [0, 0, 2, 16][(seed / 5 % 4) as usize],
                 catalog_gap_count: [1, 1, 2, 1024][(seed / 19 % 4) as usize],
                 tick_replica_count: [0, 100, 100][(seed / 31 % 3) as usize],
             },

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use crate::validation::{END_BLOCK, MAX_TRANSFER_BLOCK_COUNT, has_whole_blocks, is_range_within};
 use crate::{
-    BLOCKS_PER_REGION, BaseProgress, BlockVersions, END_REGION, FollowerMessage, Message, PrimaryMessage, REGION_BYTES,
-    RepairMessage, Watermark,
+    BLOCKS_PER_REGION, BaseProgress, BlockVersions, END_REGION, FollowerMessage, MAX_CHUNK_REGION_COUNT, Message,
+    PrimaryMessage, REGION_BYTES, RepairMessage, VersionRun, Watermark,
 };
 
 /// A block has at most one version per layer, and a catalog has fewer than two layers per snapshot and head.
@@ -22,13 +22,15 @@ fn are_region_ranges(ranges: &[Range<u64>]) -> bool {
 }
 
 impl BlockVersions {
-    /// A base chunk and a repair each cover at most one region.
-    fn is_well_formed(&self) -> bool {
-        let start = self.runs.iter().map(|run| run.first_block).min().unwrap_or(0);
-        let end = self.runs.iter().map(|run| run.first_block.saturating_add(run.block_count.into())).max().unwrap_or(0);
+    /// The runs ascend by region, and none crosses a region's end.
+    fn is_well_formed(&self, max_region_count: usize) -> bool {
+        let get_region = |run: &VersionRun| run.first_block / BLOCKS_PER_REGION;
+        let get_blocks = |run: &VersionRun| run.first_block..run.first_block.saturating_add(run.block_count.into());
+        let regions = self.runs.chunk_by(|left, right| get_region(left) == get_region(right));
         self.runs.len() <= MAX_RUN_COUNT
-            && self.runs.iter().all(|run| run.block_count > 0)
-            && is_within_one_region(&(start..end))
+            && self.runs.iter().all(|run| run.block_count > 0 && is_within_one_region(&get_blocks(run)))
+            && self.runs.is_sorted_by_key(get_region)
+            && regions.count() <= max_region_count
     }
 }
 
@@ -64,7 +66,7 @@ impl Message {
                     is_range_within(&read.blocks, END_BLOCK)
                         && (1..=MAX_TRANSFER_BLOCK_COUNT).contains(&(read.blocks.end - read.blocks.start))
                 }
-                PrimaryMessage::BaseChunk { versions, .. } => versions.is_well_formed(),
+                PrimaryMessage::BaseChunk { versions, .. } => versions.is_well_formed(MAX_CHUNK_REGION_COUNT),
                 _ => true,
             },
             Message::Follower(fenced) => match &fenced.body {
@@ -76,7 +78,7 @@ impl Message {
                 _ => true,
             },
             Message::Repair(RepairMessage::Request { blocks, .. }) => is_within_one_region(blocks),
-            Message::Repair(RepairMessage::Reply { versions, .. }) => versions.is_well_formed(),
+            Message::Repair(RepairMessage::Reply { versions, .. }) => versions.is_well_formed(1),
             _ => true,
         }
     }

@@ -19,7 +19,7 @@ use crate::{Context, ServerState};
 
 /// A range holds what its sender sends in this time, which covers the round trip of the next assignment.
 const RANGE_DURATION: Duration = Duration::from_millis(20);
-const MAX_RANGE_REGION_COUNT: u64 = 64;
+const MAX_RANGE_REGION_COUNT: u64 = 1024;
 /// Bounds the range that a backup gets for its window, before it has shown a rate.
 const MAX_WINDOW_REGION_COUNT: u64 = 4;
 /// A server that sends this many lanes starts only those for which the controller has reserved a slot.

@@ -8,7 +8,8 @@ use std::ops::Range;
 use tervol_flow::PathWindow;
 use tervol_protocol::{
     BLOCK_BYTES, BLOCKS_PER_REGION, BaseImage, BaseLimits, BaseProgress, BlockVersions, Bottleneck, ChunkFlow,
-    FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
+    ClusterVersion, FollowerMessage, Lsn, MAX_CHUNK_REGION_COUNT, PrimaryMessage, REGION_BYTES, Timestamp,
+    get_region_blocks,
 };
 
 use super::versions;
@@ -30,6 +31,10 @@ const MAX_READ_AHEAD_MILLISECONDS: u64 = 250;
 const MIN_SEPARATE_REGION_BYTES: u64 = 64 << 10;
 /// A slow lane asks for the write of a part of a region after this fraction of its timeout.
 const BATCH_TIMEOUT_DIVISOR: u32 = 5;
+/// Regions count as sparse below this mean size.
+const MAX_SPARSE_REGION_BYTES: u64 = 16 << 10;
+/// A read of sparse regions keeps all blocks between them from being overwritten in place.
+const MAX_SPARSE_SPAN_REGION_COUNT: u64 = 2048;
 const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
 /// Bounds what waits for the learner's disk.
 const MAX_UNWRITTEN_BYTES: u64 = 8 << 20;
@@ -41,14 +46,18 @@ struct SentChunk {
     send_time: Timestamp,
 }
 
-/// The result of one read. A region needs several if snapshots keep more than one version of its blocks.
+/// The result of one read. A region needs several if snapshots keep more than one version of its blocks. Sparse regions share one.
 struct Buffer {
     region: u64,
     /// Identifies the read, because an earlier lane of the session may have read another part of the region.
     first_block: u64,
+    /// The read returns a prefix of the blocks before this one.
+    end_block: u64,
+    /// The changed regions that are sent once this buffer is. A continuation takes them over.
+    region_count: u64,
     /// `None` while the read is in flight.
     unsent: Option<BlockVersions>,
-    /// Where the region's next read must start, until it has started.
+    /// Where the read of the remaining blocks must start, until it has started.
     continuation_block: Option<u64>,
 }
 
@@ -84,6 +93,8 @@ pub(crate) struct BaseLane {
     wait_times: WaitTimes,
     last_sequence: u64,
     last_read_bytes: u64,
+    /// The regions that were read since the last one that was not sparse.
+    sparse_region_count: u64,
     reservation: Option<Reservation>,
     unreceived_bytes: u64,
     sent_bytes: u64,
@@ -116,6 +127,7 @@ impl BaseLane {
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
             last_sequence: (now.0.as_micros() as u64) << CHUNK_INDEX_BITS,
             last_read_bytes: REGION_BYTES,
+            sparse_region_count: 0,
             reservation: None,
             unreceived_bytes: 0,
             sent_bytes: 0,
@@ -185,11 +197,12 @@ impl BaseLane {
 
     /// Returns what the next chunk waits for.
     fn send_chunks(&mut self, server: &mut ServerState, limits: BaseLimits) -> Bottleneck {
-        while let Some(Buffer { region, unsent: Some(unsent), continuation_block: None, .. }) = self.buffers.front() {
+        while let Some(Buffer { region_count, unsent: Some(unsent), continuation_block: None, .. }) =
+            self.buffers.front()
+        {
             if unsent.runs.is_empty() {
-                let region = *region;
+                self.sent_region_count += region_count;
                 self.buffers.pop_front();
-                self.sent_region_count += u64::from(self.buffers.front().is_none_or(|next| next.region != region));
                 continue;
             }
             let path_key = PathKey { destination: self.endpoint.server_id, is_urgent: limits.is_urgent };
@@ -224,57 +237,91 @@ impl BaseLane {
         let ahead_bytes = compute_read_ahead_bytes(self.window_bytes, context.server.settings.max_bytes_per_second);
         let max_buffer_count =
             MAX_BUFFERED_REGIONS.min((ahead_bytes / self.last_read_bytes.clamp(1, REGION_BYTES)) as usize);
+        let max_region_count = self.get_max_read_region_count(context.server);
         while self.buffers.len() < max_buffer_count
             && let Some(range) = self.unread_ranges.front_mut()
         {
             let watermark = find_watermark(&self.image.watermarks, range.start);
             let end_region = watermark.end_region.min(range.end);
-            let (region, unchanged_count) = context.io.find_changed_region(range.start..end_region, watermark.lsn);
-            self.sent_region_count += unchanged_count;
-            range.start = region.map_or(end_region, |region| region + 1);
+            let (mut regions, mut region_count) = (range.start..range.start, 0);
+            while region_count < max_region_count && range.start < end_region {
+                let (region, unchanged_count) = context.io.find_changed_region(range.start..end_region, watermark.lsn);
+                self.sent_region_count += unchanged_count;
+                range.start = region.unwrap_or(end_region);
+                let Some(region) = region else { break };
+                if region_count == 0 {
+                    regions.start = region;
+                } else if region - regions.start >= MAX_SPARSE_SPAN_REGION_COUNT {
+                    break;
+                }
+                (regions.end, range.start, region_count) = (region + 1, region + 1, region_count + 1);
+            }
             self.unread_ranges.pop_front_if(|range| range.start == range.end);
-            let buffer = region.map(|region| self.start_read(context, region * BLOCKS_PER_REGION));
-            self.buffers.extend(buffer);
+            if region_count > 0 {
+                let buffer = self.start_read(context, get_region_blocks(regions), region_count);
+                self.buffers.push_back(buffer);
+            }
         }
+    }
+
+    /// The next regions are probably sparse for as long as the last ones were. Under the operator's limit, the learner would wait long
+    /// for a whole read, and an interrupted session would send it again.
+    fn get_max_read_region_count(&self, server: &ServerState) -> u64 {
+        if server.cluster_version < ClusterVersion::V8 || server.settings.max_bytes_per_second.is_some() {
+            return 1;
+        }
+        // All buffers together then cover about half of those, which leaves regions to the other senders.
+        let sparse_count = self.sparse_region_count.checked_sub(server.limits.min_sparse_region_count);
+        sparse_count.map_or(1, |count| 2 + count / (2 * MAX_BUFFERED_REGIONS as u64)).min(MAX_CHUNK_REGION_COUNT as u64)
     }
 
     /// Only the first buffers are continued, which bounds their total number.
     fn continue_reads(&mut self, context: &mut Context) {
         for index in 0..self.buffers.len().min(MAX_BUFFERED_REGIONS / 2) {
-            if let Some(first_block) = self.buffers[index].continuation_block.take() {
-                let buffer = self.start_read(context, first_block);
+            let buffer = &mut self.buffers[index];
+            if let Some(first_block) = buffer.continuation_block.take() {
+                let (blocks, region_count) = (first_block..buffer.end_block, std::mem::take(&mut buffer.region_count));
+                let buffer = self.start_read(context, blocks, region_count);
                 self.buffers.insert(index + 1, buffer);
             }
         }
     }
 
     pub fn repeat_failed_reads(&mut self, context: &mut Context) {
-        for first_block in std::mem::take(&mut self.failed_reads) {
-            self.start_read(context, first_block);
+        let failed_reads = std::mem::take(&mut self.failed_reads);
+        for buffer in self.buffers.iter().filter(|buffer| failed_reads.contains(&buffer.first_block)) {
+            self.start_read(context, buffer.first_block..buffer.end_block, buffer.region_count);
         }
     }
 
-    fn start_read(&self, context: &mut Context, first_block: u64) -> Buffer {
+    /// `blocks` have one watermark, and end with a region.
+    fn start_read(&self, context: &mut Context, blocks: Range<u64>, region_count: u64) -> Buffer {
+        let Range { start: first_block, end: end_block } = blocks;
         let region = first_block / BLOCKS_PER_REGION;
         // Stamp 0 is included in a full copy, so that it replaces the learner's unreadable metadata.
         let watermark = find_watermark(&self.image.watermarks, region).lsn;
         let stamps = if watermark.0 == 0 { watermark } else { watermark.next() }..=self.image.base_lsn;
-        let job = Job::ReadVersions { blocks: first_block..get_region_blocks(region..region + 1).end, stamps };
+        let job = match end_block - first_block > BLOCKS_PER_REGION {
+            true => Job::ReadSparseRegions { blocks, stamps },
+            false => Job::ReadVersions { blocks, stamps },
+        };
         context.io.start_job(JobTag::BaseRead { session: self.endpoint.session, first_block }, job);
-        Buffer { region, first_block, unsent: None, continuation_block: None }
+        Buffer { region, first_block, end_block, region_count, unsent: None, continuation_block: None }
     }
 
     pub fn handle_read_result(&mut self, first_block: u64, output: JobOutput) {
-        let region = first_block / BLOCKS_PER_REGION;
         match (
             self.buffers.iter_mut().find(|buffer| buffer.first_block == first_block && buffer.unsent.is_none()),
             output,
         ) {
             (Some(buffer), JobOutput::Versions { versions, end_block }) => {
                 self.last_read_bytes = versions::get_size_bytes(&versions);
+                let region_count = versions::count_regions(&versions);
+                let is_sparse = self.last_read_bytes <= region_count * MAX_SPARSE_REGION_BYTES;
+                self.sparse_region_count = if is_sparse { self.sparse_region_count + region_count } else { 0 };
                 buffer.unsent =
                     Some(if self.sends_only_trims { versions::filter_trimmed_blocks(&versions) } else { versions });
-                buffer.continuation_block = Some(end_block).filter(|block| block / BLOCKS_PER_REGION == region);
+                buffer.continuation_block = Some(end_block).filter(|block| *block < buffer.end_block);
             }
             (buffer, _) => self.failed_reads.extend(buffer.map(|buffer| buffer.first_block)),
         }

@@ -19,7 +19,7 @@ use crate::{Context, Job, JobTag};
 /// Covers the longest read of a base lane.
 const MAX_BATCH_BYTES: u64 = REGION_BYTES * 3 / 2;
 /// The merge of a region takes memory and CPU time however little data it has.
-const MAX_BATCH_REGION_COUNT: usize = 64;
+const MAX_BATCH_REGION_COUNT: u64 = 64;
 /// A region in chunks of one block.
 const MAX_BATCH_CHUNK_COUNT: usize = BLOCKS_PER_REGION as usize;
 /// A batch ends this long after its last chunk. A sender below `ClusterVersion::V8` does not end one before its lane would time out,
@@ -32,7 +32,7 @@ struct Batch {
     sequences: Range<u64>,
     chunks: Vec<BlockVersions>,
     byte_count: u64,
-    region_count: usize,
+    region_count: u64,
     deadline: Timestamp,
 }
 
@@ -101,8 +101,10 @@ impl BaseReceiver {
             region_count: 0,
             deadline: now + MAX_BATCH_DELAY,
         });
-        let find_region = |chunk: &BlockVersions| chunk.runs.first().map(|run| run.first_block / BLOCKS_PER_REGION);
-        batch.region_count += usize::from(batch.chunks.last().and_then(find_region) != find_region(&versions));
+        let last_region = batch.chunks.last().and_then(|chunk| chunk.runs.last()).map(versions::get_region);
+        let is_region_continued =
+            versions.runs.first().is_some_and(|run| Some(versions::get_region(run)) == last_region);
+        batch.region_count += versions::count_regions(&versions) - u64::from(is_region_continued);
         batch.sequences.end = next_sequence;
         batch.byte_count += byte_count;
         if context.server.cluster_version >= ClusterVersion::V8 {
@@ -111,7 +113,7 @@ impl BaseReceiver {
         batch.chunks.push(versions);
         if flow.is_last_of_read
             || batch.byte_count >= MAX_BATCH_BYTES
-            || batch.region_count == MAX_BATCH_REGION_COUNT
+            || batch.region_count >= MAX_BATCH_REGION_COUNT
             || batch.chunks.len() == MAX_BATCH_CHUNK_COUNT
         {
             self.start_merge(context, batch);

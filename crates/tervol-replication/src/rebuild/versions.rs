@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tervol_protocol::{BLOCK_SIZE, BlockVersions, Lsn, Payload, VersionRun};
+use tervol_protocol::{BLOCK_SIZE, BLOCKS_PER_REGION, BlockVersions, Lsn, Payload, VersionRun};
 
 fn count_data_blocks(run: &VersionRun) -> usize {
     if run.has_data { run.block_count as usize } else { 0 }
@@ -65,4 +65,12 @@ pub(crate) fn filter_trimmed_blocks(versions: &BlockVersions) -> BlockVersions {
     let written_blocks: BTreeSet<_> =
         data_runs.flat_map(|run| (run.first_block..u64::MAX).take(run.block_count as usize)).collect();
     filter_blocks(versions, |block, stamp| stamp > Lsn(0) && !written_blocks.contains(&block))
+}
+
+pub(crate) fn count_regions(versions: &BlockVersions) -> u64 {
+    versions.runs.chunk_by(|left, right| get_region(left) == get_region(right)).count() as u64
+}
+
+pub(crate) fn get_region(run: &VersionRun) -> u64 {
+    run.first_block / BLOCKS_PER_REGION
 }

@@ -31,6 +31,8 @@ pub struct ReplicationLimits {
     pub catalog_gap_count: usize,
     /// A shard with more replicas spreads their timers over several ticks, and its idle ones become quiescent sooner.
     pub tick_replica_count: usize,
+    /// A base lane reads several regions at once after this many consecutive ones with little data.
+    pub min_sparse_region_count: u64,
 }
 
 impl ReplicationLimits {
@@ -53,6 +55,7 @@ impl Default for ReplicationLimits {
             skips_old_blocks: false,
             catalog_gap_count: MAX_INTERVAL_COUNT / 4,
             tick_replica_count: 100,
+            min_sparse_region_count: 64,
         }
     }
 }

@@ -22,7 +22,7 @@ pub(crate) use self::duty_cycle::DutyCycleTimer;
 pub(crate) use self::open_files::OpenFiles;
 pub(crate) use self::punching::HolePuncher;
 pub use self::quota::{DiskQuota, DiskQuotas, QuotaUnit};
-pub(crate) use self::scheduler::{IoClass, create_device_window};
+pub(crate) use self::scheduler::{IoClass, SHORT_READ_BYTES, create_device_window};
 pub(crate) use self::throttle::Throttle;
 use crate::disk::{Direction, DiskOperation, DiskQueue, PAGE_SIZE, PooledBuffer};
 use crate::error::StoreError;
@@ -188,6 +188,18 @@ impl Io {
         let reads = parts.map(|range| self.read_part(class, file, offset + range.start as u64, range.len()));
         let buffers: Option<Vec<_>> = futures::future::join_all(reads).await.into_iter().collect();
         Some(buffers?.concat().into())
+    }
+
+    /// Like [`Self::read_file`] for short bulk reads of one file, each an offset and a length. They share a permit and a step.
+    pub async fn read_short_extents(&self, file: FileName, extents: Vec<(u64, usize)>) -> Vec<Option<Bytes>> {
+        let cost = (file, extents.iter().map(|(_, length)| length).sum(), extents.len());
+        // Waking a kernel worker for each would take longer than its submission.
+        let reads = extents.into_iter().map(|(offset, length)| self.disk.read_range(file, offset, length, false));
+        let results = self.throttle.run_transfer(IoClass::Bulk, Direction::Read, cost, join_all(reads)).await;
+        results
+            .into_iter()
+            .map(|result| result.inspect_err(|error| tracing::debug!(%error, "read failed")).ok())
+            .collect()
     }
 
     async fn read_part(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<Bytes> {

@@ -16,6 +16,8 @@ use crate::disk::{COMPUTE_JOB_COUNT, Direction};
 const MIN_COST_BYTES: usize = 64 << 10;
 /// The minimum cost of a transfer in a `ThroughputWindow`. With `MIN_COST_BYTES`, a few small transfers would open it wide for large ones.
 const MIN_WINDOW_COST_BYTES: usize = 8 << 10;
+/// A bulk read of up to this size costs this much if it shares its permit with others. The `BulkWindow` then finds their number.
+pub(crate) const SHORT_READ_BYTES: usize = 16 << 10;
 /// Four small writes or one large one. See `journal/storage-engine.md` for the effect on WAL latency.
 const SHALLOW_WRITEBACK_BYTES: usize = 256 << 10;
 const DEEP_BYTES: usize = 2 << 20;
@@ -162,9 +164,13 @@ impl IoScheduler {
         request_count: usize,
     ) -> Permit {
         let semaphore = self.get_semaphore(class, direction);
+        let (min_cost_bytes, min_window_bytes) = match (class, direction) {
+            (IoClass::Bulk, Direction::Read) if request_count > 1 => (SHORT_READ_BYTES, SHORT_READ_BYTES),
+            _ => (MIN_COST_BYTES, MIN_WINDOW_COST_BYTES),
+        };
         let cost = Cost {
-            capacity_bytes: transfer_bytes.max(request_count * MIN_COST_BYTES),
-            window_bytes: transfer_bytes.max(request_count * MIN_WINDOW_COST_BYTES),
+            capacity_bytes: transfer_bytes.max(request_count * min_cost_bytes),
+            window_bytes: transfer_bytes.max(request_count * min_window_bytes),
         };
         if semaphore.waiters.borrow().is_empty() && semaphore.has_capacity() {
             return semaphore.create_permit(cost);

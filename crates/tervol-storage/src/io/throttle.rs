@@ -172,6 +172,12 @@ impl Throttle {
         MAX_BACKGROUND_PAGE_COUNT.min(self.scheduler.get_bulk_window_bytes(direction) / PAGE_SIZE)
     }
 
+    /// Like [`Self::get_background_page_count`] for `IoClass::Bulk`. Each transfer costs the event loop two iterations and a wake-up,
+    /// so only two share a large window.
+    pub fn get_bulk_page_count(&self, direction: Direction) -> usize {
+        self.get_background_page_count(direction).max(self.scheduler.get_bulk_window_bytes(direction) / 2 / PAGE_SIZE)
+    }
+
     /// Lets the event loop serve guests first, unless they are about to wait for background work.
     pub async fn yield_to_guests(&self) {
         if !(self.is_writeback_urgent)() {

@@ -45,7 +45,7 @@ impl Io {
     /// Writes `extents` of one chunk as bulk work, without a flush. Each is a first address and aligned data. They are no dirty
     /// blocks, so nothing may refer to them yet.
     pub async fn write_unreferenced_blocks(&self, replica: &DiskReplica, extents: &[(Address, Bytes)]) {
-        let max_length = self.throttle.get_background_page_count(Direction::Write) * BLOCK_SIZE;
+        let max_length = self.throttle.get_bulk_page_count(Direction::Write) * BLOCK_SIZE;
         let mut transfers = Vec::<(FileName, usize, Vec<(u64, Bytes)>)>::new();
         for (address, data) in extents {
             let (segment, first_offset) = locate_address(*address);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{BLOCK_SIZE, BlockVersions, LayerId, Lsn, SnapshotCatalog};
 
-use super::incoming::{IncomingVersion, get_run_blocks, iter_versions};
+use super::incoming::{IncomingVersion, get_run_blocks, iter_written_versions};
 use super::merged_region::MergedRegion;
 use crate::geometry::{
     Address, Extent, REGION_BLOCK_COUNT, Region, get_blocks, get_index_in_region, get_region, locate_address,
@@ -68,7 +68,7 @@ pub(super) struct BasePage {
     newest_version: DataVersion,
     /// The first address and the data of each run of consecutive blocks.
     pub extents: Vec<(Address, Bytes)>,
-    /// Those of other layers, and the tombstones.
+    /// Those of other layers, and the tombstones. One with stamp 0 would have no effect on a region with a readable page.
     pub other_versions: Vec<IncomingVersion>,
 }
 
@@ -83,7 +83,7 @@ impl BasePage {
         let DenseLayer { region, layer, .. } = plan.dense;
         // The stamp of each block's newest version in the layer, and its position in the payload.
         let mut selections = [None; REGION_BLOCK_COUNT];
-        for (block, stamp, position) in iter_versions(versions) {
+        for (block, stamp, position) in iter_written_versions(versions) {
             let selection = &mut selections[get_index_in_region(block)];
             if catalog.find_layer(stamp) == Some(layer) {
                 *selection = position.map(|position| (stamp, position)).max(*selection);
@@ -101,12 +101,10 @@ impl BasePage {
             }
         }
         let slice_run = |run: Range<usize>| versions.payload.data.slice(run.start * BLOCK_SIZE..run.end * BLOCK_SIZE);
-        // Unwritten blocks have an effect only on a region with a lost page.
-        let is_other = |&(block, stamp, position): &(u64, Lsn, Option<usize>)| match position {
-            Some(position) => selections[get_index_in_region(block)] != Some((stamp, position)),
-            None => stamp > Lsn(0),
+        let is_other = |&(block, stamp, position): &(u64, Lsn, Option<usize>)| {
+            position.is_none_or(|position| selections[get_index_in_region(block)] != Some((stamp, position)))
         };
-        let other_versions = iter_versions(versions).filter(is_other);
+        let other_versions = iter_written_versions(versions).filter(is_other);
         let newest_version =
             *page.data_versions.iter().max_by_key(|version| version.stamp).expect("a dense layer has data");
         let deltas = VersionSet { data_versions: vec![newest_version], ..VersionSet::default() };

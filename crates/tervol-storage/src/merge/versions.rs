@@ -12,7 +12,7 @@ use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{BlockVersions, DiskId, LayerId, Lsn, mutation};
 
 use super::base_page::{BasePage, BasePagePlan, DenseLayer};
-use super::incoming::{IncomingVersion, group_by_region, join_versions};
+use super::incoming::{IncomingRegion, IncomingVersion, group_by_region, join_versions};
 use super::merged_region::build_page_runs;
 use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, PooledBuffer};
@@ -235,7 +235,8 @@ impl VersionMerger {
             let deltas = state.map.find_region(region).and_then(|(_, deltas)| deltas.cloned());
             let own = StoredRegion { region, page: TablePage::Loaded(page.merged.page), deltas };
             let content = RegionContent { own, sources: Vec::new() };
-            Some(state.merge_region(region, content, page.other_versions, MergeKind::BaseChunk))
+            let incoming = IncomingRegion { versions: page.other_versions, unwritten_indexes: Vec::new() };
+            Some(state.merge_region(region, content, incoming, MergeKind::BaseChunk))
         })
     }
 
@@ -321,14 +322,14 @@ impl ReplicaState {
         &mut self,
         region: Region,
         content: RegionContent,
-        mut versions: Vec<IncomingVersion>,
+        incoming: IncomingRegion,
         kind: MergeKind,
     ) -> Vec<Address> {
         let catalog = self.metadata.volume_state.catalog.clone();
         // With 250 snapshots a region can hold 64,000 versions, of which one chunk concerns a few hundred.
-        let indexes = versions.iter().map(|version| version.index);
-        let index_range = indexes.clone().min().unwrap_or(0)..indexes.max().map_or(0, |index| index + 1);
-        let stored = content.list_live_versions(&catalog, &index_range);
+        let stored = content.list_live_versions(&catalog, &incoming.get_index_range());
+        let is_empty = stored.versions.is_empty() && !stored.is_lost.contains(&true);
+        let mut versions = if is_empty { incoming.versions } else { incoming.into_all_versions() };
         let has_hidden_versions = content.own.has_hidden_versions();
         // While it shares the deltas, an insertion would copy them all.
         drop(content);
@@ -357,10 +358,6 @@ impl ReplicaState {
         // The copies supersede their originals in an unreadable page, which a crash before the checkpoint needs again.
         if versions.iter().any(|version| stored.is_lost[version.index]) {
             self.checkpoint.record_superseding_merge(region);
-        }
-        // The unwritten blocks are most of a scattered region, and have no effect on an empty one.
-        if stored.versions.is_empty() && !stored.is_lost.contains(&true) {
-            versions.retain(|version| version.stamp > Lsn(0) || version.content.is_some());
         }
         let mut layers = BTreeMap::<LayerId, BTreeMap<usize, IncomingVersion>>::new();
         // Of two versions of a block that this replica's catalog puts in one layer, the newer one remains.

@@ -1,27 +1,22 @@
-//! Reads of data, allocation, changes and block versions from a view.
+//! Reads of data, allocation and changes from a view.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use tervol_protocol::{
-    AllocationRun, BLOCK_BYTES, BlockVersions, HEAD_LAYER, LineageId, Lsn, Payload, StampSet, VersionRun,
-    compute_block_checksums,
+    AllocationRun, BLOCK_BYTES, BlockVersions, LineageId, Payload, StampSet, VersionRun, compute_block_checksums,
 };
 
 use super::view::{CachePolicy, LoadedBlocks, View};
 use crate::error::ReadError;
 use crate::geometry::{
-    Extent, MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region, get_blocks, get_indexes, get_region, get_regions,
-    intersect_region,
+    Extent, REGION_BLOCK_COUNT, Region, get_blocks, get_indexes, get_region, get_regions, intersect_region,
 };
 use crate::io::IoClass;
 use crate::map::RegionEntry;
-use crate::space::CompactionPlan;
 use crate::table::{ALL_INDEXES, BlockEntry, BlockKind, LiveVersions, StoredChecksum};
 
 /// If a region has changed since a snapshot, a longer read probably has a block outside the home.
 const MAX_UNCERTAIN_GUESS_BLOCK_COUNT: u64 = 4;
-/// A shorter request costs a disk as much as one of this size.
-const MIN_REQUEST_COST_BYTES: u64 = 8 << 10;
 
 /// Fails with the span of `damaged_blocks` in the first region that has any.
 pub(crate) fn check_damage(damaged_blocks: impl IntoIterator<Item = u64>) -> Result<(), ReadError> {
@@ -180,99 +175,6 @@ impl View {
         }
         push_run(blocks.end.saturating_sub(next_block), false);
         Ok(runs)
-    }
-
-    /// The scrub passes every region here, so it finds those whose compaction a restart has cancelled.
-    fn detect_fragmentation(&self, region: Region, versions: &[BlockEntry]) {
-        let own_versions = versions.iter().filter(|version| version.depth == 0).copied().collect();
-        let (replica, min_fragment_count) = (self.own.get_replica(), self.reader.options.min_fragment_count);
-        let plan = CompactionPlan::compute(own_versions, Some(&self.catalog), min_fragment_count, |_, _| {
-            !replica.has_clones()
-        });
-        if let Some(plan) = plan {
-            replica.modify_state(|state| state.compaction.mark_fragmented(region, plan.priority));
-        }
-    }
-
-    /// Reads a prefix of the part of `blocks` that lies in its first region, and returns the end of the prefix.
-    pub async fn read_versions(
-        &self,
-        blocks: Range<u64>,
-        stamps: RangeInclusive<Lsn>,
-        max_data_block_count: usize,
-        class: IoClass,
-    ) -> Result<(BlockVersions, u64), ReadError> {
-        let Some(region) = get_regions(&blocks).next() else { return Ok((BlockVersions::default(), blocks.end)) };
-        let first_block = get_blocks(region).start;
-        let mut indexes = get_indexes(&intersect_region(&blocks, region));
-        let policy = if class == IoClass::Guest { CachePolicy::Use } else { CachePolicy::Refresh };
-        let content = self.load_region(region, class, policy).await;
-        // A base lane also asks for unchanged regions if their group is not resident. Their damage must not end it.
-        let watermark = Lsn(stamps.start().0.saturating_sub(1));
-        let (entry, deltas) = self.own.get_region(region);
-        if self.can_skip_old_regions(watermark) && !entry.has_stamp_after(deltas, watermark) {
-            return Ok((BlockVersions::default(), first_block + indexes.end as u64));
-        }
-        let is_sent = |version: &BlockEntry| version.has_data() && stamps.contains(&version.stamp);
-        // With 250 snapshots, one block may fill the prefix, and listing all 64,000 versions each time would be quadratic.
-        let layer_count = 1 + self.catalog.iter_snapshots().count();
-        let end_index = indexes.end;
-        let mut index_count = (max_data_block_count / layer_count).min(REGION_BLOCK_COUNT) + 1;
-        let live = loop {
-            indexes.end = end_index.min(indexes.start + index_count);
-            let live = content.list_live_versions(&self.catalog, &indexes);
-            if indexes.end == end_index
-                || live.versions.iter().filter(|(_, version)| is_sent(version)).count() > max_data_block_count
-            {
-                break live;
-            }
-            index_count *= 4;
-        };
-        check_lost_blocks(region, &live)?;
-
-        let mut data_counts = [0; REGION_BLOCK_COUNT];
-        let mut is_written = [false; REGION_BLOCK_COUNT];
-        for (_, version) in &live.versions {
-            data_counts[usize::from(version.index)] += usize::from(is_sent(version));
-            is_written[usize::from(version.index)] = true;
-        }
-        let mut data_count = 0;
-        let fits = |index: &usize| {
-            data_count += data_counts[*index];
-            data_count <= max_data_block_count
-        };
-        indexes.end = indexes.start + indexes.clone().take_while(fits).count().max(1);
-
-        let mut layered_versions = live.versions;
-        let unwritten_indexes = indexes.clone().filter(|index| !is_written[*index]);
-        layered_versions.extend(unwritten_indexes.map(|index| (HEAD_LAYER, BlockEntry::new_unwritten(index))));
-        layered_versions.sort_by_key(|(layer, version)| (*layer, version.index));
-        let mut versions: Vec<_> = layered_versions.into_iter().map(|(_, version)| version).collect();
-        versions.retain(|version| stamps.contains(&version.stamp) && indexes.contains(&version.index.into()));
-        let is_same_run = |left: &BlockEntry, right: &BlockEntry| {
-            (left.index.checked_add(1), left.stamp, left.kind) == (Some(right.index), right.stamp, right.kind)
-        };
-        let create_run = |run: &[BlockEntry]| VersionRun {
-            first_block: first_block + u64::from(run[0].index),
-            block_count: run.len() as u32,
-            stamp: run[0].stamp,
-            has_data: run[0].has_data(),
-        };
-        let runs = versions.chunk_by(is_same_run).map(create_run).collect();
-        versions.retain(BlockEntry::has_data);
-        // A base lane omits the latest stamps. A compaction would only compete with its next reads.
-        if *stamps.end() == Lsn(u64::MAX) {
-            self.detect_fragmentation(region, &versions);
-        }
-        let blocks = self.load_scattered_blocks(&versions, class).await;
-        let page_counts = blocks.iter_request_page_counts().chain([entry.get_pages().len() as u64]);
-        self.cost_bytes.set(page_counts.map(|count| MIN_REQUEST_COST_BYTES.max(count * BLOCK_BYTES)).sum());
-        let is_large = versions.len() > MAX_BACKGROUND_PAGE_COUNT;
-        let lineage_id = self.lineage_id;
-        let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(lineage_id, region, &versions);
-        // Copying and checking a whole region would hold up the guests' requests.
-        let payload = if is_large { self.reader.io.compute(verify_blocks).await } else { verify_blocks() }?;
-        Ok((BlockVersions { runs, payload }, first_block + indexes.end as u64))
     }
 
     /// Returns the live versions of `region` that have data, also the inherited ones.

@@ -21,6 +21,7 @@ use crate::table::{ALL_INDEXES, BlockEntry, RegionContent, hash_page, hash_versi
 
 /// The table pages of one step are read and decoded together.
 const STEP_REGION_COUNT: usize = 16;
+const VERSIONS_PER_DISK_PAGE: usize = REGION_BLOCK_COUNT / 2;
 const CONCURRENT_STEP_COUNT: usize = 4;
 /// Per step. Each batch has at most one region of data in memory.
 const CONCURRENT_BATCH_COUNT: usize = 2;
@@ -31,7 +32,10 @@ struct RegionSummary {
     live_hash: u128,
     /// `None` if the page is lost, or if the digest is no barrier.
     page_hash: Option<u128>,
+    /// Those whose data the digest must read back.
     versions: Vec<BlockEntry>,
+    /// All live versions, if `live_hash` lacks the full checksum of one. Otherwise empty.
+    unconverted_versions: Vec<BlockEntry>,
     content: RegionContent,
 }
 
@@ -41,6 +45,7 @@ struct SummaryOptions {
     last_crc_lsn: Lsn,
     /// Only a region with a later version is hashed. `None` for a barrier.
     watermark: Option<Lsn>,
+    read_back: ReadBack,
     cache_policy: CachePolicy,
 }
 
@@ -63,8 +68,11 @@ impl View {
         let options = SummaryOptions {
             last_crc_lsn: self.last_crc_lsn.min(watermark),
             watermark: Some(watermark),
+            read_back,
             cache_policy: if read_back == ReadBack::None { CachePolicy::Peek } else { CachePolicy::Refresh },
         };
+        // A verification hashes nothing, and no rebuild waits for it.
+        let is_proof = watermark < Lsn(u64::MAX);
         let is_selective = self.can_skip_old_regions(watermark);
         let can_skip = |region: Region| is_selective && !read_back.covers_old_versions(region.into());
         loop {
@@ -87,7 +95,7 @@ impl View {
                 self.read_back_step(summaries, watermark, read_back).await.map(|()| hashes)
             };
             // The consumer of a buffered stream must not wait for I/O: the steps in the buffer would keep their permits.
-            let steps = self.split_steps(&regions).map(&prove_step).buffered(CONCURRENT_STEP_COUNT);
+            let steps = self.split_steps(&regions, is_proof).map(&prove_step).buffered(CONCURRENT_STEP_COUNT);
             for hash in steps.try_concat().await? {
                 hasher.update(&hash.to_le_bytes());
             }
@@ -103,25 +111,36 @@ impl View {
     ) -> Result<(), ReadError> {
         let (mut own_versions, mut image_versions) = (Vec::new(), Vec::new());
         for RegionSummary { region, mut versions, content, .. } in summaries {
-            versions.retain(|version| {
-                version.has_data() && read_back.covers_version(region.into(), version.stamp, watermark)
-            });
             if matches!(read_back, ReadBack::AllVersions { .. }) {
                 image_versions.extend(self.extract_image_versions(&content, &mut versions, watermark));
             }
-            own_versions.extend(versions.into_iter().map(|version| (region, version)));
+            own_versions.push((region, versions));
         }
         let image_reads = stream::iter(image_versions).map(|versions| self.read_back_image_versions(versions));
         image_reads.buffered(CONCURRENT_BATCH_COUNT).try_collect::<()>().await?;
-        let own_reads =
-            stream::iter(own_versions).chunks(REGION_BLOCK_COUNT).map(|batch| self.read_back_versions(batch));
+        // Each batch is collected when its read starts, so that no step of the event loop handles all of them.
+        let locate_versions = |(region, versions): (Region, Vec<_>)| std::iter::repeat(region).zip(versions);
+        let mut own_versions = own_versions.into_iter().flat_map(locate_versions);
+        let batches = std::iter::from_fn(|| {
+            Some(Vec::from_iter(own_versions.by_ref().take(REGION_BLOCK_COUNT))).filter(|batch| !batch.is_empty())
+        });
+        let own_reads = stream::iter(batches).map(|batch| self.read_back_versions(batch));
         own_reads.buffered(CONCURRENT_BATCH_COUNT).map_ok(drop).try_collect().await
     }
 
-    /// The groups of `regions` must be loaded.
-    fn split_steps(&self, mut regions: &[Region]) -> impl Stream<Item = Vec<Region>> {
+    /// The groups of `regions` must be loaded. With `joins_sparse_regions`, a step has about `STEP_REGION_COUNT` regions of versions.
+    fn split_steps(&self, mut regions: &[Region], joins_sparse_regions: bool) -> impl Stream<Item = Vec<Region>> {
+        // A region of a clone may inherit a version of each block.
+        let is_estimated = joins_sparse_regions && self.find_inherited_stamp().is_none();
         stream::iter(std::iter::from_fn(move || {
-            let candidates = regions.iter().copied().take(STEP_REGION_COUNT);
+            let mut version_count = 0;
+            let candidates = regions.iter().copied().take_while(|region| {
+                let (entry, deltas) = self.own.get_region(*region);
+                let estimate = usize::from(entry.page_count) * VERSIONS_PER_DISK_PAGE
+                    + deltas.map_or(0, |deltas| deltas.data_versions.len());
+                version_count += if is_estimated { estimate.min(REGION_BLOCK_COUNT) } else { REGION_BLOCK_COUNT };
+                version_count <= STEP_REGION_COUNT * REGION_BLOCK_COUNT
+            });
             let step = limit_step(candidates, |region| Some(self.own.get_region(region).0));
             regions = &regions[step.len()..];
             (!step.is_empty()).then_some(step)
@@ -138,11 +157,9 @@ impl View {
         let summarize = move |(region, content)| summarize_region(region, content, &catalog, options);
         let result = self.reader.io.compute(|| regions.into_iter().zip(contents).map(summarize).collect()).await;
         let mut summaries: Vec<RegionSummary> = self.check_deletion(result)?;
-        let is_unconverted =
-            |version: &BlockEntry| version.checksum.is_crc_only() && version.stamp > options.last_crc_lsn;
-        for RegionSummary { region, live_hash, versions, .. } in &mut summaries {
-            if *live_hash != 0 && versions.iter().any(is_unconverted) {
-                let mut versions = versions.clone();
+        for RegionSummary { region, live_hash, unconverted_versions, .. } in &mut summaries {
+            if !unconverted_versions.is_empty() {
+                let mut versions = std::mem::take(unconverted_versions);
                 self.compute_full_checksums(*region, &mut versions).await?;
                 *live_hash = hash_compared_versions(*region, versions, options.last_crc_lsn);
             }
@@ -162,15 +179,21 @@ fn summarize_region(
     region: Region,
     mut content: RegionContent,
     catalog: &SnapshotCatalog,
-    SummaryOptions { last_crc_lsn, watermark, .. }: SummaryOptions,
+    SummaryOptions { last_crc_lsn, watermark, read_back, .. }: SummaryOptions,
 ) -> Result<RegionSummary, ReadError> {
     let page_hash = (watermark.is_none() && !content.own.is_page_lost())
         .then(|| content.own.get_page().map_or(0, |page| hash_page(region, page)));
     content.own.hide_restored_versions();
     let live = content.list_live_versions(catalog, &ALL_INDEXES);
     check_lost_blocks(region, &live)?;
-    let versions: Vec<_> = live.versions.into_iter().map(|(_, version)| version).collect();
+    let mut versions: Vec<_> = live.versions.into_iter().map(|(_, version)| version).collect();
     let is_hashed = versions.iter().any(|version| Some(version.stamp) > watermark);
     let live_hash = if is_hashed { hash_compared_versions(region, versions.clone(), last_crc_lsn) } else { 0 };
-    Ok(RegionSummary { region, live_hash, page_hash, versions, content })
+    let is_unconverted = |version: &BlockEntry| version.checksum.is_crc_only() && version.stamp > last_crc_lsn;
+    let unconverted_versions =
+        if is_hashed && versions.iter().any(is_unconverted) { versions.clone() } else { Vec::new() };
+    versions.retain(|version| {
+        version.has_data() && watermark.is_some_and(|lsn| read_back.covers_version(region.into(), version.stamp, lsn))
+    });
+    Ok(RegionSummary { region, live_hash, page_hash, versions, unconverted_versions, content })
 }

@@ -6,6 +6,7 @@ mod file_view;
 mod intact_versions;
 mod shared_blocks;
 mod table_pages;
+mod versions;
 mod view;
 
 use std::cell::Cell;

@@ -19,13 +19,15 @@ use crate::disk::{Direction, PAGE_SIZE};
 use crate::error::ReadError;
 use crate::file_name::FileName;
 use crate::geometry::{Address, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_regions, locate_address};
-use crate::io::IoClass;
+use crate::io::{IoClass, SHORT_READ_BYTES};
 use crate::map::{GroupIndex, get_group, intersect_group};
 use crate::replica::{DiskReplica, MAX_STEP_GROUP_COUNT};
 use crate::table::{BlockEntry, ClonedSnapshot, RegionContent};
 
 /// Reading this many unneeded pages is cheaper than another request.
 const MAX_READ_GAP: u64 = 8;
+/// The event loop submits this many short reads in one step.
+const MAX_SHORT_READ_COUNT: usize = 8;
 /// For a longer read, the allocations of the general path cost little beside its data.
 const MAX_SHORT_RUN_BLOCK_COUNT: usize = 16;
 
@@ -51,17 +53,31 @@ impl PageBuffers {
         class: IoClass,
         locate_page: impl Fn(u64) -> (FileName, u64),
     ) -> Self {
-        let max_length = if class == IoClass::Guest {
-            REGION_BLOCK_COUNT
-        } else {
-            reader.throttle.get_background_page_count(Direction::Read)
+        let max_length = match class {
+            IoClass::Guest => REGION_BLOCK_COUNT,
+            IoClass::Bulk => reader.throttle.get_bulk_page_count(Direction::Read),
+            _ => reader.throttle.get_background_page_count(Direction::Read),
         };
+        let mut ranges = coalesce_pages(pages, MAX_READ_GAP, max_length);
+        let is_short = |range: &Range<u64>| (range.end - range.start) as usize * PAGE_SIZE <= SHORT_READ_BYTES;
+        let shares_permits = class == IoClass::Bulk && ranges.iter().filter(|range| is_short(range)).count() > 1;
+        let short_ranges: Vec<_> = ranges.extract_if(.., |range| shares_permits && is_short(range)).collect();
         let read_range = |range: Range<u64>| {
             let (file, offset) = locate_page(range.start);
             let length = (range.end - range.start) as usize * PAGE_SIZE;
             async move { (range, reader.io.read_file(class, file, offset, length).await) }
         };
-        let mut buffers = join_all(coalesce_pages(pages, MAX_READ_GAP, max_length).into_iter().map(&read_range)).await;
+        let mut buffers = if shares_permits {
+            let max_count = (max_length * PAGE_SIZE / SHORT_READ_BYTES).clamp(1, MAX_SHORT_READ_COUNT);
+            let short_reads = Box::pin(Self::read_short_ranges(reader, short_ranges, max_count, &locate_page));
+            let (mut buffers, short_buffers) =
+                futures::join!(join_all(ranges.into_iter().map(&read_range)), short_reads);
+            buffers.extend(short_buffers.0);
+            buffers.sort_unstable_by_key(|(range, _)| range.start);
+            buffers
+        } else {
+            join_all(ranges.into_iter().map(&read_range)).await
+        };
         let failed_reads = buffers.extract_if(.., |(range, buffer)| buffer.is_none() && range.end - range.start > 1);
         let failed_pages: Vec<_> = failed_reads.flat_map(|(range, _)| range).collect();
         if !failed_pages.is_empty() {
@@ -69,6 +85,23 @@ impl PageBuffers {
             buffers.sort_unstable_by_key(|(range, _)| range.start);
         }
         Self(buffers)
+    }
+
+    /// Up to `max_count` of the ascending `ranges` share a bulk transfer.
+    async fn read_short_ranges(
+        reader: &BlockReader,
+        ranges: Vec<Range<u64>>,
+        max_count: usize,
+        locate_page: &impl Fn(u64) -> (FileName, u64),
+    ) -> Self {
+        let get_extent =
+            |range: &Range<u64>| (locate_page(range.start).1, (range.end - range.start) as usize * PAGE_SIZE);
+        let files = ranges.chunk_by(|left, right| locate_page(left.start).0 == locate_page(right.start).0);
+        let reads = files.flat_map(|ranges| ranges.chunks(max_count)).map(|ranges| {
+            reader.io.read_short_extents(locate_page(ranges[0].start).0, ranges.iter().map(get_extent).collect())
+        });
+        let buffers = join_all(reads).await;
+        Self(ranges.into_iter().zip(buffers.into_iter().flatten()).collect())
     }
 
     /// One bad sector fails a whole read. Reporting its other pages as damaged would repair the wrong blocks.

@@ -46,6 +46,22 @@ impl Store {
         }
     }
 
+    /// Like [`Self::read_version_prefix`] for `blocks` of several regions. The prefix has one region, or up to
+    /// `MAX_CHUNK_REGION_COUNT` with few versions each, in ascending order. It omits the regions that are not allocated.
+    pub fn read_sparse_regions(
+        &self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+        max_data_block_count: usize,
+    ) -> impl Future<Output = Result<(BlockVersions, u64), ReadError>> + use<> {
+        let view = self.capture_view(id, blocks.clone(), true);
+        async move {
+            let view = view?;
+            view.check_deletion(view.read_sparse_regions(blocks, stamps, max_data_block_count).await)
+        }
+    }
+
     /// Verifies what [`Self::read_version_prefix`] would return for all stamps.
     pub fn scrub_blocks(
         &self,

@@ -31,6 +31,7 @@ mod scenarios;
 mod sequential;
 mod snapshots;
 mod space;
+mod sparse_reads;
 mod split_pages;
 mod stale_frames;
 mod transient_read_errors;

@@ -64,6 +64,7 @@ mod slow_servers;
 mod small_disks;
 mod snapshot_groups;
 mod snapshots;
+mod sparse_regions;
 mod stale_sessions;
 mod support;
 mod unreadable_files;

@@ -75,7 +75,12 @@ impl View {
             // Sibling clones need the same pages of their source.
             (Some(_), Some(_)) => CachePolicy::Use,
         };
-        let options = SummaryOptions { last_crc_lsn: self.last_crc_lsn, watermark: None, cache_policy };
+        let options = SummaryOptions {
+            last_crc_lsn: self.last_crc_lsn,
+            watermark: None,
+            read_back: ReadBack::None,
+            cache_policy,
+        };
         let mut hash = 0;
         loop {
             let (mut regions, end_region) = self.list_regions(|index| {
@@ -90,7 +95,7 @@ impl View {
             self.own.load_groups(&self.reader, &regions).await;
             regions.retain(|&region| self.find_known_term(&state, region).map(|term| hash ^= term).is_none());
             {
-                let steps = self.split_steps(&regions).map(|step| self.summarize_step(step, options));
+                let steps = self.split_steps(&regions, true).map(|step| self.summarize_step(step, options));
                 let mut steps = pin!(steps.buffered(CONCURRENT_STEP_COUNT));
                 while let Some(summaries) = steps.try_next().await? {
                     for summary in &summaries {
