@@ -333,8 +333,10 @@ impl Leader {
     }
 
     fn propose_purges(&mut self, now: Timestamp, state: &ClusterState) {
-        let blocked_volumes = self.volumes.iter_blocked_volumes(state);
         let cluster = view::ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
+        // Only a due round lists them.
+        let blocked_ids = std::iter::once_with(|| self.volumes.list_blocked_volumes(cluster)).flatten();
+        let blocked_volumes = blocked_ids.map(|id| &state.get_volumes()[&id]);
         for command in self.purger.plan_due_round(cluster, blocked_volumes, self.operations.iter_blocked_creations()) {
             self.outbox.propose(command);
         }

@@ -21,7 +21,11 @@ impl Leader {
     ) -> RebalanceStatus {
         if self.balancer.is_round_due(now) {
             let cluster = self.observe_cluster(now, state);
-            let views = self.volumes.iter_blocked_volumes(state).map(|record| cluster.build_view(record));
+            let views = self
+                .volumes
+                .list_blocked_volumes(cluster)
+                .into_iter()
+                .map(|id| cluster.build_view(&state.get_volumes()[&id]));
             self.servers.room_claims = self.servers.room_claims.plan_claims(views);
         }
         let verified_volumes = LazyCell::new(|| BTreeSet::from_iter(self.verifications.iter_running_volumes()));

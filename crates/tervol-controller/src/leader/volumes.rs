@@ -27,7 +27,7 @@ use super::repair::{Repair, RepairStep};
 use super::servers::Reservation;
 use super::slow_replicas::SlowReplicaPolicy;
 use super::view::VolumeView;
-use crate::{ClusterState, Command, VolumeChange, VolumeRecord};
+use crate::{Command, VolumeChange};
 
 /// Far fewer than a slow controller commits in a failure timeout. A command is presumed lost only after those ahead of
 /// it have had that long, because repeating a backlog would take the time that applying it needs.
@@ -113,13 +113,6 @@ impl VolumeReconciler {
     /// Returns the target of the volume's rebuild if that waits for a slot.
     pub fn find_queued_target(&self, volume_id: VolumeId) -> Option<ServerId> {
         self.admission_queue.find_target(volume_id)
-    }
-
-    /// Iterates over the unsettled volumes for which no server qualifies as a target.
-    pub fn iter_blocked_volumes<'a>(&self, state: &'a ClusterState) -> impl Iterator<Item = &'a VolumeRecord> {
-        let is_blocked =
-            |id: &&VolumeId| self.find_tracker(**id).is_some_and(|tracker| tracker.repair.placement_error.is_some());
-        state.get_unsettled_volumes().iter().filter(is_blocked).map(|id| &state.get_volumes()[id])
     }
 
     pub fn has_dirty_volumes(&self) -> bool {

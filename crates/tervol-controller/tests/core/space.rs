@@ -238,21 +238,37 @@ fn rebalance_data_among_servers_with_equal_replica_counts() {
     assert!(get_details(&fixture, heavy_id).status.usage.live_bytes <= 64 * PERCENT_BYTES);
 }
 
-/// A replica of "db" takes 30% of a disk, and every other one 4%. All data fills 78% or 90% of seven servers.
+/// A replica of "db" takes 30% of a disk, and every other one 4%. Also returns the servers of "db", from its primary on.
+fn start_with_large_volume(small_count: usize) -> (Fixture, Vec<ServerId>) {
+    let mut fixture = start_cluster(8);
+    let sizes = [("db".to_owned(), 30)].into_iter().chain((0..small_count).map(|index| (format!("small-{index}"), 4)));
+    for (name, percentage) in sizes {
+        fixture.execute(build_creation(&name, 100 * PERCENT_BYTES)).unwrap();
+        let volume_id = fixture.core.get_state().find_volume(&name).unwrap().config.volume_id;
+        fixture.data_bytes.insert(volume_id, percentage * PERCENT_BYTES);
+        fixture.run_for(TIMEOUT);
+    }
+    let mut member_ids = Vec::from_iter(fixture.get_config().iter_locations().map(|location| location.server_id));
+    member_ids.sort_by_key(|server_id| Some(*server_id) != fixture.find_primary());
+    (fixture, member_ids)
+}
+
+#[test]
+fn make_room_for_the_replacement_of_a_kept_member() {
+    let (mut fixture, member_ids) = start_with_large_volume(45);
+    fixture.kill_server(member_ids[2]);
+    crate::verification::report_backlog(&mut fixture, &member_ids[2..], &member_ids[2..], member_ids[1]);
+    fixture.run_for(REPLACEMENT_DELAY + TIMEOUT * 20);
+    assert_eq!(fixture.get_config().members.len(), REPLICA_COUNT);
+    let error = fixture.get_status().placement_error.unwrap();
+    assert!(error.contains("to make room"), "{error}");
+}
+
+/// All data fills 78% or 90% of seven servers.
 #[test]
 fn make_room_for_a_replica_that_fits_on_no_server() {
     for (small_count, is_possible) in [(38, true), (45, false)] {
-        let mut fixture = start_cluster(8);
-        let sizes =
-            [("db".to_owned(), 30)].into_iter().chain((0..small_count).map(|index| (format!("small-{index}"), 4)));
-        for (name, percentage) in sizes {
-            fixture.execute(build_creation(&name, 100 * PERCENT_BYTES)).unwrap();
-            let volume_id = fixture.core.get_state().find_volume(&name).unwrap().config.volume_id;
-            fixture.data_bytes.insert(volume_id, percentage * PERCENT_BYTES);
-            fixture.run_for(TIMEOUT);
-        }
-        let mut member_ids = Vec::from_iter(fixture.get_config().iter_locations().map(|location| location.server_id));
-        member_ids.sort_by_key(|server_id| Some(*server_id) != fixture.find_primary());
+        let (mut fixture, member_ids) = start_with_large_volume(small_count);
         evict_dead_server(&mut fixture, member_ids[2]);
         set_mode(&mut fixture, member_ids[2], ServerMode::Removed).unwrap();
         fixture.run_for(TIMEOUT * 4);

@@ -34,7 +34,7 @@ fn report_unverified(fixture: &mut Fixture, server_id: ServerId) {
     fixture.run_for(TIMEOUT);
 }
 
-fn report_backlog(fixture: &mut Fixture, silent: &[ServerId], replaying: &[ServerId], pinned: ServerId) {
+pub fn report_backlog(fixture: &mut Fixture, silent: &[ServerId], replaying: &[ServerId], pinned: ServerId) {
     fixture.set_report(silent, Vec::new());
     let replaying_members = replaying.iter().map(|server_id| fixture.get_replica(*server_id)).collect();
     let pinned_member = Some(fixture.get_replica(pinned));

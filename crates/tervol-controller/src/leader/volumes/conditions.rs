@@ -2,8 +2,9 @@
 
 use std::cell::Ref;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use tervol_protocol::REPLICA_COUNT;
+use tervol_protocol::{REPLICA_COUNT, VolumeId};
 
 use super::VolumeReconciler;
 use crate::leader::conditions::{Condition, ConditionIndex, RepairStage};
@@ -27,6 +28,18 @@ impl VolumeReconciler {
             });
             conditions.set_entry(volume_id, entry);
         }
+    }
+
+    /// Returns the volumes that lack a replica, and for which no server qualifies as a target.
+    pub fn list_blocked_volumes(&self, cluster: ClusterView) -> BTreeSet<VolumeId> {
+        let has_error =
+            |id: &&VolumeId| self.find_tracker(**id).is_some_and(|tracker| tracker.repair.placement_error.is_some());
+        let unsettled_ids = cluster.state.get_unsettled_volumes().iter().filter(has_error);
+        // A volume that keeps an absent member has a settled config.
+        self.refresh_conditions(cluster);
+        let conditions = self.conditions.borrow();
+        let groups = conditions.groups.iter().filter(|(condition, _)| condition.stage == RepairStage::Blocked);
+        unsettled_ids.chain(groups.flat_map(|(_, group)| &group.volume_ids)).copied().collect()
     }
 
     fn compute_condition(&self, view: &VolumeView) -> Option<Condition> {
