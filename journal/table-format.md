@@ -47,7 +47,8 @@ The changes were measured together. Each has its own counter, or a test that fai
 Wrong guesses: that the traffic in 8 GiB needed a new format, when it already met the target; and that the waits came from merges. A cost of three instead of five deltas
 per region is closer to the allocator's sizes, and gave 11.3 KiB. It was left at five, because no peak of the memory was measured with it.
 
-A rewrite that must remove something still runs in its checkpoint: after damage, a conversion or the closure of gaps. On 4 TiB, it stalls a busy writer for seconds.
+A rewrite after damage or the closure of gaps runs in the background too. It must capture the groups after its request, so it follows one that is pending.
+A rewrite still runs in its checkpoint for a replica without guests, and while a frame is unreadable and its regions are not yet repaired.
 
 ## Reads: the head first
 
