@@ -51,6 +51,36 @@ impl DenseLayer {
         let (layer, (block_count, max_stamp)) = layers.into_iter().max_by_key(|(_, (block_count, _))| *block_count)?;
         (block_count >= min_block_count && max_stamp > Lsn(0)).then_some(Self { region, layer, max_stamp })
     }
+
+    /// Returns whether the page would replace no version, and all versions of its region are newer data.
+    fn can_install_page(self, state: &ReplicaState) -> bool {
+        let Self { region, max_stamp, .. } = self;
+        let Some((entry, deltas)) = state.map.find_region(region) else { return false };
+        let are_newer_writes = |deltas: &Arc<VersionSet>| {
+            deltas.tombstones.is_empty()
+                && deltas.data_versions.len() <= MAX_DELTA_COUNT
+                && deltas.data_versions.iter().all(|version| version.stamp > max_stamp)
+        };
+        (!entry.has_page() || mutation::is_enabled(Mutation::InstallBasePageOverPage))
+            // A running table merge would replace the page without having read it.
+            && (!state.map.is_merging(region) || mutation::is_enabled(Mutation::InstallBasePageDuringMerge))
+            && entry.get_home().is_none()
+            && deltas.is_none_or(are_newer_writes)
+            && state.metadata.volume_state.catalog.find_layer(max_stamp).is_some()
+            && !state.has_unapplied_part(region)
+            && !state.metadata.coverage.is_complete
+            && !state.is_quarantined()
+            && state.metadata.source.is_none()
+            && state.clones.is_empty()
+    }
+
+    pub fn reserve_chunk(self, state: &mut ReplicaState) -> Option<BasePagePlan> {
+        if !state.map.prepare_region(self.region) || !self.can_install_page(state) {
+            return None;
+        }
+        let is_reused = state.map.allocator.count_backed_units(UnitKind::Chunk) > 0;
+        Some(BasePagePlan { dense: self, chunk: state.map.allocator.reserve_units(UnitKind::Chunk, 1)?, is_reused })
+    }
 }
 
 /// A chunk that is reserved for a [`DenseLayer`].
@@ -60,6 +90,12 @@ pub(super) struct BasePagePlan {
     chunk: u32,
     /// The chunk may occupy disk space where it gets no data.
     is_reused: bool,
+}
+
+impl BasePagePlan {
+    pub fn abandon_chunk(self, state: &mut ReplicaState) {
+        state.map.allocator.free_extent(Extent::Chunk(self.chunk));
+    }
 }
 
 pub(super) struct BasePage {
@@ -117,58 +153,23 @@ impl BasePage {
             other_versions: other_versions.map(|version| IncomingVersion::new(versions, version)).collect(),
         }
     }
-}
-
-impl ReplicaState {
-    /// Returns whether `dense` would replace no version, and all versions of its region are newer data.
-    fn can_install_base_page(&self, DenseLayer { region, max_stamp, .. }: DenseLayer) -> bool {
-        let Some((entry, deltas)) = self.map.find_region(region) else { return false };
-        let are_newer_writes = |deltas: &Arc<VersionSet>| {
-            deltas.tombstones.is_empty()
-                && deltas.data_versions.len() <= MAX_DELTA_COUNT
-                && deltas.data_versions.iter().all(|version| version.stamp > max_stamp)
-        };
-        (!entry.has_page() || mutation::is_enabled(Mutation::InstallBasePageOverPage))
-            // A running table merge would replace the page without having read it.
-            && (!self.map.is_merging(region) || mutation::is_enabled(Mutation::InstallBasePageDuringMerge))
-            && entry.get_home().is_none()
-            && deltas.is_none_or(are_newer_writes)
-            && self.metadata.volume_state.catalog.find_layer(max_stamp).is_some()
-            && !self.has_unapplied_part(region)
-            && !self.metadata.coverage.is_complete
-            && !self.is_quarantined()
-            && self.metadata.source.is_none()
-            && self.clones.is_empty()
-    }
-
-    pub(super) fn plan_base_page(&mut self, dense: DenseLayer) -> Option<BasePagePlan> {
-        if !self.map.prepare_region(dense.region) || !self.can_install_base_page(dense) {
-            return None;
-        }
-        let is_reused = self.map.allocator.count_backed_units(UnitKind::Chunk) > 0;
-        Some(BasePagePlan { dense, chunk: self.map.allocator.reserve_units(UnitKind::Chunk, 1)?, is_reused })
-    }
-
-    pub(super) fn abandon_base_chunk(&mut self, plan: BasePagePlan) {
-        self.map.allocator.free_extent(Extent::Chunk(plan.chunk));
-    }
 
     /// The data and the page are written. Returns false, without any change, if the region no longer allows the page.
-    pub(super) fn install_base_page(&mut self, page: &BasePage) -> bool {
-        let BasePagePlan { dense, chunk, is_reused } = page.plan;
-        if !self.can_install_base_page(dense) {
+    pub fn install_page(&self, state: &mut ReplicaState) -> bool {
+        let BasePagePlan { dense, chunk, is_reused } = self.plan;
+        if !dense.can_install_page(state) {
             return false;
         }
-        let DataVersion { stamp, address, checksum, index, is_logged } = page.newest_version;
-        self.map.allocator.mark_used(UnitKind::Chunk, chunk..chunk + 1);
-        self.checkpoint.record_data_write(locate_address(address).0);
+        let DataVersion { stamp, address, checksum, index, is_logged } = self.newest_version;
+        state.map.allocator.mark_used(UnitKind::Chunk, chunk..chunk + 1);
+        state.checkpoint.record_data_write(locate_address(address).0);
         if is_reused {
-            self.map.gaps.insert_gap(dense.region, REGION_BLOCK_COUNT - page.merged.page.data_versions.len());
+            state.map.gaps.insert_gap(dense.region, REGION_BLOCK_COUNT - self.merged.page.data_versions.len());
         }
-        self.set_home(dense.region, chunk, stamp);
+        state.set_home(dense.region, chunk, stamp);
         // The index log has a region's layers and the highest stamp of its group only in insertions. The page removes this one.
-        self.insert_data(dense.region, NewVersion { index: index.into(), stamp, checksum, is_logged }, address, None);
-        page.merged.install_page(self);
+        state.insert_data(dense.region, NewVersion { index: index.into(), stamp, checksum, is_logged }, address, None);
+        self.merged.install_page(state);
         true
     }
 }

@@ -121,7 +121,7 @@ impl VersionMerger {
         while let Some(region) = chunks.peek().map(find_region) {
             let parts = Vec::from_iter(std::iter::from_fn(|| chunks.next_if(|chunk| find_region(chunk) == region)));
             let dense = DenseLayer::find(&parts, &replica.get_catalog(), self.options.min_base_page_block_count);
-            if let Some(plan) = dense.and_then(|dense| replica.modify_state(|state| state.plan_base_page(dense))) {
+            if let Some(plan) = dense.and_then(|dense| replica.modify_state(|state| dense.reserve_chunk(state))) {
                 spawn_merge(parts, Some(plan));
                 continue;
             }
@@ -171,7 +171,7 @@ impl VersionMerger {
                 Ok(output) => output,
                 Err(error) => {
                     if let Some(plan) = plan {
-                        merger.replicas.change_replica(&replica, |state| state.abandon_base_chunk(plan));
+                        merger.replicas.change_replica(&replica, |state| plan.abandon_chunk(state));
                     }
                     replica.finish_merge(sequence);
                     return drop(sender.send(Err(error)));
@@ -224,8 +224,8 @@ impl VersionMerger {
         self.page_cache.remove_page(replica.cache_key, page.merged.pages.start);
         let is_gone = replica.is_gone();
         self.replicas.change_replica(replica, |state| {
-            if is_gone || start.has_missed_digest(state, region) || !state.install_base_page(&page) {
-                state.abandon_base_chunk(page.plan);
+            if is_gone || start.has_missed_digest(state, region) || !page.install_page(state) {
+                page.plan.abandon_chunk(state);
                 state.map.allocator.free_table_pages(page.merged.pages);
                 return None;
             }
