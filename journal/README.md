@@ -317,6 +317,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A handover evicted a member that had just been rebuilt](bugs/handover-evicted-new-member.md)
 - [A full link caused an election](bugs/election-at-start-of-overload.md)
 - [One shortage purged every retained volume](bugs/purge-exceeded-shortage.md)
+- [The replacement of a kept member got no room](bugs/kept-member-got-no-room.md)
 - [The rebuild of a deleted volume caused its purge](bugs/rebuild-purged-its-own-volume.md)
 - [A crash cancelled a confirmed `volume resolve`](bugs/resolution-was-cancelled-silently.md)
 - [A serving volume was called unavailable](bugs/serving-volume-called-unavailable.md)

@@ -17,7 +17,7 @@ Packing costs each replica about the reads of one rebuild, so from 6 to 32 runs 
 The first version counted a region's displaced blocks by their addresses. Once packed they were one run, too few to move back, and the whole region was rewritten after all.
 
 On real processes, the reads of the sources fell from 33.3 to 11.5 per MiB, and their busy time from 15.9 to 7.4 s. A region with a snapshot's versions still took two reads of the base lane.
-One that covers a quarter more gave 8.9 and 5.6 s. The target is 8, and three would be enough; the others are not explained.
+One that covers a quarter more gave 8.9 and 5.6 s. The target is 8, and three would be enough; the others are not explained. With the [later base reads](rebuild-cost.md), one run gave 7.8 and 4.5 s.
 
 Three such deletions wrote 273 MB on three replicas, or 2.3 times the overwritten data, against 511 MB. **They took 14,400 write requests instead of 2,000,** and 6,200 reads instead of 22,500.
 
@@ -25,7 +25,7 @@ Three such deletions wrote 273 MB on three replicas, or 2.3 times the overwritte
 
 A learner merged and wrote each region by itself. It now joins the small chunks of up to 64 regions, and skips the unwritten blocks of an empty region. For 256 MiB in blocks all over 64 GiB,
 its writes fell from 46,900 to 7,800, and its CPU time from 7.9 to 4.8 s. The rate did not follow: 25 and 27 MB/s, against 101 and 81 for a sequential volume in the same runs. The sources still read each
-block with a request of its own, eight regions at a time.
+block with a request of its own, eight regions at a time. [Later](rebuild-cost.md#scattered-regions), regions came to share their reads and chunks.
 
 Joining chunks under the operator's rate limit made an interrupted session resend 6% of its blocks, so it does not apply there.
 

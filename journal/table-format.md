@@ -62,6 +62,8 @@ A rewrite still runs in its checkpoint for a replica without guests, and while a
 On real processes with 24 snapshots and a cache for a hundredth of the metadata, a 4 KiB read took 16.0 KiB from the disk instead of 49: the frame, the guess in the home, and the block.
 With 12 snapshots it was 17.6, one second after a burst of writes; that count includes the server's background reads.
 
+With 16 MiB, a tenth overwritten per snapshot and a cache for a tenth of the metadata, a read took 15.2 KiB with 249 snapshots, after a pause of 10 s. One second after the writes, it took 17.5 with 100.
+
 A merge still rewrites the whole page, 156 KiB with 249 snapshots, and a clone reads the whole pages of its source. A large page of the old layout takes two requests instead of one until its next merge,
 because the directory does not tell the layouts apart.
 
