@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tervol_api::BaseSource;
 use tervol_controller::SnapshotCommandKind;
 use tervol_sim::{Address, Client, MessageKind, RuleAction, Simulation, SimulationConfig};
 use tervol_storage::{DiskOperation, FileName};
@@ -35,7 +36,9 @@ fn stall_base_page(seed: u64, merges_all_deltas: bool) -> Outcome<(Simulation, C
     let mut config = SimulationConfig::new(seed);
     config.store.replica_delta_limit = if merges_all_deltas { 0 } else { 1000 };
     config.store.total_delta_limit = 1000;
-    let (mut simulation, client, [.., c]) = start_cluster(config)?;
+    // A second sender would take over the stalled region, and its copy would hide a loss.
+    let base_source = [BaseSource::Backup, BaseSource::Primary][(seed / 2 % 2) as usize];
+    let (mut simulation, client, [.., c]) = start_cluster_with_source(config, base_source)?;
     simulation.write_blocks(client, 1..8)?;
     let chunk_rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::BaseChunk);
     let d = simulation.replace_backup(c)?;
