@@ -106,7 +106,9 @@ impl Repair {
         {
             return Some(step);
         }
-        if view.count_in_sync() + count_partitioned_leaving_members(view) >= REPLICA_COUNT {
+        let is_stable =
+            |member: &&Member| view.is_in_sync(member) && !self.absences.is_flapping_member(view, &member.location);
+        if config.members.iter().filter(is_stable).count() + count_partitioned_leaving_members(view) >= REPLICA_COUNT {
             return self.choose_move_step(view);
         }
         // Without the primary's reports, the controller cannot tell a dead server from its own partition.
@@ -213,11 +215,11 @@ impl Repair {
     }
 
     /// Whether a member still counts toward the three replicas. The delay applies to a failed member whether the primary keeps
-    /// it or evicts it. One that replays is lost only if its server keeps failing.
+    /// it or evicts it. One that replays or verifies is lost only if its server keeps failing.
     fn is_member_retained(&self, view: &VolumeView, member: &Member, delay: Duration) -> bool {
         let is_failed = !member.has_vote || view.is_reported_unreachable(&member.location);
         let is_expired = is_failed && self.absences.is_outage_expired(view, &member.location, delay)
-            || view.is_replaying(&member.location) && self.absences.is_flapping(view, &member.location)
+            || self.absences.is_flapping_member(view, &member.location)
             || self.absences.is_partition_expired(view, &member.location);
         !is_expired && (member.has_vote || view.count_survivors() >= 2)
     }

@@ -179,6 +179,28 @@ fn replace_kept_member_whose_server_keeps_failing() {
 }
 
 #[test]
+fn replace_member_whose_server_keeps_failing_during_its_verification() {
+    for is_verified_at_end in [false, true] {
+        let (mut fixture, [primary, pinned, kept]) = create_cluster(5);
+        for _ in 0..4 {
+            assert_eq!(fixture.find_session(), None);
+            fixture.kill_server(kept);
+            report_backlog(&mut fixture, &[kept], &[kept], pinned);
+            fixture.run_for(REPLACEMENT_DELAY / 4);
+            fixture.restart_server(kept, |_| {});
+            report_unverified(&mut fixture, kept);
+            fixture.get_server(primary).reports.clear();
+            fixture.run_for(TIMEOUT * 20);
+        }
+        if is_verified_at_end {
+            fixture.get_server(kept).verification = None;
+            fixture.run_for(TIMEOUT * 20);
+        }
+        assert_eq!(fixture.find_session().is_none(), is_verified_at_end);
+    }
+}
+
+#[test]
 fn report_no_offline_server_as_safe_during_its_backlog() {
     let (mut fixture, [_, pinned, kept]) = create_cluster(3);
     set_mode(&mut fixture, kept, ServerMode::Maintenance);

@@ -1,4 +1,4 @@
-//! The unplanned outages of a replica's server add up toward the replacement delay, until the replica is in sync again.
+//! The unplanned outages of a replica's server add up toward the replacement delay, until the replica is in sync and verified again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use super::RepairStep;
 use crate::Command;
 use crate::leader::servers::OutageTotal;
 use crate::leader::view::VolumeView;
-use tervol_api::ServerMode;
+use tervol_api::{ReplicaState, ServerMode};
 
 /// After this many outages, a server that has used up the replacement delay is expected to fail again.
 const FLAPPING_OUTAGE_COUNT: u32 = 3;
@@ -35,7 +35,9 @@ impl Absences {
             // A catch-up that the next outage undoes at once has not restored the redundancy.
             let min_duration = if absence.has_had_session { view.timeouts.stable_membership } else { Duration::ZERO };
             absence.partitioned_since.take_if(|_| is_in_sync(replica_id));
-            absence.in_sync_since = is_in_sync(replica_id).then(|| absence.in_sync_since.unwrap_or(view.now));
+            let is_restored = (view.config.find_member(replica_id))
+                .is_some_and(|member| view.get_member_state(member) == ReplicaState::InSync);
+            absence.in_sync_since = is_restored.then(|| absence.in_sync_since.unwrap_or(view.now));
             view.record.find_server(replica_id).is_some()
                 && absence.in_sync_since.is_none_or(|since| !view.has_passed(since + min_duration))
         });
@@ -68,6 +70,11 @@ impl Absences {
     pub fn is_flapping(&self, view: &VolumeView, location: &ReplicaLocation) -> bool {
         let outages = self.sum_ended_outages(view, location);
         outages.count >= FLAPPING_OUTAGE_COUNT && outages.duration >= view.timeouts.replacement_delay
+    }
+
+    /// Returns whether the member's server fails again before it has replayed and verified its replica.
+    pub fn is_flapping_member(&self, view: &VolumeView, location: &ReplicaLocation) -> bool {
+        (view.is_replaying(location) || !view.is_verified(location)) && self.is_flapping(view, location)
     }
 
     /// Returns whether the primary has not reached the kept member for the replacement delay, although the controllers have.
