@@ -38,6 +38,7 @@ pub struct ReplayArguments {
 
 /// Covers the requests that have ended since the last call.
 fn add_latencies(figures: &mut Figures, load: &Load, phase: &str) -> Result<()> {
+    load.wait_for_progress(1, TIMEOUT)?;
     let report = load.take_report();
     let latencies = Latencies::from_iter(report.iter_samples().map(|sample| sample.get_latency()));
     figures.add_figure(&format!("{phase}_p99_ms"), latencies.get_quantile_ms(0.99));
