@@ -40,6 +40,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Erasing the WAL after a purge](wal-erasure.md)
 - [Which servers share a host](hosts.md)
 - [Pools and zones](pools-and-zones.md)
+- [Mirroring](mirroring.md)
 - [Dead space](dead-space.md)
 - [Slowing only the writer that outruns background work](write-pacing.md)
 - [The table at the customer's real size](table-format.md)

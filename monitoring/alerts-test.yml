@@ -185,6 +185,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, pool: b}
             exp_annotations: {summary: 'Volumes of pool b have two replicas in one zone', runbook: 'docs/runbook.md#tervolsharedzone'}
+  - name: TervolMirrorLate fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_late_mirrors{instance="a"}', values: '0x10 1x60'}
+    alert_rule_test:
+      - {alertname: TervolMirrorLate, eval_time: 10m}
+      - alertname: TervolMirrorLate
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 'The last complete round of a mirror is older than two intervals and a minute', runbook: 'docs/runbook.md#tervolmirrorlate'}
+  - name: TervolMirrorSplit fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_split_mirrors{instance="a"}', values: '0x10 1x60'}
+    alert_rule_test:
+      - {alertname: TervolMirrorSplit, eval_time: 10m}
+      - alertname: TervolMirrorSplit
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: 'The standby of a mirror was promoted, and this cluster may accept writes that reach no copy', runbook: 'docs/runbook.md#tervolmirrorsplit'}
   - name: TervolVolumeOutOfSpace fires
     interval: 1m
     input_series:

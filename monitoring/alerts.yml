@@ -127,6 +127,22 @@ groups:
         annotations:
           summary: 'Volumes of pool {{ $labels.pool }} have two replicas in one zone'
           runbook: docs/runbook.md#tervolsharedzone
+      - alert: TervolMirrorLate
+        expr: max(tervol_controller_late_mirrors) > 0
+        for: 1m
+        keep_firing_for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The last complete round of a mirror is older than two intervals and a minute
+          runbook: docs/runbook.md#tervolmirrorlate
+      - alert: TervolMirrorSplit
+        expr: max(tervol_controller_split_mirrors) > 0
+        for: 30s
+        keep_firing_for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The standby of a mirror was promoted, and this cluster may accept writes that reach no copy
+          runbook: docs/runbook.md#tervolmirrorsplit
       - alert: TervolVolumeOutOfSpace
         expr: max by (volume) (tervol_controller_out_of_space_by_volume) > 0
         for: 30s

@@ -64,6 +64,9 @@ pub struct ClusterStatus {
     /// The gateways that hold volumes and do not report to the leader, with the number of those volumes. At most 200.
     #[serde(default)]
     pub offline_gateways: BTreeMap<String, usize>,
+    /// Set by the runtime.
+    #[serde(default)]
+    pub mirrors: super::MirrorSummary,
     /// Events of each kind since the cluster was created.
     pub event_counts: BTreeMap<EventKind, u64>,
     /// At most 200 volumes that are not healthy or are rebuilding, worst first.

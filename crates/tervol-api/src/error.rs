@@ -134,6 +134,16 @@ pub enum ApiError {
     OutsideTenant { tenant: String },
     #[error("tenant {tenant:?} would have {resource}={requested}, including retained items, but its quota is {limit}")]
     QuotaExceeded { tenant: String, resource: String, requested: u64, limit: u64 },
+    #[error("mirror {name:?} does not exist")]
+    UnknownMirror { name: String },
+    #[error("mirror {name:?} refuses this request: {reason}")]
+    MirrorRefused { name: String, reason: String },
+    #[error("another command has changed mirror {name:?}")]
+    MirrorSuperseded { name: String },
+    #[error(
+        "volume {name:?} belongs to mirror {mirror:?} with role={role}, which refuses {operation}: see `tervol mirror status`"
+    )]
+    VolumeMirrored { name: String, mirror: String, role: String, operation: String },
     #[error("the request is malformed: {reason}")]
     MalformedRequest { reason: String },
     #[error("timeout while waiting for {condition}")]
@@ -162,6 +172,7 @@ impl ApiError {
             | Self::UnknownController { .. }
             | Self::UnknownGrant { .. }
             | Self::UnknownTenant { .. }
+            | Self::UnknownMirror { .. }
             | Self::UnknownHolder { .. }
             | Self::UnknownRecoveryPlan { .. }
             | Self::UnknownVerification { .. } => StatusCode::NOT_FOUND,
@@ -202,6 +213,9 @@ impl ApiError {
             | Self::RecoveryPlanOutdated { .. }
             | Self::PlacementImpossible { .. }
             | Self::NotInSync { .. }
+            | Self::MirrorRefused { .. }
+            | Self::MirrorSuperseded { .. }
+            | Self::VolumeMirrored { .. }
             | Self::VolumeUnavailable { .. } => StatusCode::CONFLICT,
             Self::Timeout { .. } => StatusCode::GATEWAY_TIMEOUT,
         }

@@ -163,6 +163,8 @@ pub enum EventKind {
     #[serde(rename = "disputes_changed")]
     #[strum(serialize = "disputes_changed")]
     HeldRegionsChanged,
+    #[n(240)]
+    MirrorChanged,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display, Encode, Decode)]

@@ -117,6 +117,8 @@ pub struct VolumeStatus {
     pub is_protected: bool,
     /// An import is running or was killed. `health` is then `unavailable`.
     pub is_incomplete: bool,
+    #[serde(default)]
+    pub mirror: Option<super::VolumeMirrorStatus>,
     /// The snapshot that the volume was cloned from. `None` once it is flattened.
     pub parent: Option<ParentStatus>,
     /// The clones of the volume's snapshots, oldest first.

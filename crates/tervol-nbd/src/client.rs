@@ -13,8 +13,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 pub use self::allocation::AllocationClient;
-use self::handshake::{OptionList, negotiate_export};
-pub use self::socket::{Socket, find_export_name};
+use self::handshake::{OptionList, exchange_greetings, negotiate_export, request_tls};
+pub use self::socket::{Socket, StartTls, TlsSocket, TlsStream, WeakSocket, find_export_name};
 use self::socket::{open_socket, parse_uri};
 use crate::constants::*;
 
@@ -154,21 +154,36 @@ pub struct NbdClient {
 impl NbdClient {
     /// Connects to `nbd://HOST[:PORT]/EXPORT` or `nbd+unix:///EXPORT?socket=PATH`. Requests have no timeout.
     pub fn connect(uri: &str) -> Result<Self, ClientError> {
-        Self::connect_with_options(uri, |_| Vec::new())
+        Self::connect_with_tls(uri, None)
+    }
+
+    /// With `start_tls`, fails unless the server accepts NBD_OPT_STARTTLS.
+    pub fn connect_with_tls(uri: &str, start_tls: Option<&StartTls>) -> Result<Self, ClientError> {
+        Self::connect_with_options(uri, start_tls, |_| Vec::new())
     }
 
     /// Sends NBD_OPT_INFO first, whose refusal can be more specific.
     pub fn connect_after_info(uri: &str) -> Result<Self, ClientError> {
-        Self::connect_with_options(uri, |export| vec![(OPT_INFO, handshake::encode_export_request(export))])
+        Self::connect_with_options(uri, None, |export| vec![(OPT_INFO, handshake::encode_export_request(export))])
     }
 
     /// `build_options` returns, for the export's name, the options to send before NBD_OPT_GO.
-    fn connect_with_options(uri: &str, build_options: impl FnOnce(&str) -> OptionList) -> Result<Self, ClientError> {
+    fn connect_with_options(
+        uri: &str,
+        start_tls: Option<&StartTls>,
+        build_options: impl FnOnce(&str) -> OptionList,
+    ) -> Result<Self, ClientError> {
         let (endpoint, export) = parse_uri(uri).ok_or_else(|| ClientError::InvalidUri { uri: uri.to_owned() })?;
-        let socket = open_socket(&endpoint).map_err(|source| ClientError::Connect { uri: uri.to_owned(), source })?;
+        let mut socket =
+            open_socket(&endpoint).map_err(|source| ClientError::Connect { uri: uri.to_owned(), source })?;
+        socket.set_timeout(Some(HANDSHAKE_TIMEOUT))?;
+        exchange_greetings(&mut socket.clone(), &mut socket)?;
+        if let Some(start_tls) = start_tls {
+            request_tls(&mut socket.clone(), &mut socket)?;
+            socket = socket.start_tls(start_tls)?;
+        }
         let mut reader = BufReader::with_capacity(BUFFER_CAPACITY, socket.clone());
         let mut writer = BufWriter::with_capacity(BUFFER_CAPACITY, socket.clone());
-        socket.set_timeout(Some(HANDSHAKE_TIMEOUT))?;
         let (size_bytes, flags) = negotiate_export(&mut reader, &mut writer, &export, build_options(&export))?;
         socket.set_timeout(None)?;
         let reply_lengths = ReplyLengths::default();

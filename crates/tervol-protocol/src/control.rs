@@ -905,6 +905,17 @@ pub enum AttachError {
         #[n(0)]
         name: String,
     },
+    /// Since cluster version 8.
+    #[error("volume {name:?} refuses clients, because mirror {mirror:?} has role={role}: see `tervol mirror promote`")]
+    #[n(240)]
+    Mirrored {
+        #[n(0)]
+        name: String,
+        #[n(1)]
+        mirror: String,
+        #[n(2)]
+        role: String,
+    },
 }
 
 impl ControlRequest {

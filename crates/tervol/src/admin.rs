@@ -12,6 +12,7 @@ mod image;
 mod label;
 mod limits;
 mod mapping;
+mod mirror;
 mod pool;
 mod rebuild;
 mod recovery;
@@ -58,6 +59,9 @@ pub enum AdminCommand {
     /// Create, list, export, delete and roll back to snapshots
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
+    /// Copy volumes to a second cluster at an interval, and fail over to it
+    #[command(subcommand)]
+    Mirror(mirror::MirrorCommand),
     /// Show recent elections, evictions, rebuild sessions and promotions
     Events(events::EventsCommand),
     /// Serve the read-only web page to a browser on this machine
@@ -94,6 +98,7 @@ impl AdminCommand {
             Self::Top(command) => command.run_command(client).await,
             Self::Volume(command) => command.run_command(client).await,
             Self::Snapshot(command) => command.run_command(client).await,
+            Self::Mirror(command) => command.run_command(client).await,
             Self::Grant(command) => command.run_command(client).await,
             Self::Events(command) => command.run_command(client).await,
             Self::Web(command) => command.run_command(client).await,

@@ -24,7 +24,6 @@ pub fn resolve_config_path<T: Config>(path: Option<PathBuf>) -> Result<PathBuf> 
 
 /// Returns the configuration and its directory, against which its relative paths are resolved.
 pub fn load_config<T: Config>(path: &Path) -> Result<(T, &Path)> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let prefix = format!("TERVOL_{}_", T::KIND.to_uppercase());
     let mut overrides = Vec::new();
     for (name, value) in std::env::vars_os() {
@@ -33,7 +32,15 @@ pub fn load_config<T: Config>(path: &Path) -> Result<(T, &Path)> {
             overrides.push((name.to_owned(), name[prefix.len()..].to_lowercase(), value));
         }
     }
-    let config = parse_config(&text, &overrides).with_context(|| format!("invalid configuration in {path:?}"))?;
+    load_with_overrides(path, &overrides)
+}
+
+pub fn load_with_overrides<'a, T: Config>(
+    path: &'a Path,
+    overrides: &[(String, String, String)],
+) -> Result<(T, &'a Path)> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let config = parse_config(&text, overrides).with_context(|| format!("invalid configuration in {path:?}"))?;
     Ok((config, path.parent().unwrap_or(Path::new("."))))
 }
 

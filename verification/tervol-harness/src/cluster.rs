@@ -7,6 +7,7 @@ mod resumption;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs};
 
@@ -58,7 +59,7 @@ impl Default for ClusterOptions {
 pub struct LocalCluster {
     options: ClusterOptions,
     root_directory: PathBuf,
-    network: Network,
+    network: Arc<Network>,
     is_closed: bool,
 }
 
@@ -72,18 +73,31 @@ impl LocalCluster {
         // /tmp is often a tmpfs, where flushes cost nothing.
         let parent_directory = env::var_os("TMPDIR").unwrap_or("/var/tmp".into());
         let temporary_directory = tempfile::Builder::new().prefix("tervol-").tempdir_in(parent_directory)?;
-        let network = Network::create(temporary_directory.path())?;
+        let network = Arc::new(Network::create(temporary_directory.path())?);
         let cluster = Self { options, root_directory: temporary_directory.keep(), network, is_closed: false };
         if let Some(mtu) = cluster.options.mtu {
             run_command(cluster.network.create_command("ip").args(["link", "set", "lo", "mtu", &mtu.to_string()]))?;
         }
-        cluster.install_binary(binary)?;
-        let mut command = cluster.create_cluster_command("up");
-        command.args(["--servers", &cluster.options.server_count.to_string()]);
-        command.args(["--replacement-delay", &format!("{}ms", cluster.options.replacement_delay.as_millis())]);
-        command.args(cluster.options.max_backlog_bytes.map(|byte_count| format!("--max-backlog-size={byte_count}")));
-        run_command(command.args(&cluster.options.extra_arguments))?;
-        Ok(cluster)
+        cluster.start_first_nodes(binary)
+    }
+
+    /// Starts another cluster with the same options, in the same namespace. It ends together with this one.
+    pub fn start_second_cluster(&self) -> Result<Self> {
+        let root_directory = self.root_directory.join("second");
+        fs::create_dir(&root_directory)?;
+        let cluster =
+            Self { options: self.options.clone(), root_directory, network: self.network.clone(), is_closed: false };
+        cluster.start_first_nodes(&self.root_directory.join("tervol"))
+    }
+
+    fn start_first_nodes(self, binary: &Path) -> Result<Self> {
+        self.install_binary(binary)?;
+        let mut command = self.create_cluster_command("up");
+        command.args(["--servers", &self.options.server_count.to_string()]);
+        command.args(["--replacement-delay", &format!("{}ms", self.options.replacement_delay.as_millis())]);
+        command.args(self.options.max_backlog_bytes.map(|byte_count| format!("--max-backlog-size={byte_count}")));
+        run_command(command.args(&self.options.extra_arguments))?;
+        Ok(self)
     }
 
     /// Replaces the cluster's private copy, as a package does. Running nodes keep their program.
@@ -113,6 +127,15 @@ impl LocalCluster {
         let credentials = Credentials::load(&self.get_cluster_directory().join("credentials/admin.pem"))?;
         self.network.enter_namespace()?;
         Ok(ApiClient::new(&credentials, controllers.map(|node| format!("{}:7101", node.ip)).collect())?)
+    }
+
+    /// Returns the path of a client configuration without sockets, as another site has it.
+    pub fn write_remote_config(&self) -> Result<PathBuf> {
+        let directory = self.get_cluster_directory();
+        let mut config: toml::Table = fs::read_to_string(directory.join("client.toml"))?.parse()?;
+        config.remove("gateways");
+        fs::write(directory.join("remote.toml"), config.to_string())?;
+        Ok(directory.join("remote.toml"))
     }
 
     pub fn get_network(&self) -> &Network {

@@ -9,6 +9,7 @@ use tervol_harness::bench::data_path::{self, DataPathArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::failover::{self, FailoverArguments};
 use tervol_harness::bench::mass_start::{self, MassStartArguments};
+use tervol_harness::bench::mirror::{self, MirrorArguments};
 use tervol_harness::bench::neighbor::{self, NeighborArguments};
 use tervol_harness::bench::overload::{self, OverloadArguments};
 use tervol_harness::bench::replay::{self, ReplayArguments};
@@ -51,6 +52,8 @@ enum Arguments {
     Replay(ReplayArguments),
     /// Boot many clones of one image at once, and measure the spread of their reads, false failures and a bystander
     MassStart(MassStartArguments),
+    /// Measure the lag of mirrors of many busy volumes over a distant link, and the source's write latency
+    Mirror(MirrorArguments),
     /// Measure what a rebuild sends and retains
     Retention(RetentionArguments),
     /// Run closed-loop load without a fault, and fail if it causes a failover, an eviction or a rebuild
@@ -97,6 +100,7 @@ fn main() -> Result<()> {
         Arguments::Restart(arguments) => restart::run_benchmark(&arguments),
         Arguments::Replay(arguments) => replay::run_benchmark(&arguments),
         Arguments::MassStart(arguments) => mass_start::run_benchmark(&arguments),
+        Arguments::Mirror(arguments) => mirror::run_benchmark(&arguments),
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),
         Arguments::Scaling(arguments) => scaling::run_benchmark(&arguments),

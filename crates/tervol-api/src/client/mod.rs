@@ -6,6 +6,7 @@ mod controller_recovery;
 mod controllers;
 mod generation;
 mod imports;
+mod mirrors;
 mod pool;
 mod retention;
 mod revoked_controllers;

@@ -35,6 +35,20 @@ pub fn describe_usage(usage: &SpaceUsage) -> String {
     format!("{live} live, {snapshot} snapshots, {shared} shared, {reclaimable} reclaimable, {metadata} metadata")
 }
 
+impl crate::MirrorSummary {
+    fn list_warnings(&self) -> Vec<String> {
+        let split = join_names(self.split_mirrors.iter()).map(|names| {
+            format!(
+                "SPLIT: the standby of mirror {names} was promoted, so writes in this cluster reach no copy: stop the guests, \
+                 and run `tervol mirror reverse`"
+            )
+        });
+        let late = join_names(self.late_mirrors.iter())
+            .map(|names| format!("Mirror {names} is late: see `tervol mirror status`"));
+        split.into_iter().chain(late).collect()
+    }
+}
+
 impl ClusterStatus {
     /// Answers whether the data is safe.
     pub fn describe_safety(&self) -> String {
@@ -96,6 +110,7 @@ impl ClusterStatus {
             .take(MAX_ADVISED_SERVER_COUNT)
             .filter_map(|node| Some(format!("{} is refused, because {}", node.name, node.refusal.as_ref()?)));
         let nodes = refusals.chain(self.describe_offline_gateways()).chain(self.describe_maintenance());
+        let nodes = self.mirrors.list_warnings().into_iter().chain(nodes);
         nodes.chain(self.describe_overdue_verifications()).chain(self.describe_expiring_credentials()).collect()
     }
 

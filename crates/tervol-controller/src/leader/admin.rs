@@ -2,6 +2,7 @@
 
 mod goal;
 mod import;
+mod mirror;
 mod request;
 
 use std::collections::BTreeMap;
@@ -103,6 +104,7 @@ impl OperationTable {
                 | Command::CloneGroup(_)
                 | Command::AbandonClone { .. }
                 | Command::FinishImports(_)
+                | Command::ChangeMirror { .. }
                 | Command::StartGroupOperation(_)
                 | Command::StartSnapshotOperation { .. }
                 | Command::SetServerMode { .. }

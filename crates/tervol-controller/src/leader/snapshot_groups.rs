@@ -179,6 +179,8 @@ fn choose_completion_step(state: &ClusterState, completions: &[(String, ImportCo
     let check_import = |(name, completion): &(String, ImportCompletion)| {
         let record =
             state.find_live_volume(completion.volume_id).ok_or(ApiError::UnknownVolume { name: name.clone() })?;
+        state
+            .validate_mirrored_update(completion.volume_id, &crate::VolumeUpdate::Import(completion.build_command()))?;
         state.check_import_command(record, &completion.build_command())
     };
     let progress = completions.iter().map(check_import).collect::<Result<Vec<_>, _>>()?;

@@ -84,6 +84,7 @@ impl<'a> StatusReader<'a> {
             maintenance_server_count: maintenance_servers.len(),
             maintenance_servers: maintenance_servers.into_iter().take(MAX_MAINTENANCE_SERVER_COUNT).cloned().collect(),
             offline_gateways: self.count_volumes_of_offline_gateways(),
+            mirrors: Default::default(),
             event_counts: self.state.get_event_counts().clone(),
             degraded_volumes: (conditions.groups.values().flat_map(|group| &group.volume_ids))
                 .take(MAX_DEGRADED_VOLUME_COUNT)
@@ -390,8 +391,13 @@ impl<'a> StatusReader<'a> {
             is_multi_writer: config.is_multi_writer,
             has_rebuild_priority: config.has_rebuild_priority,
             is_protected: record.is_protected,
-            is_incomplete: record.import_token.is_some(),
-            health: if record.import_token.is_some() { tervol_api::Health::Unavailable } else { view.compute_health() },
+            is_incomplete: self.state.has_running_import(record),
+            mirror: self.state.describe_volume_mirror(record.config.volume_id),
+            health: if self.state.has_running_import(record) {
+                tervol_api::Health::Unavailable
+            } else {
+                view.compute_health()
+            },
             epoch: config.epoch,
             primary: record.find_primary_server().map(|server_id| self.state.get_server_name(server_id).to_owned()),
             election_wait: tracker

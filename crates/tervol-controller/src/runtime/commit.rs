@@ -45,7 +45,12 @@ pub(super) fn build_first_batch(context: &Context) -> Arc<Batch> {
     Arc::new(Batch::Commands(commands))
 }
 
+/// In milliseconds since the Unix epoch.
+pub(super) fn read_wall_clock() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 pub(super) fn build_batch(commands: &[Command]) -> Arc<Batch> {
-    let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let unix_milliseconds = read_wall_clock();
     Arc::new(Batch::Commands([&[Command::SetClock { unix_milliseconds }], commands].concat()))
 }

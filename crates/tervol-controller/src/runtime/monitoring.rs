@@ -72,6 +72,10 @@ struct LeaderGauges {
     tenant_used_bytes: BTreeMap<String, u64>,
     tenant_provisioned_bytes: BTreeMap<String, u64>,
     tenant_volumes: BTreeMap<String, u64>,
+    mirrors: usize,
+    mirror_max_lag_seconds: u64,
+    late_mirrors: usize,
+    split_mirrors: usize,
 }
 
 fn add_controller_metrics(metrics: &mut MetricSet, counters: Counters, gauges: Gauges) {
@@ -140,6 +144,10 @@ fn add_leader_metrics(metrics: &mut MetricSet, gauges: LeaderGauges) {
         tenant_used_bytes: add_labeled_gauge("tenant", "Data of one replica of each volume of a tenant, with snapshots"),
         tenant_provisioned_bytes: add_labeled_gauge("tenant", "Total size of the volumes of a tenant"),
         tenant_volumes: add_labeled_gauge("tenant", "Volumes of a tenant, with the deleted ones that are retained"),
+        mirrors: add_gauge("Mirrors that this cluster is a side of"),
+        mirror_max_lag_seconds: add_gauge("Greatest age of the last round of a mirror that is neither promoted nor split"),
+        late_mirrors: add_gauge("Mirrors whose last round is older than two intervals and a minute"),
+        split_mirrors: add_gauge("Mirrors whose standby was promoted without this cluster's last writes"),
     }
     metrics.add_space_usage(usage);
 }
@@ -194,7 +202,12 @@ pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
         };
         let slow_servers = reader.list_flagged_servers();
         let count_slow_servers = |cause| slow_servers.iter().filter(|server| server.slow_cause == Some(cause)).count();
+        let mirrors = state.summarize_mirrors(super::commit::read_wall_clock());
         LeaderGauges {
+            mirrors: mirrors.mirror_count,
+            mirror_max_lag_seconds: mirrors.max_lag_seconds,
+            late_mirrors: mirrors.late_mirror_count,
+            split_mirrors: mirrors.split_mirror_count,
             slow_by_server: build_named_counts(slow_servers.iter().map(|server| &server.name), 0),
             slow_servers_by_cause: EnumMap::from_fn(count_slow_servers),
             capacity_bytes: space.capacity_bytes,

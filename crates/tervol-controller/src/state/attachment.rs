@@ -152,7 +152,9 @@ impl Transaction<'_> {
         }
         let volume_id = record.config.volume_id;
         let is_admitted = self.state.is_gateway_admitted(gateway_id, &record);
-        let error = record.validate_attach(command, is_admitted, self.state.has_corrected_transitions()).err();
+        let result = self.state.validate_mirrored_attach(&record, command.lock_token);
+        let error =
+            result.and(record.validate_attach(command, is_admitted, self.state.has_corrected_transitions())).err();
         let is_granted = error.is_none();
         let refusal = Err(error.unwrap_or(AttachError::AttachedElsewhere { name: name.to_owned() }));
         let is_same_boot = |request: &AttachRequest| (request.gateway_id, request.boot_id) == (gateway_id, boot_id);
@@ -305,6 +307,10 @@ impl Transaction<'_> {
     }
 
     fn log_gateway_event(&mut self, kind: EventKind, volume: &str, gateway_id: GatewayId, detail: &str) {
+        if self.state.find_volume(volume).is_some_and(|record| self.state.is_closed_by_mirror(record.config.volume_id))
+        {
+            return;
+        }
         let gateway = self.state.find_gateway_name(gateway_id).map_or(format!("{:x}", gateway_id.0), str::to_owned);
         let event = self.log_event(kind, Some(volume), None, format!("gateway={gateway} {detail}"));
         event.actor = Some(gateway);

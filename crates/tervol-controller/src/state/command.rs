@@ -282,6 +282,14 @@ pub enum Command {
     /// Completes all imports or none. Needs cluster version 7.
     #[n(121)]
     FinishImports(#[n(0)] Vec<super::ImportCompletion>),
+    /// Needs cluster version 8.
+    #[n(240)]
+    ChangeMirror {
+        #[n(0)]
+        name: String,
+        #[n(1)]
+        request: Box<tervol_api::MirrorRequest>,
+    },
     /// Deletes a clone unless it has had a primary.
     #[n(25)]
     AbandonClone {

@@ -41,7 +41,9 @@ impl Command {
 
 impl ClusterState {
     pub(crate) fn is_request_completed(&self, token: Option<u64>) -> bool {
-        token.is_some_and(|token| self.token_history.completed_tokens.contains(&token))
+        token.is_some_and(|token| {
+            self.token_history.completed_tokens.contains(&token) || self.mirrors.round_tokens.contains(&token)
+        })
     }
 }
 
@@ -54,6 +56,10 @@ impl Transaction<'_> {
         match *command.strip_wrappers() {
             Command::StartElection { volume_id, cause: ElectionCause::Handover { target }, .. } => {
                 self.state.token_history.pending_handovers.insert(volume_id, (target, token));
+                Some(())
+            }
+            Command::ChangeMirror { ref request, .. } if request.step.is_part_of_round() => {
+                super::mirror::push_round_token(&mut self.state.mirrors.round_tokens, TOKEN_CAPACITY, token);
                 Some(())
             }
             _ => self.record_token(token),

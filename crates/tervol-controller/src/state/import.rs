@@ -75,6 +75,12 @@ impl StepTokens {
     }
 }
 
+/// Returns a rollback after which the volume stays incomplete, and keeps `import_token`.
+pub(super) fn build_start_rollback(import_token: u64, snapshot_name: String) -> SnapshotCommand {
+    let token = StepTokens::new(import_token).start;
+    SnapshotCommand { kind: SnapshotCommandKind::Rollback, snapshot_name, content_id: None, token }
+}
+
 impl ImportCommand {
     fn build_snapshot_command(
         &self,
@@ -125,6 +131,10 @@ impl VolumeRecord {
                 None => command.token == tokens.start && command.kind == SnapshotCommandKind::ReversibleRollback,
             }
         });
+    }
+
+    pub(super) fn has_used_import_token(&self, import_token: u64) -> bool {
+        self.import_token == Some(import_token) || self.registry.has_completed(StepTokens::new(import_token).start)
     }
 
     fn find_generation(&self) -> Option<AttachmentGeneration> {

@@ -17,6 +17,7 @@ mod late_retry;
 mod membership;
 #[cfg(feature = "conversion")]
 mod migration;
+mod mirror;
 mod pools;
 mod reconstruction;
 mod record;
@@ -158,6 +159,9 @@ pub struct ClusterState {
     /// The size that the primary may still report, for each volume whose committed size it is not known to have.
     #[cbor(n(47), default, skip_if = "BTreeMap::is_empty")]
     unconfirmed_resizes: BTreeMap<VolumeId, u64>,
+    /// Empty before cluster version 8.
+    #[cbor(n(50), default, skip_if = "tervol_protocol::encoding::is_default")]
+    mirrors: mirror::Mirrors,
 }
 
 impl ClusterState {

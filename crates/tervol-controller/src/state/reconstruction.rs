@@ -87,6 +87,9 @@ pub enum RecoveryCommand {
     /// Only from a state that is proved current. An older one would readmit the credentials of a removed tenant.
     #[n(9)]
     ImportTenants(#[n(0)] BTreeMap<String, tervol_api::TenantQuota>),
+    /// Only from a state that is proved current. An older one may precede a promotion or a demotion.
+    #[n(240)]
+    ImportMirrors(#[n(0)] Vec<super::mirror::MirrorRecord>),
     /// The keys of a surviving controller's idempotency tokens, oldest first.
     #[n(10)]
     ImportTokenKeys(#[n(0)] Vec<u64>),
@@ -187,6 +190,7 @@ impl RecoveryCommand {
             Self::ImportSettings(_)
                 | Self::ImportVolumes(_)
                 | Self::ImportTenants(_)
+                | Self::ImportMirrors(_)
                 | Self::ImportTokenKeys(_)
                 | Self::ImportTokenFilter { .. }
                 | Self::Start { .. }
@@ -352,6 +356,7 @@ impl Transaction<'_> {
             RecoveryCommand::ImportSettings(settings) => self.import_settings(settings),
             RecoveryCommand::ImportVolumes(records) => self.import_volumes(records),
             RecoveryCommand::ImportTenants(tenants) => self.import_tenants(tenants),
+            RecoveryCommand::ImportMirrors(records) => self.import_mirrors(records),
             RecoveryCommand::ImportTokenKeys(keys) => self.import_token_keys(keys),
             RecoveryCommand::ImportTokenFilter { first_index, words } => self.import_token_filter(*first_index, words),
             RecoveryCommand::Start { cluster_id, generation, server_count, proved_revision } => {

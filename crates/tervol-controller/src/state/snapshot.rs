@@ -49,6 +49,9 @@ pub struct SnapshotRegistry {
     /// The last import that has started with room for its snapshot. Unset before cluster version 7.
     #[n(8)]
     pub(super) reserving_import_token: Option<u64>,
+    /// Like `completed_tokens`, for the operations of a mirror's rounds. Empty before cluster version 8.
+    #[cbor(n(9), default, skip_if = "VecDeque::is_empty")]
+    pub(super) round_tokens: VecDeque<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -125,7 +128,7 @@ impl SnapshotRegistry {
     }
 
     pub fn has_completed(&self, token: u64) -> bool {
-        self.completed_tokens.contains(&token) || self.rollbacks.has_token(token)
+        self.completed_tokens.contains(&token) || self.round_tokens.contains(&token) || self.rollbacks.has_token(token)
     }
 }
 
@@ -244,8 +247,9 @@ impl ClusterState {
         if record.config.snapshot_operation.is_some() || record.config.is_new {
             return Ok(false);
         }
+        let is_admitted_by_mirror = self.check_mirrored_snapshot(record, command)?;
         match command.kind {
-            SnapshotCommandKind::Create if record.is_blocked_by_import(command) => {
+            SnapshotCommandKind::Create if record.is_blocked_by_import(command) && !is_admitted_by_mirror => {
                 Err(ApiError::VolumeIncomplete { name: volume.to_string() })
             }
             SnapshotCommandKind::Create if record.registry.find_snapshot(name).is_some() => {
@@ -466,11 +470,19 @@ impl Transaction<'_> {
             registry.refused_token = event_kind.is_none().then_some(command.token);
         }
         if let Some((kind, command)) = event_kind.zip(command) {
-            self.record_completion(report.volume_id, registry, command.token);
+            let is_of_round = self.state.is_round_operation(report.volume_id, &command);
+            match is_of_round {
+                true => {
+                    super::mirror::push_round_token(&mut registry.round_tokens, TOKEN_HISTORY_CAPACITY, command.token)
+                }
+                false => self.record_completion(report.volume_id, registry, command.token),
+            }
             if kind == EventKind::RolledBack && self.state.has_corrected_transitions() {
                 registry.rollbacks.record_rollback(command.token, Revision(self.allocate_id()));
             }
-            self.log_event(kind, Some(&record.config.name), None, format!("snapshot={}", command.snapshot_name));
+            if !is_of_round {
+                self.log_event(kind, Some(&record.config.name), None, format!("snapshot={}", command.snapshot_name));
+            }
         }
         self.publish_volume(record);
         self.release_orphaned_images(report.volume_id);

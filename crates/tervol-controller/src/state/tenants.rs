@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tervol_api::{ApiError, EventKind, TenantQuota, TenantStatus, TenantUsage, find_tenant_name};
+use tervol_api::{ApiError, EventKind, MirrorStep, TenantQuota, TenantStatus, TenantUsage, find_tenant_name};
 use tervol_protocol::{PoolName, SnapshotAction};
 
 use super::{
@@ -161,6 +161,15 @@ impl ClusterState {
         match command {
             Command::CreateVolume { name, size_bytes, pool, .. } => vec![add_volume(name, *size_bytes, pool)],
             Command::CloneVolume(clone) => vec![add_clone(clone)],
+            Command::ChangeMirror { name, request } => {
+                let MirrorStep::StartRound { size_bytes, .. } = &request.step else { return Vec::new() };
+                let add_growth = |(record, size_bytes): (&'a VolumeRecord, u64)| {
+                    let provisioned_bytes = size_bytes - record.config.get_target_size_bytes();
+                    let usage = TenantUsage { provisioned_bytes, ..TenantUsage::default() };
+                    Some(Addition::new(&record.config.name, usage, self.collect_occupied_pools(&record.config)))
+                };
+                self.iter_mirror_growths(name, size_bytes).map(add_growth).collect()
+            }
             Command::CloneGroup(clones) => clones.iter().map(add_clone).collect(),
             Command::RestoreVolume { retention_id, name } => {
                 let record = self.find_retained_item(*retention_id).map(|item| item.record);

@@ -30,7 +30,9 @@ pub(super) struct Transaction<'a> {
 impl Transaction<'_> {
     pub(super) fn execute(&mut self, command: &Command) -> Option<()> {
         self.state.validate_quotas(command).ok()?;
+        self.state.validate_mirrored_command(command).ok()?;
         match command {
+            Command::ChangeMirror { name, request } => self.change_mirror(name, request),
             Command::SetTenant { name, quota } => self.set_tenant(name, quota.clone()),
             Command::Attributed { .. } => self.execute_with_actor(command),
             Command::ExecuteOnce { token, command } => self.execute_once(*token, command),

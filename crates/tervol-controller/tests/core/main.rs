@@ -14,6 +14,7 @@ mod forced_recovery;
 mod grants;
 mod imports;
 mod membership;
+mod mirrors;
 mod observation;
 mod operations;
 mod partitions;

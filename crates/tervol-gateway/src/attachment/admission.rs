@@ -61,7 +61,9 @@ impl AttachedVolume {
     ) -> Result<Decision, ControlError> {
         let (config, request) = (&self.config, &client.request);
         let record = config.get_writer_record(!self.is_holder());
+        // An incomplete volume admits only the lock token of its current import, which no earlier write has had.
         if ClientHistory::is_enforced_for(&request.name)
+            && !(config.has_unfinished_import && request.name.find_lock_token().is_some())
             && !claim.iter_processes().any(|process| record.has_process(process))
             && client.history.is_superseded(config, record)
         {

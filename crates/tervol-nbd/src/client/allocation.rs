@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::handshake::encode_string;
 use super::structured::{read_data_reply, read_reply};
-use super::{ClientError, NbdClient, read_u32};
+use super::{ClientError, NbdClient, Socket, StartTls, read_u32};
 use crate::constants::*;
 use crate::context::{STATE_DIRTY, STATE_ZERO, format_bitmap_context};
 
@@ -54,26 +54,39 @@ pub(super) fn parse_status(
 
 impl AllocationClient {
     pub fn connect(uri: &str) -> Result<Self, ClientError> {
-        Self::select_context(uri, "base:allocation", |state| state & STATE_ZERO == 0)
+        Self::connect_with_tls(uri, None, None)
     }
 
     /// On this connection, the ranges with data are those that are dirty in the bitmap.
     pub fn connect_to_bitmap(uri: &str, bitmap_name: &str) -> Result<Self, ClientError> {
-        Self::select_context(uri, &format_bitmap_context(bitmap_name), |state| state & STATE_DIRTY != 0)
+        Self::connect_with_tls(uri, Some(bitmap_name), None)
     }
 
-    fn select_context(uri: &str, context: &str, has_data: fn(u32) -> bool) -> Result<Self, ClientError> {
+    /// Like `connect_to_bitmap`, or without `bitmap_name` like `connect`.
+    pub fn connect_with_tls(
+        uri: &str,
+        bitmap_name: Option<&str>,
+        start_tls: Option<&StartTls>,
+    ) -> Result<Self, ClientError> {
+        let (context, has_data): (_, fn(u32) -> bool) = match bitmap_name {
+            Some(name) => (format_bitmap_context(name), |state| state & STATE_DIRTY != 0),
+            None => ("base:allocation".into(), |state| state & STATE_ZERO == 0),
+        };
         let build_options = |export: &str| {
-            let selection = [encode_string(export), 1u32.to_be_bytes().into(), encode_string(context)];
+            let selection = [encode_string(export), 1u32.to_be_bytes().into(), encode_string(&context)];
             vec![(OPT_STRUCTURED_REPLY, Vec::new()), (OPT_SET_META_CONTEXT, selection.concat())]
         };
-        let client = NbdClient::connect_with_options(uri, build_options)?;
+        let client = NbdClient::connect_with_options(uri, start_tls, build_options)?;
         Ok(Self { client, has_data, reads_ahead: false, status: Status::default() })
     }
 
     /// Only for a snapshot on a Tervol gateway: one query covers any distance without data, and its reply serves later calls.
     pub fn enable_read_ahead(self) -> Self {
         Self { reads_ahead: true, ..self }
+    }
+
+    pub fn get_socket(&self) -> Socket {
+        self.client.get_socket()
     }
 
     pub fn get_size_bytes(&self) -> u64 {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::allocation::parse_status;
-use super::handshake::negotiate_export;
+use super::handshake::{exchange_greetings, negotiate_export, request_tls};
 use super::structured::read_data_reply;
 
 /// Of the read whose reply `check_input` parses.
@@ -11,7 +11,11 @@ const READ_RANGE: Range<u64> = 16..48;
 
 /// Parses `input` as a handshake, as the reply to a read, and as the payload of a block status chunk.
 pub fn check_input(input: &[u8]) {
-    _ = negotiate_export(&mut &input[..], &mut std::io::sink(), "db", Vec::new());
+    let (reader, writer) = (&mut &input[..], &mut std::io::sink());
+    if exchange_greetings(reader, writer).is_ok() {
+        _ = request_tls(&mut &reader[..], writer);
+        _ = negotiate_export(reader, writer, "db", Vec::new());
+    }
     if let Ok(data) = read_data_reply(&mut &input[..], 0, READ_RANGE) {
         assert_eq!(data.len() as u64, READ_RANGE.end - READ_RANGE.start);
     }

@@ -10,24 +10,38 @@ const MAX_OPTION_REPLY_LENGTH: u32 = 64 << 10;
 /// Handshake options, each with its data.
 pub(super) type OptionList = Vec<(u32, Vec<u8>)>;
 
-/// Runs the fixed newstyle handshake with `options` and NBD_OPT_GO, and returns the export's size and transmission flags.
+/// Starts the fixed newstyle handshake.
+pub(super) fn exchange_greetings(reader: &mut impl Read, writer: &mut impl Write) -> Result<(), ClientError> {
+    check_field("handshake_magic", read_u64(reader)?, SERVER_MAGIC)?;
+    check_field("option_magic", read_u64(reader)?, OPTION_MAGIC)?;
+    let _handshake_flags: [u8; 2] = read_array(reader)?;
+    Ok(writer.write_all(&FLAG_FIXED_NEWSTYLE.to_be_bytes())?)
+}
+
+fn send_option(writer: &mut impl Write, option: u32, data: &[u8]) -> Result<(), ClientError> {
+    let fields: [&[u8]; 4] =
+        [&OPTION_MAGIC.to_be_bytes(), &option.to_be_bytes(), &(data.len() as u32).to_be_bytes(), data];
+    writer.write_all(&fields.concat())?;
+    Ok(writer.flush()?)
+}
+
+/// `reader` must be unbuffered, so that no byte from before the TLS handshake counts as authenticated.
+pub(super) fn request_tls(reader: &mut impl Read, writer: &mut impl Write) -> Result<(), ClientError> {
+    send_option(writer, OPT_STARTTLS, &[])?;
+    check_field("starttls_reply_type", read_option_reply(reader, OPT_STARTTLS)?.0.into(), REP_ACK.into())
+}
+
+/// Ends the handshake with `options` and NBD_OPT_GO, and returns the export's size and transmission flags.
 pub(super) fn negotiate_export(
     reader: &mut impl Read,
     writer: &mut impl Write,
     export: &str,
     mut options: OptionList,
 ) -> Result<(u64, u16), ClientError> {
-    check_field("handshake_magic", read_u64(reader)?, SERVER_MAGIC)?;
-    check_field("option_magic", read_u64(reader)?, OPTION_MAGIC)?;
-    let _handshake_flags: [u8; 2] = read_array(reader)?;
-    writer.write_all(&FLAG_FIXED_NEWSTYLE.to_be_bytes())?;
     options.push((OPT_GO, encode_export_request(export)));
     let mut export_info = None;
     for (option, data) in options {
-        let fields: [&[u8]; 4] =
-            [&OPTION_MAGIC.to_be_bytes(), &option.to_be_bytes(), &(data.len() as u32).to_be_bytes(), &data];
-        writer.write_all(&fields.concat())?;
-        writer.flush()?;
+        send_option(writer, option, &data)?;
         loop {
             match read_option_reply(reader, option)? {
                 (REP_INFO, payload) if payload.starts_with(&INFO_EXPORT.to_be_bytes()) => {

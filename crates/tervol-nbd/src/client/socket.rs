@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 const DEFAULT_PORT: u16 = 10809;
@@ -14,15 +14,61 @@ const DEFAULT_PORT: u16 = 10809;
 pub enum Socket {
     Tcp(Arc<TcpStream>),
     Unix(Arc<UnixStream>),
+    Tls(Arc<TlsSocket>),
+}
+
+pub trait TlsStream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> TlsStream for T {}
+
+/// Starts the client's side of a TLS session.
+pub type StartTls = dyn Fn(TcpStream) -> io::Result<Box<dyn TlsStream>> + Send + Sync;
+
+/// A blocked read also blocks writes, so a client over TLS must not be split.
+pub struct TlsSocket {
+    socket: TcpStream,
+    stream: Mutex<Box<dyn TlsStream>>,
+}
+
+/// Does not keep its socket open.
+pub enum WeakSocket {
+    Tcp(Weak<TcpStream>),
+    Unix(Weak<UnixStream>),
+    Tls(Weak<TlsSocket>),
+}
+
+impl WeakSocket {
+    pub fn upgrade(&self) -> Option<Socket> {
+        match self {
+            Self::Tcp(stream) => stream.upgrade().map(Socket::Tcp),
+            Self::Unix(stream) => stream.upgrade().map(Socket::Unix),
+            Self::Tls(stream) => stream.upgrade().map(Socket::Tls),
+        }
+    }
 }
 
 impl Socket {
+    pub fn downgrade(&self) -> WeakSocket {
+        match self {
+            Self::Tcp(stream) => WeakSocket::Tcp(Arc::downgrade(stream)),
+            Self::Unix(stream) => WeakSocket::Unix(Arc::downgrade(stream)),
+            Self::Tls(stream) => WeakSocket::Tls(Arc::downgrade(stream)),
+        }
+    }
+
+    pub(super) fn start_tls(&self, start_tls: &StartTls) -> io::Result<Self> {
+        let Self::Tcp(socket) = self else { return Err(io::Error::other("TLS needs a TCP connection")) };
+        let stream = Mutex::new(start_tls(socket.try_clone()?)?);
+        Ok(Self::Tls(Arc::new(TlsSocket { socket: socket.try_clone()?, stream })))
+    }
+
     /// Closes both directions, which also wakes any thread that is blocked on this socket.
     pub fn close(&self) {
         // The only possible failure is that the peer has closed the socket already.
         let _ = match self {
             Self::Tcp(stream) => stream.shutdown(Shutdown::Both),
             Self::Unix(stream) => stream.shutdown(Shutdown::Both),
+            Self::Tls(tls) => tls.socket.shutdown(Shutdown::Both),
         };
     }
 
@@ -30,6 +76,7 @@ impl Socket {
     pub fn set_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
         match self {
             Self::Tcp(stream) => stream.set_read_timeout(timeout).and(stream.set_write_timeout(timeout)),
+            Self::Tls(tls) => tls.socket.set_read_timeout(timeout).and(tls.socket.set_write_timeout(timeout)),
             Self::Unix(stream) => stream.set_read_timeout(timeout).and(stream.set_write_timeout(timeout)),
         }
     }
@@ -40,6 +87,7 @@ impl AsFd for Socket {
         match self {
             Self::Tcp(stream) => stream.as_fd(),
             Self::Unix(stream) => stream.as_fd(),
+            Self::Tls(tls) => tls.socket.as_fd(),
         }
     }
 }
@@ -49,6 +97,7 @@ impl Read for Socket {
         match self {
             Self::Tcp(stream) => (&**stream).read(buffer),
             Self::Unix(stream) => (&**stream).read(buffer),
+            Self::Tls(tls) => tls.stream.lock().unwrap().read(buffer),
         }
     }
 }
@@ -58,11 +107,12 @@ impl Write for Socket {
         match self {
             Self::Tcp(stream) => (&**stream).write(buffer),
             Self::Unix(stream) => (&**stream).write(buffer),
+            Self::Tls(tls) => tls.stream.lock().unwrap().write(buffer),
         }
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        if let Self::Tls(tls) = self { tls.stream.lock().unwrap().flush() } else { Ok(()) }
     }
 }
 

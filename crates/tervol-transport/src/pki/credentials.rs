@@ -42,6 +42,13 @@ impl Credentials {
         parse_file(path, parse_material).map(Self::new)
     }
 
+    /// Loads the three files of `tervol credentials export`.
+    pub fn load_exported(directory: &Path) -> Result<Self, CredentialsError> {
+        let read_part = |name| parse_file(&directory.join(name), |text| Ok(format!("{text}\n")));
+        let parts = ["client-key.pem", "client-cert.pem", "ca-cert.pem"].into_iter().map(read_part);
+        parse_material(&parts.collect::<Result<String, _>>()?).map(Self::new)
+    }
+
     fn new(material: TlsMaterial) -> Self {
         Self { identity: material.certificate.identity.clone(), trust: Arc::new(Trust::new(material)) }
     }
@@ -160,6 +167,11 @@ impl Credentials {
     /// Like [`Self::build_server_config`], but a connection never updates its keys.
     pub fn build_nbd_server_config(&self) -> ServerConfig {
         verifier::build_nbd_server_config(&self.trust)
+    }
+
+    /// For a gateway's NBD port. Accepts any gateway, under any host name or IP address.
+    pub fn build_nbd_client_config(&self) -> ClientConfig {
+        verifier::build_nbd_client_config(&self.trust)
     }
 
     /// Accepts only a peer with `peer_role`, under any host name or IP address.

@@ -54,8 +54,18 @@ fn build_config_with_provider(
 }
 
 pub(crate) fn build_client_config(trust: &Arc<Trust>, peer_role: Role) -> ClientConfig {
+    build_client_with_provider(trust, peer_role, PROVIDER.clone())
+}
+
+pub(crate) fn build_nbd_client_config(trust: &Arc<Trust>) -> ClientConfig {
+    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
+    let provider = CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() };
+    build_client_with_provider(trust, Role::Gateway, Arc::new(provider))
+}
+
+fn build_client_with_provider(trust: &Arc<Trust>, peer_role: Role, provider: Arc<CryptoProvider>) -> ClientConfig {
     let verifier = RoleVerifier { trust: trust.clone(), role_name: get_server_name(peer_role) };
-    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+    let mut config = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has a TLS 1.3 cipher suite")
         .dangerous()

@@ -12,7 +12,7 @@ use tervol_transport::{ClusterInfoFile, Credentials, RevocationStore};
 
 use super::TlsGateway;
 use crate::address::validate_controllers;
-use crate::config_file::{Config, load_config, resolve_path};
+use crate::config_file::{Config, load_config, load_with_overrides, resolve_path};
 use crate::files::select_revocation_directory;
 
 #[derive(Serialize, Deserialize)]
@@ -35,14 +35,25 @@ impl Config for ClientConfig {
 pub struct Client {
     pub api: ApiClient,
     pub credentials: Credentials,
-    socket_paths: BTreeMap<String, PathBuf>,
+    /// Absolute.
+    pub(super) config_path: PathBuf,
+    pub(super) socket_paths: BTreeMap<String, PathBuf>,
     pub(super) tls_gateways: BTreeMap<String, TlsGateway>,
 }
 
 impl Client {
     pub fn load(config_path: &Path) -> Result<Self> {
         let config_path = std::path::absolute(config_path)?;
-        let (mut config, directory) = load_config::<ClientConfig>(&config_path)?;
+        Self::from_config(load_config(&config_path)?, &config_path)
+    }
+
+    /// Ignores the environment variables, which describe the cluster of `--config`.
+    pub fn load_other_cluster(config_path: &Path) -> Result<Self> {
+        let config_path = std::path::absolute(config_path)?;
+        Self::from_config(load_with_overrides(&config_path, &[])?, &config_path)
+    }
+
+    fn from_config((mut config, directory): (ClientConfig, &Path), config_path: &Path) -> Result<Self> {
         let credentials_path = resolve_path(directory, "credentials", &config.credentials)?;
         let credentials = Credentials::load(&credentials_path)?;
         credentials.check_certificate(&credentials.get_certificate())?;
@@ -62,6 +73,7 @@ impl Client {
                 .with_revocation_store(store)
                 .with_cluster_info_file(info_file),
             credentials,
+            config_path: config_path.into(),
             socket_paths: config.gateways,
         })
     }

@@ -1,6 +1,6 @@
 //! `tervol snapshot`
 
-mod export;
+pub(super) mod export;
 mod group;
 mod import;
 pub mod name;

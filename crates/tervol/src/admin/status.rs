@@ -36,6 +36,10 @@ pub fn format_status(status: &ClusterStatus) -> String {
     lines.push(format_space(&status.space));
     lines.extend(status.describe_verification().map(|description| format!("Verification:\t{description}")));
     lines.extend(super::pool::format_status_lines(&status.space.pools));
+    if status.mirrors.mirror_count > 0 {
+        let lag = format_seconds(status.mirrors.max_lag_seconds);
+        lines.push(format!("Mirrors:\t{} total, with a lag of at most {lag}", status.mirrors.mirror_count));
+    }
     if status.converting_volume_count > 0 {
         lines.push(format!(
             "Checksums:\tvolume_count={} wait for the comparison of their converted replicas",
@@ -183,6 +187,7 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
     }));
     lines.extend(super::label::format_labels(&volume.labels).map(|label| format!("Label:\t{label}")));
     lines.extend(volume.servers_outside_pool.iter().map(|server| format!("Outside pool:\t{server}")));
+    lines.extend(volume.mirror.iter().map(|mirror| format!("Mirror:\t{} ({})", mirror.name, mirror.role)));
     lines.extend(volume.is_protected.then(|| "Protected:\tyes".into()));
     lines.extend(volume.is_multi_writer.then(|| "Multi-writer:\ton".into()));
     lines.extend(volume.fenced_gateways.iter().map(|gateway| format!("Fenced:\t{gateway}")));
@@ -223,6 +228,9 @@ fn format_health(volume: &VolumeStatus) -> String {
         VolumeStatus { is_incomplete: true, health, .. } => format!("{health} (incomplete import)"),
         VolumeStatus { is_out_of_space: true, health, .. } => format!("{health} (out of space)"),
         VolumeStatus { health, held_ranges, .. } if !held_ranges.is_empty() => format!("{health} (replicas differ)"),
+        VolumeStatus { health, mirror: Some(mirror), .. } if !mirror.role.accepts_writers() => {
+            format!("{health} ({})", mirror.role)
+        }
         VolumeStatus { health, .. } => health.to_string(),
     }
 }

@@ -10,6 +10,7 @@ pub mod failover;
 mod link_limit;
 pub mod mass_start;
 pub mod matrix;
+pub mod mirror;
 pub mod neighbor;
 pub mod overload;
 mod plot;

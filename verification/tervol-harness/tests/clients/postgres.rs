@@ -1,5 +1,7 @@
 //! PostgreSQL with data checksums, on ext4 on a loop device on nbdfuse. Needs root.
 
+mod mirrors;
+
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;

@@ -13,6 +13,7 @@ mod foreign_cluster;
 mod image_inputs;
 mod labels;
 mod leftovers;
+mod mirrors;
 mod misread_input;
 mod mistakes;
 mod nbd_tls;

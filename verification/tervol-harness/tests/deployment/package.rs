@@ -53,7 +53,7 @@ fn run_demo_from_package_as_restricted_user() -> Result<()> {
         fs::write(directory.path().join(name), text.replace("/usr/bin/tervol", &binary.to_string_lossy()))?;
         verification.arg(directory.path().join(name));
     }
-    for name in ["tervol-backup@.service", "tervol-backup@.timer", "tervol-devices.service"] {
+    for name in ["tervol-backup@.service", "tervol-backup@.timer", "tervol-devices.service", "tervol-mirror@.service"] {
         let text = fs::read_to_string(root.join("lib/systemd/system").join(name))?;
         fs::write(directory.path().join(name), text.replace("/usr/bin/tervol", &binary.to_string_lossy()))?;
         verification.arg(directory.path().join(name));

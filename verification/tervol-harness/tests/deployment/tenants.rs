@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
+use tervol_api::{MirrorRequest, MirrorSettings, MirrorStep};
 use tervol_harness::LocalCluster;
 use tervol_transport::Role;
 
@@ -63,6 +64,33 @@ fn reveal_no_other_volume_on_any_route() -> Result<()> {
     ] {
         run_line(&cluster, line)?;
     }
+    // Each name that is probed as a volume is a mirror too.
+    let (api, runtime) =
+        (cluster.create_api_client()?, tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let build_mirror_request = |volume_id| {
+        let settings = MirrorSettings { peer_config: "/peer.toml".into(), interval_seconds: 60 };
+        let step = MirrorStep::Create {
+            volume_ids: vec![volume_id],
+            import_token: None,
+            peer_cluster_id: "1".into(),
+            settings,
+        };
+        MirrorRequest { mirror_id: 1, generation: 0, revision: 0, step }
+    };
+    for name in ["secret.db", "shop.db", "shop.clone"] {
+        let volume = runtime.block_on(api.create_volume(&format!("{name}-mirrored"), MIB))?;
+        runtime.block_on(api.send_mirror_request(name, &build_mirror_request(volume.volume_id)))?;
+    }
+    let add_mirror = |volume_id| {
+        send_request(
+            &cluster,
+            "POST",
+            "/v1/mirrors/shop.new/steps",
+            &json!(build_mirror_request(volume_id)).to_string(),
+        )
+    };
+    let answer = add_mirror(runtime.block_on(api.get_volume("secret.db"))?.volume_id)?;
+    assert!(answer.0 == 409 && answer == add_mirror(tervol_protocol::VolumeId(999_999))?, "answer={answer:?}");
     let find_group_id = |index| query_id(&cluster, "snapshot list-groups --json", index, "group_id");
     let find_retention_id = |index| query_id(&cluster, "retention list --json", index, "retention_id");
     let (group_ids, retention_id) = ([find_group_id(0)?, find_group_id(1)?], find_retention_id(0)?);
@@ -136,7 +164,7 @@ fn reveal_no_other_volume_on_any_route() -> Result<()> {
             }
         }
     }
-    assert_eq!(permitted_count, 38, "a route that tenants gain needs bodies in this test");
+    assert_eq!(permitted_count, 41, "a route that tenants gain needs bodies in this test");
     assert_eq!(run_line(&cluster, "events --actor shop --json")?, "[]");
     cluster.close();
     Ok(())

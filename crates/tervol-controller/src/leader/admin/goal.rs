@@ -22,6 +22,7 @@ pub(super) enum Goal {
     },
     Snapshot(SnapshotGoal),
     Group(GroupGoal),
+    Mirror(Box<tervol_api::MirrorRequest>),
     Delete {
         volume_id: VolumeId,
         with_snapshots: bool,
@@ -88,6 +89,7 @@ impl Goal {
                 "the {kind} snapshot {snapshot_name:?}, which may still happen once volume {name:?} is available"
             ),
             Goal::Group(goal) => goal.describe_condition(name),
+            Goal::Mirror(_) => format!("the snapshot operations and resizes of the volumes of mirror {name:?}"),
             Goal::Delete { with_snapshots: false, .. } => format!(
                 "the deletion of volume {name:?}; if it is unavailable since a recovery, its snapshots are unknown, so pass \
                  with_snapshots"
@@ -141,6 +143,7 @@ impl Goal {
         Ok(match *self {
             Goal::Snapshot(ref goal) => goal.choose_step(cluster.now, cluster.state, name)?,
             Goal::Group(ref goal) => goal.choose_step(cluster)?,
+            Goal::Mirror(ref request) => super::mirror::choose_mirror_step(cluster, name, request)?,
             Goal::Create { ref content, token } => {
                 choose_creation_step(cluster, name, content.get_pool(), token, || {
                     content.place_replicas(cluster, name, token)
@@ -151,6 +154,7 @@ impl Goal {
                 let Some(record) = record.filter(|record| is_purged || !record.is_deleted()) else {
                     return Ok(Step::Finish(AdminReply::Done));
                 };
+                cluster.state.validate_mirrored_deletion(volume_id)?;
                 record.validate_deletion(with_snapshots)?;
                 // Another request has deleted the volume first.
                 if let Some(item) = record.iter_retained_items().find(|item| item.snapshot.is_none()) {
@@ -205,7 +209,8 @@ impl Goal {
                     None => Step::Wait,
                 }
             }
-            Goal::Update { volume_id, token, update: VolumeUpdate::Import(ref command), .. } => {
+            Goal::Update { volume_id, token, update: ref update @ VolumeUpdate::Import(ref command), .. } => {
+                cluster.state.validate_mirrored_update(volume_id, update)?;
                 super::import::choose_import_step(cluster, name, volume_id, token, command)?
             }
             Goal::Update { volume_id, token, ref update, is_applied, requires_flattening, update_id } => {
@@ -215,6 +220,7 @@ impl Goal {
                     .ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
                 match *update {
                     _ if !is_applied && !record.recent_update_tokens.contains(&token) => {
+                        cluster.state.validate_mirrored_update(volume_id, update)?;
                         cluster.state.validate_gateway(&record.config.name, update)?;
                         let keeps_token =
                             matches!(update, VolumeUpdate::EnsureToken { .. }) && record.has_token_to_keep();

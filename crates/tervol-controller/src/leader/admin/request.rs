@@ -34,6 +34,8 @@ pub enum AdminRequest {
     ChangeSnapshots { name: String, kind: SnapshotCommandKind, request: SnapshotRequest },
     /// Answered by `Done`, unless it is a creation. A repetition with the same `token` has no effect.
     ChangeSnapshotGroup { request: GroupRequest, token: Option<u64> },
+    /// Answered by `Done` once the step is committed.
+    ChangeMirror { name: String, request: Box<tervol_api::MirrorRequest> },
     /// Answered by `Volume` once the clone has a primary.
     CloneVolume { source_name: String, request: CloneRequest },
     /// Answered by `Volume` once the replica on `server` is elected.
@@ -243,6 +245,7 @@ impl Leader {
                     state.find_retained_item(retention_id).ok_or(ApiError::UnknownRetainedItem { retention_id })?;
                 (Goal::Purge { retention_id }, item.record.config.name.to_string())
             }
+            AdminRequest::ChangeMirror { name, request } => (Goal::Mirror(request), name),
             AdminRequest::SetRetention(settings) => (Goal::SetRetention(settings), String::new()),
             AdminRequest::SetPrimary { name, server } => {
                 let volume_id = find_volume(&name)?.config.volume_id;
@@ -301,6 +304,8 @@ impl Leader {
                 return Ok(request_id);
             }
         };
+        // Only its token shows that a step of a mirror was applied.
+        let token = matches!(goal, Goal::Mirror(_)).then_some(request_id);
         let deadline = now + self.timeouts.admin_operation;
         self.operations.insert_operation(
             request_id,
@@ -308,7 +313,7 @@ impl Leader {
                 goal,
                 name,
                 actor,
-                token: None,
+                token,
                 token_age,
                 deadline,
                 next_attempt_at: now,

@@ -54,7 +54,7 @@ impl VolumeReconciler {
             true => Health::Healthy,
             false => view.compute_health(),
         };
-        let is_incomplete = view.record.import_token.is_some();
+        let is_incomplete = view.state.has_running_import(view.record);
         let stage = if view.config.learners.iter().any(|learner| learner.session_id.is_some()) {
             RepairStage::Rebuilding
         } else if health == Health::Healthy {

@@ -25,7 +25,8 @@ const UNWITNESSED_PATHS: [&str; 11] = [
 ];
 
 /// The other routes stay readable while the controllers are locked, for the diagnosis.
-const LOCKED_PATH_PREFIXES: [&str; 4] = ["/v1/volumes", "/v1/snapshot-groups", "/v1/grants", "/v1/retained-items"];
+const LOCKED_PATH_PREFIXES: [&str; 5] =
+    ["/v1/volumes", "/v1/mirrors", "/v1/snapshot-groups", "/v1/grants", "/v1/retained-items"];
 
 pub(super) async fn delay_response(State(context): SharedContext, request: Request, next: Next) -> ApiResult {
     let path = request.extensions().get::<MatchedPath>();

@@ -30,7 +30,8 @@ async fn get_status(State(context): SharedContext) -> ApiResult {
     confirm_leadership(&context).await?;
     let mut status = {
         let (locked, now) = context.shared.lock();
-        locked.core.read_status(now)?.get_cluster_status()
+        let mirrors = locked.core.get_state().summarize_mirrors(crate::runtime::commit::read_wall_clock());
+        ClusterStatus { mirrors, ..locked.core.read_status(now)?.get_cluster_status() }
     };
     add_runtime_status(&context, &mut status);
     // Operators empty the next member's directory once all are caught up.

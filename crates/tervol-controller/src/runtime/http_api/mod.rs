@@ -12,6 +12,7 @@ mod events;
 mod grants;
 mod idempotency;
 mod imports;
+mod mirrors;
 mod openapi;
 mod page;
 mod partial_update;
@@ -77,6 +78,7 @@ fn collect_routes() -> Routes {
         .merge(events::build_routes())
         .merge(grants::build_routes())
         .merge(imports::build_routes())
+        .merge(mirrors::build_routes())
         .merge(openapi::build_routes())
         .merge(page::build_routes())
         .merge(rebuilds::build_routes())

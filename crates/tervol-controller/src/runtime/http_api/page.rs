@@ -19,7 +19,9 @@ async fn get_page(State(context): SharedContext, Query(query): Query<PageQuery>)
     confirm_leadership(&context).await?;
     let mut page = {
         let (locked, now) = context.shared.lock();
-        Page::collect(&locked.core.read_status(now)?, query)?
+        let mut page = Page::collect(&locked.core.read_status(now)?, query)?;
+        page.status.mirrors = locked.core.get_state().summarize_mirrors(crate::runtime::commit::read_wall_clock());
+        page
     };
     add_runtime_status(&context, &mut page.status);
     let history = context.history.lock().clone();

@@ -34,6 +34,9 @@ pub(super) fn list_blocking_volumes(state: &ClusterState, request: &AdminRequest
         AdminRequest::ChangeSnapshotGroup { request: GroupRequest::Rollback { group_id, .. }, .. } => {
             state.list_group_members(*group_id).iter().map(|(record, _)| record.config.name.to_string()).collect()
         }
+        AdminRequest::ChangeMirror { name, request } if request.step == tervol_api::MirrorStep::Demote => {
+            state.list_mirror_volume_names(name)
+        }
         _ => Vec::new(),
     }
 }

@@ -40,7 +40,9 @@ fn list_body_volumes(method: &str, route: &str, body: &[u8]) -> Result<Vec<Strin
             parse_body::<CloneGroupRequest>(body)?.names.into_values().collect()
         }
         ("GET", "openapi.json" | "retained-items" | "retention" | "snapshot-groups" | "tenants" | "volumes")
-        | ("GET", "revocations")
+        | ("GET", "revocations" | "mirrors" | "mirrors/{name}")
+        // The volumes of a mirror belong to the tenant of its name.
+        | ("POST", "mirrors/{name}/steps")
         | ("POST", "snapshot-groups/{group_id}/rollbacks")
         | ("DELETE", "retained-items/{retention_id}" | "snapshot-groups/{group_id}")
         | ("GET", "" | "/identity" | "/snapshots")

@@ -43,6 +43,7 @@ convert_structs! {
         offline_gateway_ids: Vec::new(),
         unconfirmed_resizes: Default::default(),
         volume_locks: Default::default(),
+        mirrors: Default::default(),
     };
 
     Deletion { retention, gateways };
@@ -85,7 +86,7 @@ convert_structs! {
     SnapshotRegistry {
         snapshots, last_operation_id, pending, completed_tokens, refused_token, undo_snapshot_id,
         is_unwritten_by_import,
-    } added { rollbacks: Default::default(), reserving_import_token: None };
+    } added { rollbacks: Default::default(), reserving_import_token: None, round_tokens: Default::default() };
 
     Timelines { ids_by_first_revision, pending_gap_id } removed { has_format_5_rules };
 

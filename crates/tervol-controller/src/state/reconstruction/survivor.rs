@@ -50,7 +50,9 @@ impl RecoveryCommand {
         let is_proved = matches!(self, Self::Start { proved_revision: Some(_), .. });
         let tenants = survivor.filter(|_| is_proved).map(|state| Self::ImportTenants(state.tenants.clone()));
         let imports = survivor.into_iter().flat_map(|state| [state.list_token_imports(), state.list_import_commands()]);
-        imports.flatten().chain(tenants).chain([self]).collect()
+        let mirrors = survivor.filter(|_| is_proved).map(|state| state.mirrors.list_records()).unwrap_or_default();
+        let mirrors = mirrors.chunks(VOLUMES_PER_COMMAND).map(|chunk| Self::ImportMirrors(chunk.to_vec()));
+        imports.flatten().chain(tenants).chain(mirrors).chain([self]).collect()
     }
 }
 

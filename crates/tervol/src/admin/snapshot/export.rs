@@ -26,6 +26,8 @@ const BATCH_BYTES: u64 = MAX_CHANGE_COUNT as u64 * BLOCK_BYTES;
 /// A shorter changed range is read without asking whether it was trimmed.
 const MIN_ALLOCATION_QUERY_BYTES: u64 = 1 << 20;
 
+type RangeList = Vec<Range<u64>>;
+
 #[derive(clap::Args)]
 pub struct ExportCommand {
     #[command(flatten)]
@@ -130,10 +132,14 @@ fn write_changes(
     let mut allocation = AllocationClient::connect(uri)?.enable_read_ahead();
     bar.set_length(0);
     let plan_window = |window| {
-        let (data_ranges, trims) = match &mut bitmap {
-            Some(bitmap) => separate_trims(&mut allocation, bitmap.list_data_ranges(window)?)?,
+        let (data_ranges, holes) = match &mut bitmap {
+            Some(bitmap) => {
+                separate_holes(bitmap.list_data_ranges(window)?, |range| Ok(allocation.list_data_ranges(range)?))?
+            }
             None => (allocation.list_data_ranges(window)?, Vec::new()),
         };
+        let trims =
+            Vec::from_iter(holes.iter().map(|hole| Change::Trim { offset: hole.start, length: get_length(hole) }));
         trims.chunks(MAX_CHANGE_COUNT).try_for_each(write_frame)?;
         bar.inc_length(count_bytes(&data_ranges));
         anyhow::Ok(group_ranges(data_ranges))
@@ -157,11 +163,11 @@ fn write_changes(
     })
 }
 
-/// Returns the parts of `changed_ranges` that must be read, and trims for the rest.
-fn separate_trims(
-    allocation: &mut AllocationClient,
+/// Returns the parts of `changed_ranges` that must be read, and the rest, which are holes.
+pub fn separate_holes(
     changed_ranges: Vec<Range<u64>>,
-) -> Result<(Vec<Range<u64>>, Vec<Change<'static>>)> {
+    mut list_data_ranges: impl FnMut(Range<u64>) -> Result<Vec<Range<u64>>>,
+) -> Result<(RangeList, RangeList)> {
     let mut data_ranges = Vec::new();
     let mut holes = Vec::new();
     for range in changed_ranges {
@@ -170,7 +176,7 @@ fn separate_trims(
             continue;
         }
         let mut offset = range.start;
-        for data_range in allocation.list_data_ranges(range.clone())? {
+        for data_range in list_data_ranges(range.clone())? {
             holes.push(offset..data_range.start);
             offset = data_range.end;
             data_ranges.push(data_range);
@@ -178,7 +184,7 @@ fn separate_trims(
         holes.push(offset..range.end);
     }
     holes.retain(|hole| !hole.is_empty());
-    Ok((data_ranges, holes.iter().map(|hole| Change::Trim { offset: hole.start, length: get_length(hole) }).collect()))
+    Ok((data_ranges, holes))
 }
 
 /// Splits and groups block-aligned `ranges` into batches of at most `BATCH_BYTES`.
@@ -197,10 +203,10 @@ fn group_ranges(ranges: Vec<Range<u64>>) -> Vec<Vec<Range<u64>>> {
 }
 
 /// `range` lies within one window.
-fn get_length(range: &Range<u64>) -> u32 {
+pub fn get_length(range: &Range<u64>) -> u32 {
     (range.end - range.start) as u32
 }
 
-fn count_bytes(ranges: &[Range<u64>]) -> u64 {
+pub fn count_bytes(ranges: &[Range<u64>]) -> u64 {
     ranges.iter().map(|range| range.end - range.start).sum()
 }
