@@ -25,7 +25,7 @@ mod tests {
         activate add attach clone completions finalize cordon create create-authority delete \
         clone-group create-group delete-group rollback-group map mapper unmap \
         demo detach down drain export gateway grant handoff import issue maintenance multi-writer rebalance recover \
-        adopt-files flatten priority remove renew resize resolve revoke rollback rotate set set-primary start-node trust up web";
+        adopt-files flatten priority remove renew reserve-generation resize resolve revoke rollback rotate set set-primary start-node trust up web";
 
     fn list_leaves(path: &str, command: &Command) -> Vec<(String, Command)> {
         let path = format!("{path} {}", command.get_name());
