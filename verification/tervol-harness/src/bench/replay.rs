@@ -91,6 +91,12 @@ fn measure_verification(cluster: &LocalCluster) -> Result<f64> {
     Ok((region_count * tervol_protocol::REGION_BYTES) as f64 / 1e6 / seconds)
 }
 
+/// A report without any request counts as a failure.
+fn stop_load(load: Load) -> Result<()> {
+    load.wait_for_progress(1, TIMEOUT)?;
+    load.stop().check_no_errors()
+}
+
 fn stop_server(cluster: &LocalCluster) -> Result<()> {
     cluster.run_tervol(&["server", "maintenance", SERVER])?;
     let pid = cluster.signal_node(SERVER, Signal::TERM)?;
@@ -127,7 +133,7 @@ pub fn run_benchmark(arguments: &ReplayArguments) -> Result<()> {
     add_latencies(&mut figures, &load, "absence")?;
     figures.add_figure("absence_memory_mib", read_peak_memory_mib(&cluster, PEERS[0])?);
     if let Some(rate) = arguments.light_rate {
-        load.stop().check_no_errors()?;
+        stop_load(load)?;
         let options = LoadOptions { requests_per_second: Some(rate), read_fraction: 0.5, ..LoadOptions::default() };
         load = Load::start(&volumes, options)?;
         std::thread::sleep(Duration::from_secs(3));
@@ -144,7 +150,7 @@ pub fn run_benchmark(arguments: &ReplayArguments) -> Result<()> {
     figures.add_figure("replay_mb_per_second", replayed_mb / replay_seconds);
     figures.add_figure("verification_mb_per_second", measure_verification(&cluster)?);
     add_latencies(&mut figures, &load, "verification")?;
-    load.stop().check_no_errors()?;
+    stop_load(load)?;
     figures.add_figure("evictions", cluster.sum_counter("evictions_proposed")? as f64);
 
     stop_server(&cluster)?;
