@@ -177,3 +177,6 @@ a real server with 1,000 replicas was healthy 0.8 s after its start. The failure
 
 A failed server shares a volume with most racks, so each outage blocks the loop until it returns or is rebuilt. That was expected to miss the target unless blocked racks go last, but does not.
 It does exceed the step timeout of 20 minutes: once in the first run, and three times at 82 MB/s.
+
+With kept members, the model replays each server's missed writes at one rate and waits for the first rack's verification; [the figures](../docs/performance.md#a-fleet) replace those above. Reboots are dominated by each rack's busiest server.
+A run with absences of 10 minutes was stopped after 20 minutes of CPU time.

@@ -97,6 +97,13 @@ If B knows that the pin record is committed, A has also flushed all earlier reco
 
 The last two add an undetected rollback and the [confirmation](bugs/delayed-append-confirmed-restarted-log.md) of a log. The first counterexample there was the rollback of a sole member, which no promise covers.
 
+### Two more rules that counted an absent member
+
+| Flaw | Found by | Rule now |
+|---|---|---|
+| A member whose disk could not read surrendered its vote, because the config had three. The guest then waited for a rebuild | A process test, once the faulty disk supported unlinked files. Until then, every backlog on it had failed at its first frame | It keeps its vote while another member is kept, or has not joined the epoch |
+| A server that crashed before each verification ended was never replaced | A crash every 9 s beside a read of 11 s | Its outages add up until the replica is verified. The replacement joins at its next outage |
+
 ## Results
 
 Three servers on one host, a volume of 4 GiB on tmpfs, and a clean stop of C for 10 s under 63 MB/s of random 64 KiB writes. It was a development build on 32 cores with a load average of 110 to 130, so only the counts are dependable. Three runs each:
@@ -110,6 +117,6 @@ Three servers on one host, a volume of 4 GiB on tmpfs, and a clean stop of C for
 | Longest write, ms | 41 to 73 | 18 to 55 |
 | Largest log in A's memory, MB | 26 | 21 |
 
-No run had an eviction. The targets of 600 MB/s per server and of no wait over 50 ms are not shown by these runs, and need an idle machine.
+No run had an eviction. The targets of 600 MB/s per server and of no wait over 50 ms are not shown by these runs. [Later ones](../docs/performance.md#restarts) reached 540 to 770 MB/s without any change of the replay, beside lighter guests.
 
 The simulator made 4,100 runs of 2,800 seeds on the finished protocol, four fifths of them with backlogs, and the last 1,300 together with the verification. One failed, because the simulator had restored the unlinked file with a copy of a disk.

@@ -53,8 +53,13 @@ One run each, with development builds on 32 shared cores at a load average of 35
 | Idle times, the quiescent sweep, the scans, the manifest and the steps | 30; 286 | 2.1 | 8.6 |
 | All rules | 3.9; 48 | 0.6 | 8.4 |
 | All rules, 30 volumes | 1.5; 8.6 | | |
+| All rules, in a second run at a load average near 90 | 18; 220 | 1.3 | 9.6 |
+| The same with 1,000; 100; 30 volumes | 5.3; 78, and 2.4; 21, and 1.4; 8.2 | 0.3; 0.07; 0.05 | 3.1; 1.1; 1.0 |
 
 Of the 8.4 s, the start itself takes about 3. No run with kept members had an eviction.
+
+**What remains.** The p99 is still 6 to 27 times that with 30 volumes. The likely causes, which were not measured one by one, are steps that visit all replicas at once:
+the heartbeat to the controllers twice a second, the store's scans, and the encoding of the manifest. They would have to be sliced.
 
 **Wrong guess:** that the first group of rules would also shorten the waits. After the crash, every primary had a link that was not quiescent, and the gateways' visits were quadratic.
 
