@@ -1,8 +1,7 @@
 //! The highest rate that a path has been seen to deliver, and its round trip without a standing queue.
 //!
 //! Their product is what fills the path. Jitter and pauses raise it, because they lengthen some round trips. A standing queue
-//! does not, because it lengthens all of them. A periodic drain finds the least round trip. While the sender's delay rule
-//! fails, short probes find the rate.
+//! does not, because it lengthens all of them. A periodic drain finds the least round trip.
 
 use std::time::Duration;
 
@@ -18,24 +17,9 @@ const MIN_PERIOD_ROUND_COUNT: u32 = 500;
 /// A drain reaches both, so that those of several senders overlap.
 const DRAIN_DURATION: Duration = Duration::from_millis(10);
 const DRAIN_ROUND_COUNT: u32 = 2;
-/// A probe follows at once if the rate has grown by this factor.
-const MIN_RATE_GROWTH: f64 = 1.25;
-/// Otherwise the rounds between probes start at the first, and grow by the second. A delay can spoil any single probe.
-const MIN_PROBE_INTERVAL: u32 = 2;
-const PROBE_INTERVAL_FACTOR: u32 = 3;
 /// A receipt has the inverse of this weight in the mean round trip.
 const AVERAGED_RECEIPT_COUNT: u32 = 8;
 const RATE_AVERAGING_DURATION: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) enum Phase {
-    /// The sender exceeds the known rate for one round.
-    Probe,
-    #[default]
-    Steady,
-    /// The sender keeps one chunk in flight.
-    Drain,
-}
 
 /// The state of a path when a chunk left.
 #[derive(Clone, Copy, Debug)]
@@ -53,27 +37,21 @@ struct Delivery {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Period {
-    /// Bytes per second.
-    max_rate: f64,
-    min_round_trip: Option<Duration>,
+struct Drain {
+    start_time: Timestamp,
+    /// A round ends with the receipt of a chunk that left during it.
+    round_count: u32,
+    round_start_time: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PathModel {
-    pub phase: Phase,
-    phase_start_time: Timestamp,
-    /// Of the phase. A round ends with the receipt of a chunk that left during it.
-    round_count: u32,
-    round_start_time: Timestamp,
-    /// A probe is a queue for the guests, so it is reserved for a window that cannot grow by itself.
-    pub needs_probes: bool,
-    /// In rounds.
-    probe_interval: u32,
-    /// The rate that the last successful probe found, or a lower one that has replaced it.
-    probed_rate: f64,
-    /// The current one, and the previous one.
-    periods: [Period; 2],
+    drain: Option<Drain>,
+    /// In bytes per second: since `max_rate_time`, and in the interval before it.
+    max_rates: [f64; 2],
+    max_rate_time: Timestamp,
+    /// Of the current period, and of the previous one.
+    min_round_trips: [Option<Duration>; 2],
     min_round_trip_time: Timestamp,
     jitter: JitterEstimator,
     /// In bytes per second. Unlike the highest rate, it includes the times without a chunk in flight.
@@ -85,7 +63,14 @@ pub(crate) struct PathModel {
 
 impl PathModel {
     pub fn get_max_rate(&self) -> f64 {
-        self.periods[0].max_rate.max(self.periods[1].max_rate)
+        self.max_rates[0].max(self.max_rates[1])
+    }
+
+    /// Must precede a search, so that a rate expires only after two of them have missed it.
+    pub fn expire_max_rate(&mut self, now: Timestamp) {
+        if now - self.max_rate_time >= PERIOD_DURATION {
+            (self.max_rates, self.max_rate_time) = ([0.0, self.max_rates[0]], now);
+        }
     }
 
     /// Returns the bytes in flight that deliver the highest rate.
@@ -94,7 +79,7 @@ impl PathModel {
     }
 
     pub fn get_min_round_trip(&self) -> Duration {
-        self.periods.iter().filter_map(|period| period.min_round_trip).min().unwrap_or_default()
+        self.min_round_trips.into_iter().flatten().min().unwrap_or_default()
     }
 
     /// Returns the mean that round trips would have without a standing queue.
@@ -125,42 +110,30 @@ impl PathModel {
         self.mean_rate += byte_count as f64 / RATE_AVERAGING_DURATION.as_secs_f64();
         self.mean_round_trip =
             (self.mean_round_trip * (AVERAGED_RECEIPT_COUNT - 1) + round_trip) / AVERAGED_RECEIPT_COUNT;
-        let period = &mut self.periods[0];
-        period.max_rate = period.max_rate.max(rate);
-        if period.min_round_trip.is_none_or(|min_round_trip| round_trip < min_round_trip) {
-            (period.min_round_trip, self.min_round_trip_time) = (Some(round_trip), now);
+        self.max_rates[0] = self.max_rates[0].max(rate);
+        if self.min_round_trips[0].is_none_or(|min_round_trip| round_trip < min_round_trip) {
+            (self.min_round_trips[0], self.min_round_trip_time) = (Some(round_trip), now);
         }
         self.jitter.record_round_trip(now, round_trip);
-        if send_time >= self.round_start_time {
-            (self.round_count, self.round_start_time) = (self.round_count.saturating_add(1), now);
-        }
-        self.advance_phase(now);
+        self.advance_drain(now, send_time);
     }
 
-    fn advance_phase(&mut self, now: Timestamp) {
+    /// Returns whether the sender must keep only one chunk in flight.
+    pub fn is_draining(&self) -> bool {
+        self.drain.is_some()
+    }
+
+    fn advance_drain(&mut self, now: Timestamp, send_time: Timestamp) {
         let period_duration = PERIOD_DURATION.max(MIN_PERIOD_ROUND_COUNT * self.get_min_round_trip());
-        self.phase = match self.phase {
-            Phase::Drain if self.round_count < DRAIN_ROUND_COUNT || now - self.phase_start_time < DRAIN_DURATION => {
-                return;
+        if let Some(drain) = &mut self.drain {
+            if send_time >= drain.round_start_time {
+                (drain.round_count, drain.round_start_time) = (drain.round_count + 1, now);
             }
-            Phase::Drain if self.needs_probes => Phase::Probe,
-            Phase::Drain => Phase::Steady,
-            _ if self.needs_probes && self.get_max_rate() > MIN_RATE_GROWTH * self.probed_rate => {
-                (self.probed_rate, self.probe_interval) = (self.get_max_rate(), MIN_PROBE_INTERVAL);
-                Phase::Probe
-            }
-            Phase::Probe if self.round_count > 0 => Phase::Steady,
-            Phase::Steady if now - self.min_round_trip_time >= period_duration => {
-                self.periods = [Period::default(), self.periods[0]];
-                self.probed_rate = self.probed_rate.min(self.get_max_rate());
-                Phase::Drain
-            }
-            Phase::Steady if self.needs_probes && self.round_count >= self.probe_interval => {
-                self.probe_interval = self.probe_interval.saturating_mul(PROBE_INTERVAL_FACTOR);
-                Phase::Probe
-            }
-            Phase::Probe | Phase::Steady => return,
-        };
-        (self.phase_start_time, self.round_start_time, self.round_count) = (now, now, 0);
+            self.drain
+                .take_if(|drain| drain.round_count >= DRAIN_ROUND_COUNT && now - drain.start_time >= DRAIN_DURATION);
+        } else if now - self.min_round_trip_time >= period_duration {
+            self.min_round_trips = [None, self.min_round_trips[0]];
+            self.drain = Some(Drain { start_time: now, round_count: 0, round_start_time: now });
+        }
     }
 }

@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use tervol_protocol::Timestamp;
 
-use crate::Pacer;
-use crate::path_model::{PathModel, Phase, SendMark};
+use crate::path_model::{PathModel, SendMark};
+use crate::rate_search::RateSearch;
+use crate::{Pacer, Reference};
 
-/// The tolerated queue is at least this share of the guests' reference round trip.
-const QUEUE_SHARE: f64 = 1.0 / 6.0;
 /// Without a queue, most round trips are below the least one plus this multiple of the jitter.
 const JITTER_FACTOR: u32 = 2;
 /// A least round trip above this multiple of the guests' own is distance. A shorter one may include the queue of other paths.
@@ -35,22 +34,6 @@ const INITIAL_WINDOW_BYTES: f64 = 6144.0;
 
 /// The paths of one link divide it. It is below 1, so the jitter that their floors cause cannot sustain itself.
 const FLOOR_SHARE: f64 = 0.8;
-/// Replaces `FLOOR_SHARE` during a probe, and is not divided.
-const PROBE_SHARE: f64 = 2.0;
-/// Probes start after this many late rounds. A timely one cancels `TIMELY_ROUND_WEIGHT` of them.
-const MIN_LATE_ROUND_COUNT: f64 = 32.0;
-const TIMELY_ROUND_WEIGHT: f64 = 7.0;
-
-/// Jitter can stop the window's growth while too many chunks are timely for probes. A search then finds the floor's rate.
-const FIRST_SEARCH_DELAY: Duration = Duration::from_millis(500);
-/// The next one follows after the first if the mean rate has fallen to a third, and otherwise after the second.
-const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(4);
-const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
-/// Each receipt adds its chunk's size over this to the window of a search.
-const SEARCH_STEP_DIVISOR: f64 = 3.0;
-/// A search ends once the mean round trip is late by this multiple of the tolerated queue, or after this many rounds.
-const SEARCH_QUEUE_FACTOR: f64 = 1.25;
-const MAX_SEARCH_ROUND_COUNT: f64 = 16.0;
 
 /// Chunks leave at up to this multiple of the window per round trip, so receipts that arrive together cause no burst.
 const PACING_GAIN: f64 = 1.5;
@@ -62,33 +45,19 @@ const MAX_CHUNK_BYTES: u64 = 1 << 20;
 /// Small chunks cost CPU time. Up to `EFFICIENT_CHUNK_BYTES`, one takes this share of the tolerated queue on its link.
 const CHUNK_QUEUE_SHARE: f64 = 0.5;
 const EFFICIENT_CHUNK_BYTES: u64 = 128 << 10;
-/// Replace both for the highest rate of a path, which a shared link does not sustain.
+/// Replaces that share for the highest rate of a path, which a shared link does not sustain.
 const PEAK_QUEUE_SHARE: f64 = 0.3;
-const MAX_PEAK_CHUNK_BYTES: f64 = 32768.0;
 /// Larger chunks are this fraction of their own path's queue.
 const CHUNKS_PER_QUEUE: f64 = 3.0;
 
-/// Enlarges the window until a queue forms, and then restores it. Unlike a probe, it
-/// adds little to a link that is already full.
-#[derive(Clone, Copy, Debug)]
-struct Search {
-    size_bytes: f64,
-    round_count: f64,
-    max_round_trip: Duration,
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct PathWindow {
-    search: Option<Search>,
-    next_search_time: Option<Timestamp>,
-    /// The highest mean rate since the last search.
-    peak_mean_rate: f64,
+    search: RateSearch,
     model: PathModel,
     pacer: Pacer,
     /// The size that the timely chunks have set.
     timely_bytes: f64,
     late_share: f64,
-    late_round_count: f64,
     queue_duration: Duration,
     /// The guests' round trip without a rebuild. `None` if it is unknown, or if the path does not yield to them.
     reference: Option<Duration>,
@@ -101,14 +70,11 @@ pub struct PathWindow {
 impl Default for PathWindow {
     fn default() -> Self {
         Self {
-            search: None,
-            next_search_time: None,
-            peak_mean_rate: 0.0,
+            search: RateSearch::default(),
             model: PathModel::default(),
             pacer: Pacer::new(PACING_BURST_DURATION),
             timely_bytes: INITIAL_WINDOW_BYTES,
             late_share: 0.0,
-            late_round_count: 0.0,
             queue_duration: Duration::ZERO,
             reference: None,
             path_count: 0,
@@ -121,14 +87,14 @@ impl PathWindow {
     pub const MAX_SIZE_BYTES: u64 = 8 << 20;
 
     /// Sets the tolerated queue. A shorter one shrinks the window at once.
-    pub fn set_tolerance(&mut self, min_queue_duration: Duration, reference: Option<Duration>) {
-        let queue_duration = min_queue_duration.max(reference.unwrap_or_default().mul_f64(QUEUE_SHARE));
+    pub fn set_tolerance(&mut self, min_queue_duration: Duration, reference: Option<Reference>) {
+        let queue_duration = min_queue_duration.max(reference.map_or(Duration::ZERO, |it| it.tolerated_delay));
         let previous = std::mem::replace(&mut self.queue_duration, queue_duration);
         if queue_duration < previous {
             let round_trip = self.model.get_round_trip();
             self.timely_bytes *= (round_trip + queue_duration).div_duration_f64(round_trip + previous);
         }
-        self.reference = reference;
+        self.reference = reference.map(|reference| reference.round_trip);
     }
 
     fn compute_timely_round_trip(&self) -> Duration {
@@ -149,7 +115,7 @@ impl PathWindow {
         let byte_count = link_rate * CHUNK_QUEUE_SHARE * self.queue_duration.as_secs_f64();
         // If the processors limit the mean rate, smaller chunks would lower it further.
         let peak_bytes = self.model.get_max_rate() * PEAK_QUEUE_SHARE * self.queue_duration.as_secs_f64();
-        let byte_count = byte_count.max(peak_bytes.min(MAX_PEAK_CHUNK_BYTES));
+        let byte_count = byte_count.max(peak_bytes);
         1 << (byte_count as u64).min(self.max_chunk_bytes).clamp(MIN_CHUNK_BYTES, EFFICIENT_CHUNK_BYTES).ilog2()
     }
 
@@ -159,14 +125,9 @@ impl PathWindow {
     }
 
     fn compute_target_bytes(&self) -> f64 {
-        match self.model.phase {
-            Phase::Probe => {
-                let probe_bytes =
-                    PROBE_SHARE * self.model.compute_full_bytes().max(self.compute_min_chunk_bytes() as f64);
-                probe_bytes.max(self.compute_steady_bytes())
-            }
-            Phase::Steady => self.search.map_or_else(|| self.compute_steady_bytes(), |search| search.size_bytes),
-            Phase::Drain => self.compute_steady_bytes().min(self.compute_min_chunk_bytes() as f64),
+        match self.model.is_draining() {
+            true => self.compute_steady_bytes().min(self.compute_min_chunk_bytes() as f64),
+            false => self.search.find_size_bytes().unwrap_or_else(|| self.compute_steady_bytes()),
         }
     }
 
@@ -213,11 +174,15 @@ impl PathWindow {
         is_limiting: bool,
     ) {
         let round_trip = (now - mark.send_time).saturating_sub(delay);
-        self.model.needs_probes = self.late_round_count >= MIN_LATE_ROUND_COUNT;
         self.model.record_receipt(now, mark, byte_count, round_trip);
         let is_held = delay > MAX_IDLE_LINK_DELAY;
-        self.advance_search(now, byte_count, is_limiting && !is_held);
-        if self.model.phase != Phase::Steady || self.search.is_some() {
+        let can_grow = is_limiting && !is_held && !self.model.is_draining();
+        self.search.record_receipt(now, self.model.get_max_rate(), byte_count, round_trip, can_grow);
+        if can_grow && self.late_share >= MAX_DOUBLING_LATE_SHARE {
+            let size_bytes = self.compute_steady_bytes();
+            self.search.start_if_due(now, &mut self.model, size_bytes, self.queue_duration, self.late_share);
+        }
+        if self.model.is_draining() || self.search.find_size_bytes().is_some() {
             return;
         }
         let size_bytes = self.compute_steady_bytes();
@@ -232,33 +197,10 @@ impl PathWindow {
         };
     }
 
-    fn advance_search(&mut self, now: Timestamp, byte_count: u64, is_limiting: bool) {
-        let can_search = is_limiting && self.reference.is_some() && self.model.phase == Phase::Steady;
-        let round_trip = self.model.mean_round_trip;
-        if let Some(search) = &mut self.search {
-            search.round_count += byte_count as f64 / search.size_bytes;
-            search.size_bytes += byte_count as f64 / SEARCH_STEP_DIVISOR;
-            if !can_search || round_trip > search.max_round_trip || search.round_count > MAX_SEARCH_ROUND_COUNT {
-                self.search = None;
-            }
-            return;
-        }
-        self.peak_mean_rate = self.peak_mean_rate.max(self.model.mean_rate);
-        let is_slow = 3.0 * self.model.mean_rate < self.peak_mean_rate;
-        let advance = if is_slow { MAX_SEARCH_INTERVAL - MIN_SEARCH_INTERVAL } else { Duration::ZERO };
-        if can_search && now + advance >= *self.next_search_time.get_or_insert(now + FIRST_SEARCH_DELAY) {
-            (self.next_search_time, self.peak_mean_rate) = (Some(now + MAX_SEARCH_INTERVAL), 0.0);
-            let max_round_trip = self.compute_timely_round_trip() + self.queue_duration.mul_f64(SEARCH_QUEUE_FACTOR);
-            self.search = Some(Search { size_bytes: self.compute_steady_bytes(), round_count: 0.0, max_round_trip });
-        }
-    }
-
     /// `round_share` is the part of a round that the chunk stands for.
     fn record_lateness(&mut self, round_share: f64, is_timely: bool, is_held: bool) {
         let weight = (round_share / RECENT_ROUND_COUNT).min(1.0 / MIN_RECENT_CHUNK_COUNT);
         self.late_share += weight * (f64::from(!is_timely || is_held) - self.late_share);
-        let change = round_share * if is_timely { -TIMELY_ROUND_WEIGHT } else { 1.0 };
-        self.late_round_count = (self.late_round_count + change).clamp(0.0, 2.0 * MIN_LATE_ROUND_COUNT);
     }
 }
 

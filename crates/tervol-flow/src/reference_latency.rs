@@ -1,29 +1,54 @@
-//! The round trip that guests have without a rebuild. The delay that a rebuild may add to each queue is a share of it.
+//! The round trips that guests have without a rebuild. The delay that background work may add to each queue is a share of their tail.
 //!
 //! Round trips during a rebuild can only lower the result, so the queue that it permits never raises it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// An epoch yields the 90th percentile of this many round trips.
+/// An epoch yields the 90th percentile and the maximum of this many round trips.
 const EPOCH_SAMPLE_COUNT: usize = 40;
-/// The result is the lower quartile of this many epochs, which ignores a guest's burst of several seconds.
+/// The result is the lower quartile of the percentiles of this many epochs, and the lower median of their maxima. Both ignore a
+/// guest's burst of several seconds.
 const MAX_EPOCH_COUNT: usize = 32;
+/// A request passes several queues, so each may add only the tail over this.
+const TAIL_DIVISOR: u32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Reference {
+    /// About the 90th percentile.
+    pub round_trip: Duration,
+    /// What background work may add to one queue. It follows from about the 98th percentile.
+    pub tolerated_delay: Duration,
+}
+
+impl Reference {
+    /// Returns the reference that protects the guests of both.
+    pub fn select_lower(self, other: Self) -> Self {
+        Self {
+            round_trip: self.round_trip.min(other.round_trip),
+            tolerated_delay: self.tolerated_delay.min(other.tolerated_delay),
+        }
+    }
+}
 
 #[derive(Default)]
 struct Epochs {
-    percentiles: VecDeque<Duration>,
-    lower_quartile: Option<Duration>,
+    references: VecDeque<Reference>,
+    result: Option<Reference>,
 }
 
 impl Epochs {
-    fn push_epoch(&mut self, percentile: Duration) {
-        if self.percentiles.len() == MAX_EPOCH_COUNT {
-            self.percentiles.pop_front();
+    fn push_epoch(&mut self, reference: Reference) {
+        if self.references.len() == MAX_EPOCH_COUNT {
+            self.references.pop_front();
         }
-        self.percentiles.push_back(percentile);
-        let mut percentiles = Vec::from(self.percentiles.clone());
-        self.lower_quartile = Some(*percentiles.select_nth_unstable(self.percentiles.len() / 4).1);
+        self.references.push_back(reference);
+        let mut references = Vec::from(self.references.clone());
+        let count = references.len();
+        self.result = Some(Reference {
+            round_trip: references.select_nth_unstable_by_key(count / 4, |it| it.round_trip).1.round_trip,
+            ..*references.select_nth_unstable_by_key((count - 1) / 2, |it| it.tolerated_delay).1
+        });
     }
 }
 
@@ -38,8 +63,8 @@ pub struct ReferenceLatency {
 
 impl ReferenceLatency {
     /// Returns `None` before the end of the first epoch.
-    pub fn find_round_trip(&self) -> Option<Duration> {
-        self.without_rebuild.lower_quartile.into_iter().chain(self.with_rebuild.lower_quartile).min()
+    pub fn find_reference(&self) -> Option<Reference> {
+        self.without_rebuild.result.into_iter().chain(self.with_rebuild.result).reduce(Reference::select_lower)
     }
 
     pub fn record_round_trip(&mut self, round_trip: Duration, has_rebuild: bool) {
@@ -48,13 +73,17 @@ impl ReferenceLatency {
         if self.round_trips.len() < EPOCH_SAMPLE_COUNT {
             return;
         }
-        let percentile = *self.round_trips.select_nth_unstable(EPOCH_SAMPLE_COUNT * 9 / 10 - 1).1;
+        self.round_trips.sort_unstable();
+        let reference = Reference {
+            round_trip: self.round_trips[EPOCH_SAMPLE_COUNT * 9 / 10 - 1],
+            tolerated_delay: self.round_trips[EPOCH_SAMPLE_COUNT - 1] / TAIL_DIVISOR,
+        };
         self.round_trips.clear();
         // The first epoch has run with the least tolerated queue, so it can stand for one without a rebuild.
-        if std::mem::take(&mut self.has_rebuild) && self.without_rebuild.lower_quartile.is_some() {
-            self.with_rebuild.push_epoch(percentile);
+        if std::mem::take(&mut self.has_rebuild) && self.without_rebuild.result.is_some() {
+            self.with_rebuild.push_epoch(reference);
         } else {
-            self.without_rebuild.push_epoch(percentile);
+            self.without_rebuild.push_epoch(reference);
             self.with_rebuild = Epochs::default();
         }
     }
@@ -69,16 +98,28 @@ mod tests {
         for index in 0..(epoch_count * EPOCH_SAMPLE_COUNT) as u64 {
             latency.record_round_trip(Duration::from_micros(100 * max_ms * (1 + index % 10)), has_rebuild);
         }
-        latency.find_round_trip().unwrap().as_micros()
+        latency.find_reference().unwrap().round_trip.as_micros()
     }
 
     #[test]
     fn ignore_a_burst_but_follow_a_lasting_change() {
         let mut latency = ReferenceLatency::default();
-        assert_eq!(latency.find_round_trip(), None);
+        assert_eq!(latency.find_reference(), None);
         assert_eq!(record_epochs(&mut latency, 32, 1, false), 900);
         assert_eq!(record_epochs(&mut latency, 20, 40, false), 900);
         assert_eq!(record_epochs(&mut latency, 12, 40, false), 36_000);
+    }
+
+    #[test]
+    fn tolerate_a_share_of_the_tail_unless_one_epoch_has_it() {
+        let mut latency = ReferenceLatency::default();
+        let delays = [60, 6, 60, 60].map(|max_ms| {
+            for index in 0..EPOCH_SAMPLE_COUNT {
+                latency.record_round_trip(Duration::from_millis(if index == 7 { max_ms } else { 1 }), false);
+            }
+            latency.find_reference().unwrap().tolerated_delay.as_millis()
+        });
+        assert_eq!(delays, [10, 1, 10, 10]);
     }
 
     #[test]

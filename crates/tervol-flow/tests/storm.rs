@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::prelude::*;
-use tervol_flow::{PathWindow, ReferenceLatency, SendMark};
+use tervol_flow::{PathWindow, Reference, ReferenceLatency, SendMark};
 use tervol_protocol::Timestamp;
 
 const SERVER_COUNT: usize = 5;
@@ -29,6 +29,8 @@ struct Environment {
     jitter: u64,
     jitter_start_time: u64,
     pause_percent: u64,
+    /// The mean wait of a base lane's thread for a core. Only chunks have it.
+    chunk_thread_delay: u64,
     shard_count: usize,
 }
 
@@ -39,6 +41,7 @@ const LOCAL: Environment = Environment {
     jitter: 0,
     jitter_start_time: 0,
     pause_percent: 0,
+    chunk_thread_delay: 0,
     shard_count: 1,
 };
 
@@ -79,6 +82,8 @@ struct Path {
     window: PathWindow,
     in_flight_bytes: u64,
     has_timer: bool,
+    /// Until then, the thread that receives the chunks has no core.
+    thread_wake_time: u64,
 }
 
 struct Storm {
@@ -125,10 +130,17 @@ impl Storm {
     }
 
     fn enqueue_message(&mut self, message: Message, end_time: u64) {
-        let Environment { link_rate, uplink_rate, pause_percent, .. } = self.environment;
+        let Environment { link_rate, uplink_rate, pause_percent, chunk_thread_delay, .. } = self.environment;
         let queue_time = &mut self.ingress_times[if uplink_rate.is_some() { 0 } else { message.destination }];
         *queue_time = self.now.max(*queue_time) + message.byte_count / uplink_rate.unwrap_or(link_rate);
-        let time = end_time.max(*queue_time) + PROCESSING_DELAY;
+        let mut time = end_time.max(*queue_time) + PROCESSING_DELAY;
+        if let (Body::Chunk { path_index, .. }, 1..) = (message.body, chunk_thread_delay) {
+            let wake_time = &mut self.paths[path_index].thread_wake_time;
+            if *wake_time < time {
+                *wake_time = time + (-(chunk_thread_delay as f64) * (1.0 - self.random.random::<f64>()).ln()) as u64;
+            }
+            time = *wake_time;
+        }
         let is_running = |index: &u64| hash_values([message.destination as u64, 99, *index]) % 100 >= pause_percent;
         let index = (time / PAUSE_DURATION..).find(is_running).unwrap();
         self.schedule_event(time.max(index * PAUSE_DURATION), Event::Deliver(message));
@@ -141,10 +153,13 @@ impl Storm {
     fn send_chunks(&mut self, path_index: usize) {
         let now = self.get_timestamp();
         loop {
-            let Path { source, destination, ref mut window, ref mut in_flight_bytes, ref mut has_timer } =
+            let Path { source, destination, ref mut window, ref mut in_flight_bytes, ref mut has_timer, .. } =
                 self.paths[path_index];
-            let reference = [source, destination].map(|server| self.references[server].find_round_trip());
-            window.set_tolerance(Duration::from_micros(500), reference.into_iter().flatten().min());
+            let reference = [source, destination].map(|server| self.references[server].find_reference());
+            window.set_tolerance(
+                Duration::from_micros(500),
+                reference.into_iter().flatten().reduce(Reference::select_lower),
+            );
             let byte_count = window.compute_chunk_bytes();
             if *in_flight_bytes > 0 && *in_flight_bytes + byte_count > window.get_size_bytes() {
                 return;
@@ -236,6 +251,7 @@ fn run_storm(environment: Environment) -> (f64, f64) {
             window,
             in_flight_bytes: 0,
             has_timer: false,
+            thread_wake_time: 0,
         })
     };
     let mut storm = Storm {
@@ -315,5 +331,14 @@ fn keep_a_third_of_the_links_under_jitter_that_spares_some_chunks() {
         let environment =
             Environment { link_rate: 300, round_trip: 1500, jitter, jitter_start_time: REBUILD_START_TIME, ..LOCAL };
         check_storm(environment, 1.0 / 3.0, 3.0);
+    }
+}
+
+/// On a busy machine, the threads of the base lanes wait for a core. That makes every chunk late, and harms no guest.
+#[test]
+fn keep_half_of_the_links_although_only_chunks_are_delayed() {
+    for chunk_thread_delay in [500, 1500, 3000] {
+        let busy = Environment { link_rate: 218, round_trip: 600, jitter: 1500, pause_percent: 3, ..LOCAL };
+        check_storm(Environment { chunk_thread_delay, ..busy }, 0.45, 2.5);
     }
 }

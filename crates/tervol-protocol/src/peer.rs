@@ -279,6 +279,9 @@ pub struct ChunkReceipt {
     /// The round trip that the learner's guests have without a rebuild. Zero if it is unknown.
     #[serde(with = "crate::wire::field_since_v8")]
     pub reference_microseconds: u32,
+    /// What a rebuild may add to each queue of those guests. It is valid with `reference_microseconds`.
+    #[serde(with = "crate::wire::field_since_v8")]
+    pub tolerated_microseconds: u32,
 }
 
 /// What a base lane has recently waited for most.

@@ -169,6 +169,12 @@ impl ShardCore {
         (server.is_disk_paced() && (server.has_rebuild() || effects.store.has_background_step())).then_some(quota_cores)
     }
 
+    /// Returns the latency of the last log write, if a guest now waits for another one and background work must yield to it.
+    pub(crate) fn find_expected_write_latency(&self) -> Option<Duration> {
+        let set = &self.running.as_ref()?.set;
+        (set.server.is_disk_paced() && !set.effects.pending_writes.is_empty()).then_some(set.last_write_latency)
+    }
+
     pub(crate) fn set_cpu_retry_time(&mut self, retry_time: Option<Timestamp>) {
         self.running.iter_mut().for_each(|running| running.set.server.set_cpu_retry_time(retry_time));
     }
@@ -320,6 +326,7 @@ impl RunningServer {
         let Timeouts { disk_stall, tick_interval, .. } = self.set.server.timeouts;
         self.set.effects.store.set_time(now);
         self.set.effects.store.set_pacing(self.set.server.is_disk_paced());
+        self.set.effects.store.set_tolerated_delay(self.set.server.get_tolerated_disk_delay());
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let status = self.set.effects.store.get_status();
         self.set.server.set_disk_full(status.is_disk_full, status.is_wal_exhausted);

@@ -21,6 +21,8 @@ pub(crate) struct ReplicaSet {
     pub damaged_blocks: Vec<(VolumeId, u64)>,
     /// Set for the verifier when a replica is inserted, or gets a config.
     pub has_new_config: bool,
+    /// Of the log write that became durable last.
+    pub last_write_latency: std::time::Duration,
     /// Replicas with an input since their last `advance`.
     scheduled: BTreeSet<VolumeId>,
     /// Replicas that wait for a shared resource or a short timer.
@@ -39,6 +41,7 @@ impl ReplicaSet {
             replicas: FxHashMap::default(),
             damaged_blocks: Vec::new(),
             has_new_config: false,
+            last_write_latency: Default::default(),
             scheduled: BTreeSet::new(),
             waiting: BTreeSet::new(),
             ticks: TickSchedule::default(),
@@ -174,6 +177,7 @@ impl ReplicaSet {
             // No replica waits for its creation or deletion.
             let Some((owner, start_time)) = self.effects.pending_writes.remove(&ticket) else { continue };
             let latency = self.server.now - start_time;
+            self.last_write_latency = latency;
             self.server.counters.wal_latency.record_latency(latency);
             self.effects.replica_delays.entry(owner.get_volume_id()).or_default().disk_write.record_delay(latency);
             if let WriteOwner::RunningReplica(key) = owner {

@@ -21,7 +21,7 @@ use tervol_transport::{Network, NetworkEvent, ShardAcceptor};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use self::background::BackgroundScheduler;
+use self::background::{BackgroundScheduler, MAX_AWAITED_WRITE_LATENCY};
 pub use self::control_group::{MemoryLimits, read_memory_limits};
 pub use self::coordinator::run_server;
 use self::cpu_pacer::{CpuPacer, read_process_cpu_time};
@@ -155,18 +155,21 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         core.sample_segments(|peer| network.take_segment_counts(NodeId::Server(peer)));
 
         let background_store = core.get_store().filter(|store| store.has_background_step() && retry_time.is_none());
+        let is_write_due =
+            core.find_expected_write_latency().is_some_and(|latency| latency < MAX_AWAITED_WRITE_LATENCY);
         if let Some(store) = background_store {
             let now = Timestamp(origin.elapsed());
-            turn_end_time = turn_end_time.or_else(|| background.start_turn(now, has_input));
+            turn_end_time = turn_end_time.or_else(|| background.start_turn(now, has_input || is_write_due));
             if turn_end_time.is_some_and(|end_time| now < end_time) {
                 store.start_background_step();
                 continue;
             }
         }
         turn_end_time = None;
-        let is_runnable = deadline <= now || background_store.is_some();
+        let is_runnable = deadline <= now || background_store.is_some() && !is_write_due;
 
-        let deadline = retry_time.into_iter().fold(deadline + core.get_timer_slack(), Ord::min);
+        let turn_time = background.find_overdue_time().filter(|_| background_store.is_some());
+        let deadline = retry_time.into_iter().chain(turn_time).fold(deadline + core.get_timer_slack(), Ord::min);
         // An early wake-up is harmless, so the timer is not moved for every later deadline.
         if timer.is_elapsed() || origin + deadline.0 < timer.deadline() {
             timer.as_mut().reset(origin + deadline.0);

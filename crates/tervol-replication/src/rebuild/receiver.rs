@@ -75,6 +75,7 @@ impl BaseReceiver {
             has_guest_traffic,
             path_count: 0,
             reference_microseconds: 0,
+            tolerated_microseconds: 0,
         };
         context.server.push_receipt(QueuedReceipt {
             destination: sender,

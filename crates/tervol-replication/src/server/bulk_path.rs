@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tervol_flow::{PathWindow, SendMark};
+use tervol_flow::{PathWindow, Reference, SendMark};
 use tervol_protocol::{ChunkReceipt, Message, Timestamp, VolumeId};
 
 /// An older chunk may be lost, and must not block the other lanes. Its own lane still waits for it.
@@ -36,8 +36,8 @@ pub(super) struct BulkPath {
     pub is_peer_without_guests: bool,
     /// From the last receipt.
     pub peer_path_count: usize,
-    /// The round trip of the peer's guests without a rebuild.
-    pub peer_reference: Option<Duration>,
+    /// That of the peer's guests.
+    pub peer_reference: Option<Reference>,
     /// The turn in which the last chunk left.
     pub last_turn: u64,
     /// Each lane adds at most one window.
@@ -122,7 +122,9 @@ impl BulkPath {
         self.window.record_receipt(now, sent.mark, sent.byte_count, delay, was_used);
         self.is_peer_without_guests = !receipt.has_guest_traffic;
         self.peer_path_count = receipt.path_count as usize;
-        self.peer_reference =
-            Some(Duration::from_micros(receipt.reference_microseconds.into())).filter(|reference| !reference.is_zero());
+        self.peer_reference = (receipt.reference_microseconds > 0).then(|| Reference {
+            round_trip: Duration::from_micros(receipt.reference_microseconds.into()),
+            tolerated_delay: Duration::from_micros(receipt.tolerated_microseconds.into()),
+        });
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tervol_flow::{Class, LinkBudget, PathWindow, ReferenceLatency, Scheduler};
+use tervol_flow::{Class, LinkBudget, PathWindow, Reference, ReferenceLatency, Scheduler};
 use tervol_protocol::{
     BLOCK_BYTES, ChunkReceipt, Fenced, FollowerMessage, Lane, Message, NetworkOutput, NodeId, PrimaryMessage,
     RebuildSettings, ServerId, Timestamp,
@@ -37,8 +37,8 @@ const UNKNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_micros(500);
 const PRIORITY_QUEUE_DURATION: Duration = Duration::from_millis(1);
 /// With a configured capacity the shapers set the rate. This bounds the queue if the setting is too high.
 const KNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_millis(3);
-/// Applies if the path does not yield to guests.
-const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
+/// Applies to a path or a disk that does not yield to guests.
+pub(super) const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
 
 pub(crate) struct QueuedReceipt {
     pub destination: ServerId,
@@ -124,7 +124,7 @@ impl LinkShaper {
         self.capacity = capacity.filter(|_| has_guests && has_rebuild);
         let max_chunk_bytes = capacity.map_or(u64::MAX, |rate| (rate as f64 * MAX_CHUNK_DURATION.as_secs_f64()) as u64);
         let path_count = self.egress_paths.set_own_count(self.paths.values().filter(|path| path.is_busy(now)).count());
-        let own_reference = self.reference.find_round_trip().filter(|_| has_guests);
+        let own_reference = self.reference.find_reference().filter(|_| has_guests);
         let min_queue_duration = match settings.link_bytes_per_second {
             _ if settings.has_priority_queues => PRIORITY_QUEUE_DURATION,
             Some(_) => KNOWN_CAPACITY_QUEUE_DURATION,
@@ -139,7 +139,8 @@ impl LinkShaper {
                 continue;
             }
             let peer_reference = path.peer_reference.filter(|_| !path.is_peer_without_guests);
-            path.window.set_tolerance(min_queue_duration, own_reference.into_iter().chain(peer_reference).min());
+            let reference = own_reference.into_iter().chain(peer_reference).reduce(Reference::select_lower);
+            path.window.set_tolerance(min_queue_duration, reference);
         }
     }
 
@@ -243,14 +244,13 @@ impl LinkShaper {
             self.urgent_receipt_count -= usize::from(queued.is_urgent);
             self.count_chunk(now, &self.ingress, INGRESS_SHARE, queued.chunk_bytes, queued.is_urgent);
             let Fenced { volume_id, replica_id, session, body } = queued.receipt;
+            let reference = self.reference.find_reference();
             let delay_microseconds = (now - queued.arrival_time).as_micros() as u64;
             let body = FollowerMessage::BaseChunkReceived(ChunkReceipt {
                 delay_microseconds,
                 path_count,
-                reference_microseconds: self
-                    .reference
-                    .find_round_trip()
-                    .map_or(0, |reference| reference.as_micros() as u32),
+                reference_microseconds: reference.map_or(0, |it| it.round_trip.as_micros() as u32),
+                tolerated_microseconds: reference.map_or(0, |it| it.tolerated_delay.as_micros() as u32),
                 ..body
             });
             let message = Message::Follower(Fenced { volume_id, replica_id, session, body });
@@ -337,6 +337,7 @@ mod tests {
                 has_guest_traffic: true,
                 path_count: 0,
                 reference_microseconds: 0,
+                tolerated_microseconds: 0,
             };
             let receipt = fence_body(VolumeId(2), body);
             shaper.push_receipt(QueuedReceipt {
@@ -381,6 +382,7 @@ mod tests {
                 has_guest_traffic: true,
                 path_count: 0,
                 reference_microseconds: 0,
+                tolerated_microseconds: 0,
             };
             let message =
                 Message::Follower(fence_body(VolumeId(volume_id), FollowerMessage::BaseChunkReceived(receipt)));

@@ -236,6 +236,14 @@ impl ServerState {
         self.settings.is_pacing_enabled && has_guest && !self.activity.has_urgent_rebuild(self.now)
     }
 
+    /// Returns how long a guest's request may wait behind bulk transfers in the disk.
+    pub fn get_tolerated_disk_delay(&self) -> Duration {
+        if !self.settings.is_pacing_enabled || self.activity.has_urgent_rebuild(self.now) {
+            return link_shaper::UNPACED_QUEUE_DURATION;
+        }
+        self.link_shaper.reference.find_reference().map_or(Duration::ZERO, |reference| reference.tolerated_delay)
+    }
+
     /// Returns how much of its backlog a replay with `in_flight_bytes` may have in flight. Like a base lane, it takes only the
     /// capacity that other messages leave, unless it `is_urgent`.
     pub(crate) fn admit_replay(&mut self, in_flight_bytes: u64, is_urgent: bool) -> u64 {

@@ -1,6 +1,6 @@
 //! Divides a shard's thread between guests and background work: rebuilds, proofs, checkpoints, merges and scrubs.
 //!
-//! Background work runs in short turns while no input is ready. See `journal/background-work.md`.
+//! Background work runs in short turns while no input is ready and no log write is about to complete. See `journal/background-work.md`.
 
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ const TURN_DURATION: Duration = Duration::from_micros(50);
 const MAX_WAIT_DURATION: Duration = Duration::from_millis(1);
 /// The turn that follows leaves guests 80% of a saturated thread.
 const OVERDUE_TURN_DURATION: Duration = Duration::from_micros(250);
+/// A log write on a slower disk leaves the thread idle for many steps, so they do not wait for it.
+pub(super) const MAX_AWAITED_WRITE_LATENCY: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct BackgroundScheduler {
@@ -19,15 +21,20 @@ pub(super) struct BackgroundScheduler {
 }
 
 impl BackgroundScheduler {
-    /// Returns until when steps may start, or `None` if the event loop must first poll its inputs again. `has_input` tells
-    /// that its last poll returned a message.
-    pub fn start_turn(&mut self, now: Timestamp, has_input: bool) -> Option<Timestamp> {
+    /// Returns until when steps may start, or `None` if the event loop must first poll its inputs again. `has_guest_work` tells
+    /// that its last poll returned a message, or that a log write is about to complete.
+    pub fn start_turn(&mut self, now: Timestamp, has_guest_work: bool) -> Option<Timestamp> {
         let is_overdue = now - *self.wait_start_time.get_or_insert(now) >= MAX_WAIT_DURATION;
-        if has_input && !is_overdue {
+        if has_guest_work && !is_overdue {
             return None;
         }
         self.wait_start_time = None;
-        Some(now + if has_input { OVERDUE_TURN_DURATION } else { TURN_DURATION })
+        Some(now + if has_guest_work { OVERDUE_TURN_DURATION } else { TURN_DURATION })
+    }
+
+    /// Returns when a refused turn starts in any case.
+    pub fn find_overdue_time(&self) -> Option<Timestamp> {
+        self.wait_start_time.map(|time| time + MAX_WAIT_DURATION)
     }
 }
 

@@ -288,6 +288,7 @@ impl<'a> Generator<'a> {
                 has_guest_traffic: self.choose_flag(),
                 path_count: self.choose_lsn().0 as u32,
                 reference_microseconds: self.choose_lsn().0 as u32,
+                tolerated_microseconds: self.choose_lsn().0 as u32,
             }),
             14 | 15 => FollowerMessage::BaseProgress {
                 session: self.get_learner_session(),

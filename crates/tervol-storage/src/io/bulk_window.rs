@@ -6,9 +6,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// The service time of a full window stays below this, or below the fixed part if that is longer.
-const MAX_SERVICE_TIME: Duration = Duration::from_micros(300);
-const WINDOW_BYTES: RangeInclusive<usize> = 16 << 10..=1 << 20;
+/// The service time of a full window stays below the longest of this, `tolerated_delay` and the device's fixed latency.
+const MIN_TOLERATED_DELAY: Duration = Duration::from_micros(200);
+/// This much of the fixed part is the wake-up of threads, which a busy event loop prolongs.
+const WAKEUP_DURATION: Duration = Duration::from_micros(250);
+const WINDOW_BYTES: RangeInclusive<usize> = 16 << 10..=4 << 20;
 const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 const MIN_SAMPLE_COUNT: usize = 8;
 /// The full window gets this many samples while it does not change, so that the half one costs little throughput.
@@ -16,6 +18,7 @@ const STABLE_SAMPLE_COUNT: usize = 64;
 
 /// The limit on the bulk bytes in flight in one direction, while guests use the disk.
 pub(super) struct BulkWindow {
+    pub tolerated_delay: Duration,
     full_bytes: usize,
     /// The median latency of the full window. While it is set, only half of the window is used.
     full_latency: Option<Duration>,
@@ -26,6 +29,7 @@ pub(super) struct BulkWindow {
 impl Default for BulkWindow {
     fn default() -> Self {
         Self {
+            tolerated_delay: Duration::ZERO,
             full_bytes: INITIAL_WINDOW_BYTES,
             full_latency: None,
             latencies: Vec::new(),
@@ -53,7 +57,8 @@ impl BulkWindow {
         self.required_sample_count = MIN_SAMPLE_COUNT;
         let Some(full_latency) = self.full_latency.take() else { return self.full_latency = Some(median) };
         let service_time = 2 * full_latency.saturating_sub(median);
-        let max_service_time = MAX_SERVICE_TIME.max(full_latency.saturating_sub(service_time));
+        let fixed_latency = full_latency.saturating_sub(service_time + WAKEUP_DURATION);
+        let max_service_time = MIN_TOLERATED_DELAY.max(self.tolerated_delay).max(fixed_latency);
         if service_time > max_service_time && self.full_bytes > *WINDOW_BYTES.start() {
             self.full_bytes /= 2;
         } else if 2 * service_time < max_service_time && self.full_bytes < *WINDOW_BYTES.end() {
@@ -88,10 +93,19 @@ mod tests {
     fn follow_the_service_time_of_a_changing_disk() {
         let mut window = BulkWindow::default();
         for (fixed_seconds, bytes_per_second, expected_kib) in
-            [(50e-6, 2.5e9, 512), (100e-6, 30e6, 16), (1e-3, 400e6, 256), (100e-6, 300e6, 64), (8e-3, 200e6, 1024)]
+            [(50e-6, 2.5e9, 256), (100e-6, 30e6, 16), (1e-3, 400e6, 256), (100e-6, 300e6, 32), (8e-3, 200e6, 1024)]
         {
             let size_bytes = measure_median_window(&mut window, fixed_seconds, bytes_per_second);
             assert_eq!(size_bytes >> 10, expected_kib, "bytes_per_second={bytes_per_second}");
+        }
+    }
+
+    #[test]
+    fn follow_the_delay_that_guests_tolerate() {
+        let mut window = BulkWindow::default();
+        for (tolerated_ms, expected_kib) in [(20, 4096), (1, 256), (0, 64)] {
+            window.tolerated_delay = Duration::from_millis(tolerated_ms);
+            assert_eq!(measure_median_window(&mut window, 100e-6, 400e6) >> 10, expected_kib, "{tolerated_ms} ms");
         }
     }
 }

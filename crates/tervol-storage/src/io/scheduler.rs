@@ -107,6 +107,10 @@ impl IoScheduler {
         }
     }
 
+    pub fn set_tolerated_delay(&self, delay: Duration) {
+        self.bulk_windows.iter().for_each(|window| window.borrow_mut().tolerated_delay = delay);
+    }
+
     pub fn get_bulk_window_bytes(&self, direction: Direction) -> usize {
         self.bulk_windows[direction as usize].borrow().get_size_bytes()
     }

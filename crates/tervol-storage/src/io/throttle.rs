@@ -151,7 +151,7 @@ impl Throttle {
         self.quotas.borrow().record_transfer(self.runtime.get_time(), transfer);
     }
 
-    pub(super) fn get_scheduler(&self) -> &IoScheduler {
+    pub(crate) fn get_scheduler(&self) -> &IoScheduler {
         &self.scheduler
     }
 

@@ -181,6 +181,11 @@ impl Store {
         self.engine.context.throttle.set_pacing(is_enabled);
     }
 
+    /// Sets how long a guest's request may wait behind bulk transfers in the disk. The store has a minimum of its own.
+    pub fn set_tolerated_delay(&self, delay: std::time::Duration) {
+        self.engine.context.throttle.get_scheduler().set_tolerated_delay(delay);
+    }
+
     /// Lets merges write the table pages of `ClusterVersion::V8`, which release 0.3.1 takes for damaged.
     pub fn enable_split_pages(&self) {
         self.engine.reader.are_split_pages_enabled.set(true);
