@@ -12,6 +12,7 @@ mod reference_latency;
 mod scheduler;
 mod thread_priority;
 mod throughput_window;
+mod urgent_priority;
 
 pub use link_budget::LinkBudget;
 pub use pacer::Pacer;
@@ -21,3 +22,4 @@ pub use reference_latency::{Reference, ReferenceLatency};
 pub use scheduler::{Class, Scheduler};
 pub use thread_priority::lower_thread_priority;
 pub use throughput_window::ThroughputWindow;
+pub use urgent_priority::UrgentPriority;

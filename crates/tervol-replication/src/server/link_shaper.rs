@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tervol_flow::{Class, LinkBudget, PathWindow, Reference, ReferenceLatency, Scheduler};
+use tervol_flow::{Class, LinkBudget, PathWindow, Reference, ReferenceLatency, Scheduler, UrgentPriority};
 use tervol_protocol::{
     BLOCK_BYTES, ChunkReceipt, Fenced, FollowerMessage, Lane, Message, NetworkOutput, NodeId, PrimaryMessage,
     RebuildSettings, ServerId, Timestamp,
@@ -59,6 +59,8 @@ pub(crate) struct PathKey {
 pub struct LinkLimits {
     egress: LinkBudget,
     ingress: LinkBudget,
+    egress_priority: UrgentPriority,
+    ingress_priority: UrgentPriority,
     /// Zero if it is unknown.
     nic_bytes_per_second: Arc<AtomicU64>,
     lanes: LaneCounter,
@@ -76,6 +78,8 @@ impl LinkLimits {
 pub(crate) struct LinkShaper {
     egress: LinkBudget,
     ingress: LinkBudget,
+    egress_priority: UrgentPriority,
+    ingress_priority: UrgentPriority,
     paths: BTreeMap<PathKey, BulkPath>,
     egress_paths: PathCounter,
     ingress_paths: PathCounter,
@@ -100,6 +104,8 @@ impl LinkShaper {
         Self {
             egress,
             ingress,
+            egress_priority: limits.egress_priority.clone(),
+            ingress_priority: limits.ingress_priority.clone(),
             paths: BTreeMap::new(),
             egress_paths: PathCounter::new(egress_path_count),
             ingress_paths: PathCounter::new(ingress_path_count),
@@ -216,12 +222,16 @@ impl LinkShaper {
             if now < self.cpu_ready_time && !key.is_urgent {
                 return Err(self.cpu_ready_time);
             }
+            if !key.is_urgent {
+                self.egress_priority.request_start(now)?;
+            }
             if self.capacity.is_some() && !key.is_urgent {
                 self.egress.request_start(now)?;
             }
             self.turn_count += 1;
             path.last_turn = self.turn_count;
             let Chunk { message, byte_count, .. } = path.pop_chunk(now);
+            self.egress_priority.record_chunk(now, byte_count, key.is_urgent);
             self.count_chunk(now, &self.egress, EGRESS_SHARE, byte_count, key.is_urgent);
             send(NetworkOutput::Send { destination: NodeId::Server(key.destination), lane: Lane::Base, message });
         }
@@ -237,11 +247,15 @@ impl LinkShaper {
             if is_paced && now < self.cpu_ready_time {
                 return Err(self.cpu_ready_time);
             }
+            if is_paced {
+                self.ingress_priority.request_start(now)?;
+            }
             if is_paced && self.capacity.is_some() {
                 self.ingress.request_start(now)?;
             }
             let queued = self.receipts.pop().expect("the queue is not empty");
             self.urgent_receipt_count -= usize::from(queued.is_urgent);
+            self.ingress_priority.record_chunk(now, queued.chunk_bytes, queued.is_urgent);
             self.count_chunk(now, &self.ingress, INGRESS_SHARE, queued.chunk_bytes, queued.is_urgent);
             let Fenced { volume_id, replica_id, session, body } = queued.receipt;
             let reference = self.reference.find_reference();
@@ -323,6 +337,19 @@ mod tests {
         assert_eq!(sent_volumes, [1, 2, 2].map(VolumeId));
         let deadline = shaper.send_due_messages(START_TIME, |_| panic!("the link is busy")).unwrap();
         assert_eq!(send_chunks(&mut shaper, deadline), (vec![VolumeId(1)], None));
+    }
+
+    #[test]
+    fn yield_to_urgent_chunks_without_a_known_capacity() {
+        let mut shaper = LinkShaper::new(&LinkLimits::default());
+        let mut sent_counts = [0; 2];
+        for _ in 0..80 {
+            [false, true]
+                .into_iter()
+                .for_each(|is_urgent| push_chunk(&mut shaper, VolumeId(is_urgent.into()), is_urgent, true));
+            send_chunks(&mut shaper, START_TIME).0.iter().for_each(|volume_id| sent_counts[volume_id.0 as usize] += 1);
+        }
+        assert_eq!(sent_counts, [11, 80]);
     }
 
     #[test]

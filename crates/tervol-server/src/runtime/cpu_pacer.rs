@@ -9,7 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tervol_protocol::Timestamp;
 
 /// The queue drains at this share of the quota. The rest covers the work that a step starts on other threads.
-const QUOTA_SHARE: f64 = 0.9;
+const QUOTA_SHARE: f64 = 0.88;
 /// Steps start while the queue is shorter than this. It covers the resolution of the event loop's timer.
 const BURST_DURATION: Duration = Duration::from_millis(2);
 /// Guests alone may fill the queue. After this wait, background work gets `MIN_SHARE` of the quota for it.
