@@ -84,6 +84,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [A floor under the rebuild's rate](rebuild-floor.md)
 - [Admitting a rebuild's chunks](rebuild-admission.md)
 - [What a rebuilt byte costs](rebuild-cost.md)
+- [What a rebuild must yield](yielding-to-guests.md)
 - [One window per peer, and peers for every server](path-windows.md)
 - [Finding a link's capacity without delaying guests](link-capacity.md)
 - [Server memory](memory.md)

@@ -6,7 +6,7 @@ With [the admission rule](rebuild-admission.md), `storm-fast` had a write p99 of
 On 47 noisy machines, a rebuild took 1.8 times as long as with `--pacing off`, and guests gained nothing measurable from that. With links of 50 MB/s it got 22% of them,
 and rebuilds that guests waited for got 11 to 30 MB/s beside ordinary ones.
 
-All runs on one machine below are single, without LTO or the final read-back, and have phases of 2 or 3 s. Their p99 is that of all writes. The commits named at the end have the switches.
+All runs on one machine below are single, without LTO or the final read-back, and have phases of 2 or 3 s. Their p99 is that of all writes. The commit "Keep the switches of the pacing experiments" has their code.
 
 ## A lower rate does not help
 
@@ -34,7 +34,8 @@ and those bursts are far more than 1% of the time. Such short slots also move th
 | **That, and a disk window of 256 KiB** | 2.06 | 1.19 / 2.61 | 221 |
 
 A step used to start right after a guest's WAL write was submitted, which is when the shard is next needed. Waiting costs no throughput here. It applies only to a WAL that takes under 1 ms,
-and steps keep their fifth of the thread. The disk window had grown too large because the event loop's own delay counted as the disk's fixed latency.
+and steps keep their fifth of the thread. The event loop's own delay counts as the disk's fixed latency, which lets the disk window grow.
+A first correction subtracted 0.25 ms from it. In `single-loaded` the window then still reached 2 MiB, and the p99 2.33 ms against 0.89, at 1,186 MB/s. So no disk now counts as faster than 1 GB/s, which gives 256 KiB.
 
 **Wrong guess: small chunks are the cost.** In `storm-cpu`, chunks of 17 and of 128 KiB took 6.0 and 5.9 CPU seconds per GB.
 
@@ -61,9 +62,14 @@ The floor is still divided by the paths, because a smaller divisor costs the loc
 ## One tolerance
 
 On those machines the guests' p99 was 5 to 10 times their median, so a queue of a sixth of the 90th percentile protected nothing. The tolerated delay is now a sixth of the echoes' 98th percentile.
+It is at most 5 ms: in disturbed runs without that bound, a hypervisor's pauses gave the disk window 4 MiB, and the median write took up to nine times as long.
 The disk window uses it too, because it was the next limit there. An urgent rebuild had that window as well, and now tolerates 20 ms in the disk as in the network.
 
 Ordinary chunks get an eighth of the urgent ones' bytes at both ends. None at all would let their sessions time out.
+
+Under a CPU quota, a share of 90% instead of 80% gave 48 MB/s per target, with a p99 of 1.94 ms against 1.84. The share is 88%, which leaves a tenth of each period unused.
+
+With a backlog, one of the 48 drawn environments (seed 34, with loss and a round trip of 14 ms) takes 3.04 times its limit, and its write p99 is 2.5 s. That was not traced, and the test still runs without one.
 
 ## Beside a database
 

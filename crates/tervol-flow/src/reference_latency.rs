@@ -12,6 +12,8 @@ const EPOCH_SAMPLE_COUNT: usize = 40;
 const MAX_EPOCH_COUNT: usize = 32;
 /// A request passes several queues, so each may add only the tail over this.
 const TAIL_DIVISOR: u32 = 6;
+/// A longer tail consists of pauses. A standing queue of that size would multiply the median.
+const MAX_TOLERATED_DELAY: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Reference {
@@ -76,7 +78,7 @@ impl ReferenceLatency {
         self.round_trips.sort_unstable();
         let reference = Reference {
             round_trip: self.round_trips[EPOCH_SAMPLE_COUNT * 9 / 10 - 1],
-            tolerated_delay: self.round_trips[EPOCH_SAMPLE_COUNT - 1] / TAIL_DIVISOR,
+            tolerated_delay: MAX_TOLERATED_DELAY.min(self.round_trips[EPOCH_SAMPLE_COUNT - 1] / TAIL_DIVISOR),
         };
         self.round_trips.clear();
         // The first epoch has run with the least tolerated queue, so it can stand for one without a rebuild.
@@ -113,13 +115,13 @@ mod tests {
     #[test]
     fn tolerate_a_share_of_the_tail_unless_one_epoch_has_it() {
         let mut latency = ReferenceLatency::default();
-        let delays = [60, 6, 60, 60].map(|max_ms| {
+        let delays = [24, 6, 60, 60, 60].map(|max_ms| {
             for index in 0..EPOCH_SAMPLE_COUNT {
                 latency.record_round_trip(Duration::from_millis(if index == 7 { max_ms } else { 1 }), false);
             }
             latency.find_reference().unwrap().tolerated_delay.as_millis()
         });
-        assert_eq!(delays, [10, 1, 10, 10]);
+        assert_eq!(delays, [4, 1, 4, 4, 5]);
     }
 
     #[test]

@@ -7,9 +7,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// The service time of a full window stays below the longest of this, `tolerated_delay` and the device's fixed latency.
-const MIN_TOLERATED_DELAY: Duration = Duration::from_micros(200);
-/// This much of the fixed part is the wake-up of threads, which a busy event loop prolongs.
-const WAKEUP_DURATION: Duration = Duration::from_micros(250);
+const MIN_TOLERATED_DELAY: Duration = Duration::from_micros(300);
+/// The threads process a window at about this rate, however fast the device is. Noise hides that part of the service time.
+const MAX_BYTES_PER_SECOND: f64 = 1e9;
 const WINDOW_BYTES: RangeInclusive<usize> = 16 << 10..=4 << 20;
 const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 const MIN_SAMPLE_COUNT: usize = 8;
@@ -57,11 +57,15 @@ impl BulkWindow {
         self.required_sample_count = MIN_SAMPLE_COUNT;
         let Some(full_latency) = self.full_latency.take() else { return self.full_latency = Some(median) };
         let service_time = 2 * full_latency.saturating_sub(median);
-        let fixed_latency = full_latency.saturating_sub(service_time + WAKEUP_DURATION);
-        let max_service_time = MIN_TOLERATED_DELAY.max(self.tolerated_delay).max(fixed_latency);
-        if service_time > max_service_time && self.full_bytes > *WINDOW_BYTES.start() {
+        let fixed_latency = full_latency.saturating_sub(service_time);
+        let tolerated_delay = MIN_TOLERATED_DELAY.max(self.tolerated_delay);
+        let max_service_time = tolerated_delay.max(fixed_latency);
+        // The fixed part includes the event loop's delay, which the window itself prolongs.
+        let max_bytes = (MAX_BYTES_PER_SECOND * tolerated_delay.max(fixed_latency / 2).as_secs_f64()) as usize;
+        let max_bytes = max_bytes.min(*WINDOW_BYTES.end());
+        if (service_time > max_service_time || self.full_bytes > max_bytes) && self.full_bytes > *WINDOW_BYTES.start() {
             self.full_bytes /= 2;
-        } else if 2 * service_time < max_service_time && self.full_bytes < *WINDOW_BYTES.end() {
+        } else if 2 * service_time < max_service_time && 2 * self.full_bytes <= max_bytes {
             self.full_bytes *= 2;
         } else {
             self.required_sample_count = STABLE_SAMPLE_COUNT;
@@ -93,7 +97,7 @@ mod tests {
     fn follow_the_service_time_of_a_changing_disk() {
         let mut window = BulkWindow::default();
         for (fixed_seconds, bytes_per_second, expected_kib) in
-            [(50e-6, 2.5e9, 256), (100e-6, 30e6, 16), (1e-3, 400e6, 256), (100e-6, 300e6, 32), (8e-3, 200e6, 1024)]
+            [(50e-6, 2.5e9, 256), (100e-6, 30e6, 16), (1e-3, 400e6, 256), (100e-6, 300e6, 64), (8e-3, 200e6, 1024)]
         {
             let size_bytes = measure_median_window(&mut window, fixed_seconds, bytes_per_second);
             assert_eq!(size_bytes >> 10, expected_kib, "bytes_per_second={bytes_per_second}");

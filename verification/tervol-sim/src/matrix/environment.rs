@@ -100,6 +100,8 @@ impl Environment {
             replacement_delay: Duration::from_secs(1),
             server_shards: vec![tervol_protocol::ShardOptions { count: 1, ..Default::default() }],
             store: Default::default(),
+            // With a backlog, some replacements start one heartbeat after the others, which is no time of their rebuilds.
+            replication_limits: tervol_server::ReplicationLimits { max_backlog_bytes: 0, ..Default::default() },
             network_latency: Duration::from_micros(10),
             disk_latency: Duration::from_micros(100),
             fabric: Some(FabricConfig {
