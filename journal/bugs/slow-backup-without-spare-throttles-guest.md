@@ -22,6 +22,7 @@ is already replaying, and raises the replay's lag target. The pin, the backlog a
 | The lag is at most what the backup receives in 60 s | After the loss of another member, the guest waits for the replay. Half of the backlog's limit alone is 128 GiB for a full volume of 1 TiB |
 | It is also below half of the volume's and the server's backlog limits | Beyond those limits the backup is evicted, which was the failed attempt |
 | At the bound, the lag shrinks to zero, and grows again only after 60 s without pacing | A guest that is always faster would otherwise run at the link's rate anyway, with a third replica that is always a minute behind |
+| Each raise of the lag target restarts the 30 minutes of an absence | A guest near the link's rate prolongs the replay for hours. Counted from its start, a restart of 2 s then evicted the backup |
 
 **Remains.** A guest that stays faster than the link is still paced, as under any overload, and slightly more while the backlog shrinks. No design avoids that with three replicas.
 A second failure during the replay costs up to a minute instead of half a second, and the loss of both other members loses the backlog, as during an absence.

@@ -17,7 +17,7 @@ use crate::{Context, ServerState};
 const SHRINK_DIVISOR: u64 = 4;
 
 pub(super) struct Absence {
-    /// The start of the first absence since the backup last had the whole log.
+    /// The start of the first absence since the backup last had the whole log, or the last time that its lag target was raised.
     start_time: Timestamp,
     phase: Phase,
 }
@@ -115,9 +115,11 @@ impl FollowerLink {
     }
 
     /// Lets the lag grow by one window. A backup that has not been absent starts to replay where it is.
+    /// The primary thus prolongs the replay, so the time until now does not count toward `Timeouts::absence`.
     pub(super) fn raise_replay_lag_target(&mut self, log: &Log, server: &mut ServerState) {
         let lag_target_bytes = self.get_lag_bytes(log) + server.limits.window_bytes;
-        if let Some(replay) = self.find_replay_mut() {
+        if let Some(Absence { start_time, phase: Phase::Replaying(replay) }) = &mut self.absence {
+            *start_time = server.now;
             replay.lag_target_bytes = lag_target_bytes;
             return;
         }

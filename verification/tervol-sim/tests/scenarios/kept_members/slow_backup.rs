@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use tervol_sim::Address::Server;
 use tervol_sim::{Client, CrashKind, Simulation, SimulationConfig, Slowdown};
 
 use super::{build_config, count_evictions, get_report};
 use crate::support::*;
 
-define_tests!(replay_burst_to_slow_backup, keep_writes_after_restart_during_slow_replay,);
+define_tests!(
+    replay_burst_to_slow_backup,
+    keep_writes_after_restart_during_slow_replay,
+    keep_backup_that_restarts_after_long_slow_replay,
+);
 
 const MIB: u64 = 1 << 20;
 const WRITE_BYTES: u64 = 16 << 10;
@@ -82,5 +87,18 @@ fn keep_writes_after_restart_during_slow_replay(seed: u64) -> Outcome {
     simulation.start_server(server);
     assert_eq!(simulation.read_block(client, 0)?, [expected]);
     run_writes(&mut simulation, client, 2 * SECOND)?;
+    finish_without_eviction(simulation)
+}
+
+/// The replay has lasted longer than an absence may, but C has been away for none of that time.
+fn keep_backup_that_restarts_after_long_slow_replay(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, _, c]) = start_slow_replay(seed, u64::MAX)?;
+    simulation.advance_clock(Server(a), Duration::from_mins(31));
+    run_writes(&mut simulation, client, 2 * SECOND)?;
+    assert_eq!(get_report(&simulation).replaying_members.len(), 1);
+    simulation.crash_server(c, CrashKind::Process);
+    run_writes(&mut simulation, client, 2 * SECOND)?;
+    simulation.start_server(c);
+    simulation.end_slowdown(c);
     finish_without_eviction(simulation)
 }
