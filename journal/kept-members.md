@@ -76,6 +76,12 @@ Worse, it could end while C's next record was only in the backlog, and C then go
 
 **Wrong guess:** that the limits of an absence cost the last backup its seat. They detach it, but it lacks no committed record, so its first acknowledgment attaches it again.
 
+### A member that keeps failing moves
+
+A server that fails again before each verification ends must be replaced, also while it is online. Treating its member as lost did not do that: the set still had three members,
+so the proven learner was never promoted. Its session timed out every 20 s (14 sessions in 300 s), a second spare got a copy, and the next restart of the healthy backup evicted that one.
+The replacement is now a move, which allows a fourth member, and which ends if the verification ends first.
+
 ### The former primary stays
 
 If A failed and C needed a rebuild, the elected B evicted both, and the guest waited for a whole read although A returned.

@@ -58,7 +58,7 @@ pub(super) struct Repair {
     failed_targets: Vec<ServerId>,
     /// A learner that has copied a sole member which requires a former member. It needs no further session meanwhile.
     unpromoted_learner: Option<ReplicaId>,
-    /// The retiring member of the current move has been flagged as slow, and had no other reason to leave.
+    /// The retiring member of the current move has been flagged as slow or as flapping, and had no other reason to leave.
     is_move_due_to_flag: bool,
     planned_move: Option<Box<moves::PlannedMove>>,
 }
@@ -106,9 +106,7 @@ impl Repair {
         {
             return Some(step);
         }
-        let is_stable =
-            |member: &&Member| view.is_in_sync(member) && !self.absences.is_flapping_member(view, &member.location);
-        if config.members.iter().filter(is_stable).count() + count_partitioned_leaving_members(view) >= REPLICA_COUNT {
+        if view.count_in_sync() + count_partitioned_leaving_members(view) >= REPLICA_COUNT {
             return self.choose_move_step(view);
         }
         // Without the primary's reports, the controller cannot tell a dead server from its own partition.

@@ -703,6 +703,10 @@ pub enum MoveCause {
     #[display("the volume belongs to another pool")]
     #[n(22)]
     OtherPool,
+    /// Needs cluster version 8.
+    #[display("the server keeps failing before it has verified the replica")]
+    #[n(23)]
+    FlappingServer,
 }
 
 /// What balancing moves. Each scope includes the earlier ones.

@@ -1,12 +1,14 @@
-//! Replaces replicas that work: those of drained servers, of other pools, of servers that stay slow, of shared hosts, and of crowded clones.
+//! Replaces replicas that work: those of drained servers, of other pools, of servers that stay slow or keep failing, of shared hosts, and of crowded clones.
 
 use std::collections::BTreeSet;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Learner, REPLICA_COUNT, ReplicaId, ReplicaLocation, ServerId, Session, SessionEndReason, VolumeConfig,
+    ClusterVersion, Learner, REPLICA_COUNT, ReplicaId, ReplicaLocation, ServerId, Session, SessionEndReason,
+    VolumeConfig,
 };
 
+use super::absences::Absences;
 use super::{
     MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, build_session_end,
     is_kept_for_operator, is_learner_usable, was_member,
@@ -40,7 +42,7 @@ impl Repair {
         target_id: ServerId,
         cause: MoveCause,
     ) {
-        self.is_move_due_to_flag = cause == MoveCause::SlowServer;
+        self.is_move_due_to_flag = is_due_to_flag(cause);
         self.planned_move =
             matches!(cause, MoveCause::Rebalance | MoveCause::Filling | MoveCause::SharedRack | MoveCause::SharedZone)
                 .then(|| {
@@ -64,7 +66,9 @@ impl Repair {
         match config.learners.iter().max_by_key(|learner| learner.session_id) {
             Some(learner) if is_copying => self.advance_move(view, learner),
             Some(_) => self.resume_move_or_remove_learner(view),
-            None => match find_member_to_move(view).filter(|_| view.record.is_settled() && !is_move_postponed(view)) {
+            None => match find_member_to_move(view, &self.absences)
+                .filter(|_| view.record.is_settled() && !is_move_postponed(view))
+            {
                 Some((member, cause)) => self.start_move(view, member, cause),
                 None => {
                     *self = Self { absences: std::mem::take(&mut self.absences), ..Self::default() };
@@ -81,7 +85,7 @@ impl Repair {
     /// An eviction ends a move. Its target or the evicted member, whichever has not joined the set since, continues it.
     fn resume_move_or_remove_learner(&self, view: &VolumeView) -> Option<RepairStep> {
         let config = view.config;
-        let next_move = find_member_to_move(view).or_else(|| self.find_interrupted_move(view));
+        let next_move = find_member_to_move(view, &self.absences).or_else(|| self.find_interrupted_move(view));
         let next_move = next_move.filter(|_| view.record.has_settled_members());
         let target = next_move.and_then(|(member, _)| {
             let candidates = config.learners.iter().filter(|learner| self.can_replace_member(view, learner, member));
@@ -115,9 +119,9 @@ impl Repair {
     fn start_move(&mut self, view: &VolumeView, member: &ReplicaLocation, cause: MoveCause) -> Option<RepairStep> {
         let locations = view.config.iter_locations().filter(|location| location.replica_id != member.replica_id);
         let retained_servers: Vec<_> = locations.map(|location| location.server_id).collect();
-        let server_id = match cause {
-            MoveCause::SlowServer => self.choose_faster_target(view, &retained_servers)?,
-            _ => self.choose_target(view, &retained_servers)?,
+        let server_id = match is_due_to_flag(cause) {
+            true => self.choose_faster_target(view, &retained_servers)?,
+            false => self.choose_target(view, &retained_servers)?,
         };
         let command = build_move(view, member, server_id, cause);
         Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
@@ -134,9 +138,9 @@ impl Repair {
         let mut stopping_voters = view.iter_voters().filter(|voter| view.get_mode(voter) == ServerMode::Maintenance);
         let is_source_stopping = stopping_voters.any(|voter| Some(voter.replica_id) == config.retiring_member);
         let retiring_member = view.iter_voters().find(|voter| Some(voter.replica_id) == config.retiring_member);
-        let cause = retiring_member.and_then(|member| find_move_cause(view, member));
+        let cause = retiring_member.and_then(|member| find_move_cause(view, &self.absences, member));
         // A new leader does not know why the move has started.
-        self.is_move_due_to_flag |= cause == Some(MoveCause::SlowServer);
+        self.is_move_due_to_flag |= cause.is_some_and(is_due_to_flag);
         let is_obsolete = self.is_move_due_to_flag && cause.is_none() || !is_in_pool(view, &learner.location);
         if view.get_mode(&learner.location) != ServerMode::Active || is_source_stopping || is_expired || is_obsolete {
             return Some(build_removal(view, learner));
@@ -252,6 +256,11 @@ fn is_in_pool(view: &VolumeView, location: &ReplicaLocation) -> bool {
     view.state.is_in_pool(location.server_id, &view.config.pool)
 }
 
+/// Such a replica still works, and its move ends if its server recovers first.
+fn is_due_to_flag(cause: MoveCause) -> bool {
+    matches!(cause, MoveCause::SlowServer | MoveCause::FlappingServer)
+}
+
 fn is_flagged(view: &VolumeView, location: &ReplicaLocation) -> bool {
     view.servers.performance.slow_servers.is_flagged(location.server_id)
 }
@@ -269,13 +278,15 @@ fn is_move_postponed(view: &VolumeView) -> bool {
     has_replica_in_maintenance(view) || find_required_target(view).is_some()
 }
 
-fn find_move_cause(view: &VolumeView, member: &ReplicaLocation) -> Option<MoveCause> {
+fn find_move_cause(view: &VolumeView, absences: &Absences, member: &ReplicaLocation) -> Option<MoveCause> {
     if !view.get_mode(member).allows_replicas() {
         Some(MoveCause::Drain)
     } else if !is_in_pool(view, member) {
         Some(MoveCause::OtherPool)
     } else if view.has_voter_on_host(member) {
         Some(MoveCause::SharedHost)
+    } else if absences.is_flapping_member(view, member) && view.state.get_cluster_version() >= ClusterVersion::V8 {
+        Some(MoveCause::FlappingServer)
     } else {
         is_flagged(view, member).then_some(MoveCause::SlowServer)
     }
@@ -283,9 +294,9 @@ fn find_move_cause(view: &VolumeView, member: &ReplicaLocation) -> Option<MoveCa
 
 /// Backups go first. A primary goes once it has become a backup, if it is drained and no member can take its role, or as the
 /// last replica outside the pool.
-fn find_member_to_move<'a>(view: &VolumeView<'a>) -> Option<(&'a ReplicaLocation, MoveCause)> {
+fn find_member_to_move<'a>(view: &VolumeView<'a>, absences: &Absences) -> Option<(&'a ReplicaLocation, MoveCause)> {
     let is_primary = |member: &ReplicaLocation| view.record.is_primary(member.replica_id);
-    let moves = view.iter_voters().filter_map(|member| Some((member, find_move_cause(view, member)?)));
+    let moves = view.iter_voters().filter_map(|member| Some((member, find_move_cause(view, absences, member)?)));
     (moves.filter(|(member, cause)| matches!(cause, MoveCause::Drain | MoveCause::OtherPool) || !is_primary(member)))
-        .min_by_key(|(member, cause)| (*cause != MoveCause::Drain, *cause == MoveCause::SlowServer, is_primary(member)))
+        .min_by_key(|(member, cause)| (*cause != MoveCause::Drain, is_due_to_flag(*cause), is_primary(member)))
 }

@@ -40,6 +40,7 @@ define_tests!(
     resume_guest_beside_spare_after_restart_of_pinned_backup,
     evict_returning_member_whose_disk_stalls,
     keep_retiring_member_that_fails_beside_unverified_one,
+    move_replica_of_flapping_server_that_stays_unverified,
 );
 
 const RESUME_DURATION: Duration = Duration::from_secs(1);
@@ -390,5 +391,25 @@ fn keep_retiring_member_that_fails_beside_unverified_one(seed: u64) -> Outcome {
     simulation.set_verification_step_count(1);
     simulation.restart_server(b, CrashKind::Process);
     simulation.wait_until(TIMEOUT, "C retires", |simulation| simulation.find_replica_id(c, 0).is_none())?;
+    simulation.finish().map(drop)
+}
+
+/// The third outage exhausts the replacement delay, and C then stays online. No eviction frees its seat for the learner.
+fn move_replica_of_flapping_server_that_stays_unverified(seed: u64) -> Outcome {
+    let config = SimulationConfig { replacement_delay: 3 * ABSENCE_DURATION - RESUME_DURATION, ..build_config(seed) };
+    let (mut simulation, client, [.., c]) = start_cluster(config)?;
+    let rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::BaseChunk);
+    simulation.set_verification_step_count(0);
+    for _ in 0..3 {
+        simulation.crash_server(c, CrashKind::Process);
+        simulation.write_block(client, 0)?;
+        simulation.run_for(ABSENCE_DURATION)?;
+        simulation.start_server(c);
+        simulation.run_for(RESUME_DURATION)?;
+    }
+    assert_eq!(simulation.find_replica_state(c, 0), Some(ReplicaState::Verifying));
+    simulation.release_messages(rule);
+    simulation.wait_until(TIMEOUT, "C retires", |simulation| !simulation.list_members(0).contains(&c))?;
+    assert_eq!((simulation.get_count("controller.learner_placed"), count_evictions(&simulation)), (1, 0));
     simulation.finish().map(drop)
 }
