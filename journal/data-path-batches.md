@@ -86,3 +86,13 @@ repeated results are evidence. Each cell is thousands of requests per second at 
 
 A shard per two cores is the fewest that carry the load, and leaves each shard a core for the kernel and for rebuilds. [A shard per core](data-path-threads.md#the-default-shard-count) had left none.
 The storms' servers have three cores and keep one shard, so **no storm has measured two shards on four cores.**
+
+## Results, and what stands in the way
+[The manual](../docs/performance.md#a-databases-volume) has the runs. Over 10 s, the write p99 at 50,000/s fell from 111 ms to 6, on a machine on which 0.3.1 carries only about 30,000.
+
+- **That machine carried 64,000 of a burst, and 140,000 of `small-server`.** Neither limit was profiled. Two shards on four cores have no margin: a faster machine just carried the load.
+- **The closed-loop runs had an overloaded host,** whose virtual CPUs waited 63 s in 164. Polling threads suffer most from that. The first pair gave 1.87 for the mix, 1.57 for small reads and 1.63 for large ones, and the later pairs far less.
+- **`storm-fast` has no comparison.** With these changes, the worst group's p99 was 3.60 ms against 1.97 without a fault, at 1,162 MB/s, in a run with too few writes to be valid. The run without them failed on the overloaded host.
+- **CPU time per saturated write conflicts with the rate.** One thread per node takes 72 µs for 57,000 writes/s, and polling transfer threads 126 µs for 69,000.
+- **Guests with 2 to 16 requests in flight get no polling,** so QEMU and pgbench gain least. `saturation_iops` would give it to them, and was not timed there.
+- Not measured: a rebuild beside the mix since the stall's removal, large volumes with other clients, and the limit of the loop device, which may bound the reads.
