@@ -9,6 +9,7 @@ use tervol_protocol::Timestamp;
 
 use crate::jitter::JitterEstimator;
 
+pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
 /// A period ends this long after its least round trip. The senders that share a queue find theirs while one of them drains,
 /// so they drain together the next time.
 const PERIOD_DURATION: Duration = Duration::from_secs(4);

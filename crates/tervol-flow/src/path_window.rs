@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tervol_protocol::Timestamp;
 
-use crate::path_model::{PathModel, SendMark};
+use crate::path_model::{MAX_WINDOW_BYTES, PathModel, SendMark};
 use crate::rate_search::RateSearch;
 use crate::{Pacer, Reference};
 
@@ -84,7 +84,7 @@ impl Default for PathWindow {
 }
 
 impl PathWindow {
-    pub const MAX_SIZE_BYTES: u64 = 8 << 20;
+    pub const MAX_SIZE_BYTES: u64 = MAX_WINDOW_BYTES;
 
     /// Sets the tolerated queue. A shorter one shrinks the window at once.
     pub fn set_tolerance(&mut self, min_queue_duration: Duration, reference: Option<Reference>) {

@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use tervol_protocol::Timestamp;
 
-use crate::PathWindow;
-use crate::path_model::PathModel;
+use crate::path_model::{MAX_WINDOW_BYTES, PathModel};
 
 /// A search starts with this share of the window that delivers the known rate.
 const INITIAL_SHARE: f64 = 0.5;
@@ -92,8 +91,7 @@ impl RateSearch {
         } else {
             search.late_round_count += round_share;
         }
-        let is_at_limit = !can_grow || search.size_bytes > PathWindow::MAX_SIZE_BYTES as f64;
-        if is_at_limit || search.late_round_count >= MAX_LATE_ROUND_COUNT {
+        if !can_grow || search.size_bytes > MAX_WINDOW_BYTES as f64 || search.late_round_count >= MAX_LATE_ROUND_COUNT {
             self.futile_count = if max_rate > MIN_RATE_GROWTH * search.known_rate { 0 } else { self.futile_count + 1 };
             (self.search, self.last_end_time) = (None, Some(now));
         }
