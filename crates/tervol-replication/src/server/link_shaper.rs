@@ -37,7 +37,7 @@ const UNKNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_micros(500);
 const PRIORITY_QUEUE_DURATION: Duration = Duration::from_millis(1);
 /// With a configured capacity the shapers set the rate. This bounds the queue if the setting is too high.
 const KNOWN_CAPACITY_QUEUE_DURATION: Duration = Duration::from_millis(3);
-/// Applies to a path or a disk that does not yield to guests.
+/// Applies to a path that does not yield to guests, and to the disk during an urgent rebuild.
 pub(super) const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
 
 pub(crate) struct QueuedReceipt {

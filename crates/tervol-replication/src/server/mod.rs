@@ -238,7 +238,7 @@ impl ServerState {
 
     /// Returns how long a guest's request may wait behind bulk transfers in the disk.
     pub fn get_tolerated_disk_delay(&self) -> Duration {
-        if !self.settings.is_pacing_enabled || self.activity.has_urgent_rebuild(self.now) {
+        if self.activity.has_urgent_rebuild(self.now) {
             return link_shaper::UNPACED_QUEUE_DURATION;
         }
         self.link_shaper.reference.find_reference().map_or(Duration::ZERO, |reference| reference.tolerated_delay)
