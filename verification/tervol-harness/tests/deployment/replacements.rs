@@ -121,3 +121,13 @@ fn keep_new_credentials_only_in_repeated_revocation_that_names_them() -> Result<
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn refuse_replacement_and_revocation_of_mistyped_name() -> Result<()> {
+    let cluster = start_cluster()?;
+    let line = "credentials issue gateway1 --role gateway --authority authority.pem --output new.pem --replace";
+    assert_error(run_line(&cluster, line), "none would be replaced");
+    assert_error(run_line(&cluster, "credentials revoke gateway1 --role gateway"), "know no gateway");
+    cluster.close();
+    Ok(())
+}

@@ -325,6 +325,13 @@ async fn reserve_generation(State(context): SharedContext, Json(request): Json<R
     read_state(&context, |state| state.require_version(ClusterVersion::V8, "reserved generations")).await??;
     let _guard = REVOCATION_LOCK.lock().await;
     let serial = compute_generation_end(read_highest_serial(&context, &identity, request.issued_serial).await?);
+    // A reservation makes its name known to a later revocation. The controllers never see an `nbd-client`.
+    let is_known = read_state(&context, |state| is_identity_known(&context, state, &identity)).await?;
+    if !is_known && request.issued_serial == 0 && identity.role != Role::NbdClient {
+        let reason =
+            format!("no credentials of {identity} are known, so none would be replaced: check the name and role");
+        return Err(ApiError::MalformedRequest { reason });
+    }
     if serial == u64::MAX {
         let reason = format!("{identity} has used its last generation: rotate its credentials, or use another name");
         return Err(ApiError::MalformedRequest { reason });
