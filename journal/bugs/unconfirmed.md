@@ -62,6 +62,11 @@ None has an expected failure.
 
 - A simulated disk that reads 32 KB/s was evicted during its verification. Seen.
 - Nine of 32 runs of `volume verify` after a restart with damage exceeded 15 s on an overloaded machine. Seen.
+- If all controllers' credentials come from `--replace` and are lost together with the serial log, no command prints their generation. A line in that log recovers the cluster. Seen.
+- Before the finalization, a superseding TLS connection that is refused for a failed save still supersedes the open one, which gets EIO. Seen.
+- A reload into 0.3.1 starts all queued reads of a connection that has sent a disconnect, beyond `memory_limit`.
+- A gateway's overdraft for an unavailable volume stays taken, which disables the guard against the starvation of large requests.
+- In a storm, a degraded volume with a member behind a slow link waited 25 s. Seen with 2c179727, and not repeated since.
 - An index rewrite after damage or a closure of gaps still runs inside a checkpoint, which would stall a replica of 4 TiB for seconds.
 
 A model's review found these gaps in the checks:

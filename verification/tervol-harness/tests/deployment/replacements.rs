@@ -131,3 +131,15 @@ fn refuse_replacement_and_revocation_of_mistyped_name() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn refuse_replacement_by_empty_controllers_without_a_server() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.stop_all_nodes()?;
+    let controllers = cluster.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| cluster.wipe_node(name))?;
+    controllers.iter().try_for_each(|name| cluster.start_node(name))?;
+    assert_error(issue_with_log(&cluster, 1, "new", " --replace"), "no server has registered");
+    cluster.close();
+    Ok(())
+}

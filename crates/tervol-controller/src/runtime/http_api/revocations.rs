@@ -323,6 +323,11 @@ async fn read_highest_serial(context: &Context, identity: &Identity, issued_seri
 async fn reserve_generation(State(context): SharedContext, Json(request): Json<ReservationRequest>) -> ApiResult {
     let identity = parse_identity(request.name, &request.role)?;
     read_state(&context, |state| state.require_version(ClusterVersion::V8, "reserved generations")).await??;
+    if read_state(&context, |state| state.get_servers().is_empty()).await? {
+        let reason =
+            "no server has registered, so the controllers may have lost the generations in use: start the servers";
+        return Err(ApiError::MalformedRequest { reason: reason.into() });
+    }
     let _guard = REVOCATION_LOCK.lock().await;
     let serial = compute_generation_end(read_highest_serial(&context, &identity, request.issued_serial).await?);
     // A reservation makes its name known to a later revocation. The controllers never see an `nbd-client`.
