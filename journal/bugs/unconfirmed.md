@@ -60,18 +60,20 @@ Model testers and fixers noted these, from reading unless stated.
 
 None has an expected failure.
 
-- A simulated disk that reads 32 KB/s was evicted during its verification. Seen.
+- With simulated disks that read 64 KB/s, some rebuilds repeat `LearnerStalled` and never finish. One read probably outlasts the stall timeout. None of 500 runs failed at 512 KB/s. Seen.
 - Nine of 32 runs of `volume verify` after a restart with damage exceeded 15 s on an overloaded machine. Seen.
 - If all controllers' credentials come from `--replace` and are lost together with the serial log, no command prints their generation. A line in that log recovers the cluster. Seen.
 - Before the finalization, a superseding TLS connection that is refused for a failed save still supersedes the open one, which gets EIO. Seen.
 - A reload into 0.3.1 starts all queued reads of a connection that has sent a disconnect, beyond `memory_limit`.
 - A gateway's overdraft for an unavailable volume stays taken, which disables the guard against the starvation of large requests.
 - In a storm, a degraded volume with a member behind a slow link waited 25 s. Seen with 2c179727, and not repeated since.
-- An index rewrite after damage or a closure of gaps still runs inside a checkpoint, which would stall a replica of 4 TiB for seconds.
+- While an unreadable index frame is unrepaired, the index is rewritten inside a checkpoint, which would stall a replica of 4 TiB for seconds.
+- With a backlog, one drawn environment takes 3.04 times its limit, and its write p99 is 2.5 s. Seen.
 
 A model's review found these gaps in the checks:
 
-- About ten process tests run only without a backlog, among them `restart_every_node_in_turn` and the leader's kills. The drawn environments do too, and their bound on the copy was relaxed after it had failed.
-- No test covers an unpaced verification, a fault of a saturated shard, the lanes that ignore saturation, or a proof's read of an image that a compaction has moved.
+- The two tests of a power loss during a rebuild run only without a backlog. The drawn environments do too, and their bound on the copy was relaxed after it had failed.
+- The simulator runs no mirror, and its `get_count` returns 0 for a mistyped name.
+- No test covers the lanes that ignore saturation, or a proof's read of an image that a compaction has moved.
 - The share of seeds that fail `hide_primary_with_rare_packet_loss_among_distant_servers` is bounded, but was not compared before and after [the table's changes](../table-format.md).
 - Two tests may race, although neither has failed: `refuse_unforced_revocation_that_takes_the_quorum` with a change of the leader, and `send_to_revoked_gateway_before_closing_but_receive_nothing` with a stall of 2 s.
