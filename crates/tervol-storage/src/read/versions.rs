@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use tervol_protocol::{
-    BLOCK_BYTES, BlockVersions, HEAD_LAYER, Lsn, MAX_CHUNK_REGION_COUNT, SnapshotCatalog, VersionRun,
+    BLOCK_BYTES, BlockVersions, HEAD_LAYER, Lsn, MAX_CHUNK_REGION_COUNT, MAX_SNAPSHOT_COUNT, SnapshotCatalog, VersionRun,
 };
 
 use super::blocks::check_lost_blocks;
@@ -22,6 +22,9 @@ const MIN_REQUEST_COST_BYTES: u64 = 8 << 10;
 const MAX_INLINE_BLOCK_COUNT: usize = 32;
 /// A region with more versions is read by itself, so that a learner gets it whole.
 const MAX_SPARSE_VERSION_COUNT: usize = REGION_BLOCK_COUNT / 4;
+/// Of all regions in one read, with their tombstones. A lane may send each as a run of its own, and a learner refuses more runs than
+/// one region can have.
+const MAX_SPARSE_PREFIX_VERSION_COUNT: u64 = (REGION_BLOCK_COUNT * MAX_SNAPSHOT_COUNT) as u64;
 
 /// The versions of a prefix of some blocks, before their data is read.
 #[derive(Default)]
@@ -33,6 +36,10 @@ struct Selection {
 }
 
 impl Selection {
+    fn count_versions(&self) -> u64 {
+        self.runs.iter().map(|run| u64::from(run.block_count)).sum()
+    }
+
     /// `blocks` are not empty, and lie in the region of `content`. Selects at least one block.
     fn from_region(
         content: &RegionContent,
@@ -171,7 +178,7 @@ impl View {
         let contents = self.load_regions(&regions, IoClass::Bulk, CachePolicy::Refresh).await;
         let (catalog, selected_stamps) = (self.catalog.clone(), stamps.clone());
         let select_regions = move || {
-            let mut selection = Selection::default();
+            let (mut selection, mut version_count) = (Selection::default(), 0);
             for (region, content) in regions.into_iter().zip(contents) {
                 let blocks = intersect_region(&blocks, region);
                 let max_count = MAX_SPARSE_VERSION_COUNT.min(max_data_block_count - selection.data_versions.len());
@@ -180,8 +187,10 @@ impl View {
                     Ok(part)
                         if part.end_block == blocks.end
                             && part.data_versions.len() <= max_count
-                            && part.runs.len() <= REGION_BLOCK_COUNT =>
+                            && part.runs.len() <= REGION_BLOCK_COUNT
+                            && version_count + part.count_versions() <= MAX_SPARSE_PREFIX_VERSION_COUNT =>
                     {
+                        version_count += part.count_versions();
                         selection.runs.extend(part.runs);
                         selection.data_versions.extend(part.data_versions);
                     }

@@ -86,3 +86,24 @@ fn end_a_prefix_before_a_damaged_region() {
     let result = read_prefix(&mut driver, get_region_blocks(2..4), Lsn(1));
     assert_eq!(result.err(), Some(ReadError::Damaged { blocks: get_block(2)..get_block(2) + 1 }));
 }
+
+/// A lane that sends only trims makes a run of each version, and a learner refuses more runs than one region can have.
+#[test]
+fn bound_the_versions_of_a_prefix_whose_regions_are_trimmed_in_every_snapshot() {
+    const SNAPSHOT_COUNT: u64 = 10;
+    let mut blocks = get_region_blocks(0..MAX_CHUNK_REGION_COUNT as u64);
+    let create_layer = |index| {
+        let snapshot = create_record(2 * index + 2, RecordBody::CreateSnapshot { id: SnapshotId(index) });
+        [create_trim(2 * index + 1, blocks.clone()), snapshot]
+    };
+    let mut driver = start_with_records(&Vec::from_iter((0..SNAPSHOT_COUNT).flat_map(create_layer)));
+    let mut total_count = 0;
+    while !blocks.is_empty() {
+        let (prefix, end_block) = read_prefix(&mut driver, blocks.clone(), Lsn(0)).unwrap();
+        let version_count = list_versions(&prefix).len() as u64;
+        assert!(version_count <= BLOCKS_PER_REGION * 2 * (MAX_SNAPSHOT_COUNT as u64 + 1), "count={version_count}");
+        total_count += version_count;
+        blocks.start = end_block;
+    }
+    assert_eq!(total_count, SNAPSHOT_COUNT * blocks.end);
+}
