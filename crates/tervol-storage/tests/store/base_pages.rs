@@ -9,6 +9,8 @@ use tervol_storage::*;
 use crate::crash_property::verify_content;
 use crate::driver::{Driver, Fault};
 use crate::model::*;
+use crate::rebuild_property::RecordGenerator;
+use crate::rollbacks::generate_branching_record;
 use crate::scenarios::*;
 
 const REGION_COUNT: u64 = 2;
@@ -22,6 +24,13 @@ struct Learner {
 fn hang_chunk_writes(operation: &DiskOperation) -> Fault {
     match operation {
         DiskOperation::Write { file: FileName::Data { segment: 0, .. }, .. } => Fault::Hang,
+        _ => Fault::None,
+    }
+}
+
+fn hang_table_writes(operation: &DiskOperation) -> Fault {
+    match operation {
+        DiskOperation::Write { file: TABLE_FILE, .. } => Fault::Hang,
         _ => Fault::None,
     }
 }
@@ -140,6 +149,76 @@ fn converge_whatever_happens_while_a_base_page_is_written() {
         }
         for _ in 0..4 {
             learner.append_record(|lsn| generate_dense_record(rng, lsn));
+        }
+        learner.verify_after_restart();
+    });
+}
+
+/// Appends up to `max_count` records. Ends the disk's fault if one waits for it, as a write that bypasses the WAL does.
+fn append_during_fault(learner: &mut Learner, max_count: usize, generate_record: RecordGenerator) {
+    let Learner { driver, records, .. } = learner;
+    for _ in 0..driver.rng.random_range(0..=max_count) {
+        let record = generate_record(&mut driver.rng, records.len() as u64 + 1);
+        let (ticket, deadline) = (driver.store.append(REPLICA, record.clone()), driver.now + SECOND);
+        driver.wait_until(|driver| driver.store.get_durable_ticket() >= ticket || driver.now >= deadline);
+        if driver.store.get_durable_ticket() < ticket {
+            driver.select_fault = |_| Fault::None;
+            driver.wait_for_ticket(ticket);
+        }
+        driver.store.apply_through(REPLICA, record.position.lsn);
+        records.push(record);
+        (0..driver.rng.random_range(0..8)).for_each(|_| driver.run_step(0.7));
+    }
+}
+
+/// A recovered `verified_region` promises its regions, although their merges were pending when the coverage was set.
+#[test]
+fn keep_covered_regions_across_branches_repeated_chunks_full_disks_and_crashes() {
+    crate::check_seeds(80, |seed| {
+        let generate_record = [generate_branching_record, generate_dense_record][seed as usize % 2];
+        let options = StoreOptions {
+            replica_delta_limit: [0, 8, 1000][seed as usize / 2 % 3],
+            total_delta_limit: 1000,
+            max_scanned_region_count: 0,
+            map_bytes: [0, 1 << 20][seed as usize / 6 % 2],
+            min_base_page_block_count: 1,
+            ..StoreOptions::new_tiny()
+        };
+        let rng = &mut rand::SeedableRng::seed_from_u64(seed);
+        let mut records = vec![create_write(1, 250..260)];
+        records.extend((2..2 + seed % 31).map(|lsn| generate_record(rng, lsn)));
+        let mut learner = Learner::new(seed, options, records);
+        let mut merges = Vec::new();
+        for region in 0..REGION_COUNT {
+            let faults = [hang_chunk_writes, hang_table_writes, |_: &DiskOperation| Fault::None];
+            learner.driver.select_fault = faults[rng.random_range(0..faults.len())];
+            for _ in 0..rng.random_range(1..3) {
+                merges.push(learner.start_merge(region));
+                append_during_fault(&mut learner, 4, generate_record);
+            }
+            learner.driver.store.set_coverage(REPLICA, Coverage { verified_region: region + 1, ..Coverage::default() });
+            if rng.random() {
+                drop(learner.driver.store.checkpoint(REPLICA));
+            }
+            learner.driver.select_fault = |_| Fault::None;
+            if rng.random_bool(0.3) {
+                learner.driver.disk.set_capacity(learner.driver.disk.get_used_bytes() + rng.random_range(0..40_000));
+                (0..rng.random_range(0..60)).for_each(|_| learner.driver.run_step(0.7));
+                learner.driver.disk.set_capacity(u64::MAX);
+            }
+            append_during_fault(&mut learner, 3, generate_record);
+        }
+        if rng.random() {
+            (0..rng.random_range(0..40)).for_each(|_| learner.driver.run_step(0.7));
+            learner.driver = learner.driver.restart_randomly();
+            learner.driver.store.apply_through(REPLICA, Lsn(learner.records.len() as u64));
+            let regions = learner.driver.recovery.replicas[0].coverage.verified_region..REGION_COUNT;
+            merges = regions.map(|region| learner.start_merge(region)).collect();
+        }
+        merges.into_iter().for_each(|merge| learner.driver.resolve_future(merge).unwrap());
+        learner.verify_content();
+        for _ in 0..6 {
+            learner.append_record(|lsn| generate_record(rng, lsn));
         }
         learner.verify_after_restart();
     });

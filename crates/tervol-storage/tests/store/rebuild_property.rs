@@ -26,7 +26,7 @@ fn compute_reference_digests(records: &[Arc<Record>], watermark: Lsn) -> [Digest
     driver.resolve_future(start_digests(&driver, watermark))
 }
 
-type RecordGenerator = fn(&mut rand::rngs::SmallRng, u64) -> Arc<Record>;
+pub type RecordGenerator = fn(&mut rand::rngs::SmallRng, u64) -> Arc<Record>;
 
 fn append_records(
     driver: &mut Driver,

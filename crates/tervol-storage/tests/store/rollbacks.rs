@@ -17,7 +17,7 @@ const SIDE_ID: SnapshotId = SnapshotId(2);
 const CLONE: ReplicaId = ReplicaId(8);
 
 /// Few blocks and snapshots, so that branches overwrite the same blocks.
-fn generate_branching_record(rng: &mut SmallRng, lsn: u64) -> Arc<Record> {
+pub fn generate_branching_record(rng: &mut SmallRng, lsn: u64) -> Arc<Record> {
     let id = SnapshotId(rng.random_range(0..4));
     let first_block = [0, 252][rng.random_range(0..2)] + rng.random_range(0..6);
     let blocks = match rng.random_range(0..40) {
