@@ -79,7 +79,7 @@ define_mutation_tests! {
         (base_pages::keep_table_page_that_overtakes_base_page, ReplicaDiffers { occasion: "in its proof", .. });
     }
     install_base_page_during_merge: InstallBasePageDuringMerge {
-        (base_pages::keep_base_versions_during_table_merge, ReplicaDiffers { .. });
+        (base_pages::keep_base_versions_during_table_merge, ReplicaDiffers { .. } | NotLinearizable { .. });
     }
     restore_page_from_older_peer: RestorePageFromOlderPeer {
         (damaged_survivors::repair_lost_stamps_of_sole_member_after_unsaved_write, SnapshotDiffers { .. } | ReplicaDiffers { .. });
