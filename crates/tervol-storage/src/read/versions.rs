@@ -3,7 +3,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use tervol_protocol::{
-    BLOCK_BYTES, BlockVersions, HEAD_LAYER, Lsn, MAX_CHUNK_REGION_COUNT, MAX_SNAPSHOT_COUNT, SnapshotCatalog, VersionRun,
+    BLOCK_BYTES, BlockVersions, HEAD_LAYER, Lsn, MAX_CHUNK_REGION_COUNT, MAX_SNAPSHOT_COUNT, SnapshotCatalog,
+    VersionRun,
 };
 
 use super::blocks::check_lost_blocks;
