@@ -1,7 +1,7 @@
 # Promises
 
 A model compiled this list from the brief and the manual at commit 5727f81, and has updated it since. Pages are named without `docs/`, `development/` and `.md`.
-A member is an in-sync replica, and a learner is one that is being rebuilt. Durations are those of the default settings.
+A member is a replica that is in sync, or that is `verifying`, absent or `replaying` after a start or an outage. A learner is one that is being rebuilt. Durations are those of the default settings.
 
 | Mark | Compared with release 0.1.0 |
 |---|---|
@@ -274,6 +274,20 @@ All are new.
 | EN1 | With dm-crypt under the servers no disk, and with LUKS no server, holds a guest's plain data | encryption |
 | EN2 | `blockdev-mirror` moves a running guest's disk to a volume | volumes |
 
+## Pools and zones
+
+All are new, need cluster version 8, and are on the page pools.
+
+| ID | Promise |
+|---|---|
+| PL1 | Only `volume set-pool` changes a volume's pool. A clone starts in its source's, and a restored volume in the one that it had |
+| PL2 | Rebuilds, drains, balancing and the relief of filling servers place a replica only in the volume's pool, even if the volume then stays degraded |
+| PL3 | `set-pool` moves a volume and its snapshots online, with three replicas in sync. It succeeds once all replicas are in the pool, and a refusal changes nothing |
+| PL4 | A move outlasts its command and the leader. A second `set-pool` redirects it, and fails the first command. After a server's failure, the volume is repaired first, in the new pool |
+| PL5 | A moving volume counts toward a tenant's quota in both pools |
+| PL6 | If a pool has three zones, a volume's replicas are in three, so the loss of one stops no volume. Replicas that had to share a zone are reported, and separated once the third has had room for a minute |
+| PL7 | A server with replicas does not start in another pool or zone |
+
 ## Operations
 
 | ID | Promise | Page |
@@ -407,6 +421,9 @@ These replace the rows and corrections above where they differ.
 | Catch-up reads (P3, R1) | **Weaker:** the read of a replica's blocks continues across elections and interrupted sessions, unless it has not advanced for 24 hours, and clones share the read of their image. Damage that follows the read of a block, also in its later writes, is left to later reads and the scrub | guarantees |
 | Returning members (P1, P3) | **Weaker:** a member that replays its own log is not rebuilt. It counts in commits before it has read its blocks. After a crash of both other members, an election can wait for an absent one | guarantees, failures |
 | Verification | From cluster version 8, nothing reports `in_sync`, `healthy` or `Safe` until the replica's process has read or written all its blocks, and repaired them. No move or drain discards a copy before that. An alert fires 10 minutes behind the minimum rate | failures |
+| Absent members (D32, P1) | From cluster version 8, a silent server's replica stays a member, and both others keep a bounded backlog. While `replaying`, it serves no read and counts in no commit. No write fails or waits for a backlog's space | failures |
+| Pinned backups (D4) | During an absence every write needs the remaining backup, so it can become the primary without any other replica | failures |
+| Stopped clients (L18, C7) | No client receives half of a write of up to 1 MiB, also across a reload. **Weaker:** beyond 48 stopped clients by default, one can lose its connection if its data is overwritten, or if the gateway reloads into 0.3.1 | flow-control |
 | Restart (O14), stops | `server restart` waits for the first rack's verification, and stops at any damage. No server is safe to stop while a volume of it replays or is pinned. **Weaker:** the two other replicas may be unverified | operations |
 | Lost racks (R8) | **Weaker:** their replicas are replaced after 30 minutes, unless a volume has one replica left | failures |
 | Second faults (D4)† | If the last backup is silent during a catch-up or a rebuild, guest I/O continues as soon as it is back, also after a reboot. A third failure can evict it earlier | failures |
