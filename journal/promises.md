@@ -288,6 +288,19 @@ All are new, need cluster version 8, and are on the page pools.
 | PL6 | If a pool has three zones, a volume's replicas are in three, so the loss of one stops no volume. Replicas that had to share a zone are reported, and separated once the third has had room for a minute |
 | PL7 | A server with replicas does not start in another pool or zone |
 
+## Mirrors
+
+All are new, need cluster version 8 in both clusters, and are on the page mirroring.
+
+| ID | Promise |
+|---|---|
+| MR1 | A round is one snapshot group of the source. After any failure the standby keeps its last complete round, and the next one starts from there |
+| MR2 | A standby refuses clients, rollbacks, resizes and imports. Neither side's volumes or last round can be deleted until `mirror remove` |
+| MR3 | A planned promotion loses no write, and makes the source refuse writers before the standby accepts any |
+| MR4 | A forced promotion gives all volumes the last complete round, and no part of a later one. It does not fence the source, but a promoted copy takes no further round |
+| MR5 | `reverse` keeps the former source's content as a snapshot group, unless that side was demoted |
+| MR6 | A killed command continues when it is repeated, and `mirror remove` deletes no volume |
+
 ## Operations
 
 | ID | Promise | Page |
@@ -423,11 +436,12 @@ These replace the rows and corrections above where they differ.
 | Verification | From cluster version 8, nothing reports `in_sync`, `healthy` or `Safe` until the replica's process has read or written all its blocks, and repaired them. No move or drain discards a copy before that. An alert fires 10 minutes behind the minimum rate | failures |
 | Absent members (D32, P1) | From cluster version 8, a silent server's replica stays a member, and both others keep a bounded backlog. While `replaying`, it serves no read and counts in no commit. No write fails or waits for a backlog's space | failures |
 | Pinned backups (D4) | During an absence every write needs the remaining backup, so it can become the primary without any other replica | failures |
+| Slow backups (D17) | Without a spare server, a slow backup is `replaying` and may lag by what it receives in a minute. **Weaker:** if another member fails meanwhile, the guest waits for that replay | failures |
 | Stopped clients (L18, C7) | No client receives half of a write of up to 1 MiB, also across a reload. **Weaker:** beyond 48 stopped clients by default, one can lose its connection if its data is overwritten, or if the gateway reloads into 0.3.1 | flow-control |
 | Restart (O14), stops | `server restart` waits for the first rack's verification, and stops at any damage. No server is safe to stop while a volume of it replays or is pinned. **Weaker:** the two other replicas may be unverified | operations |
 | Lost racks (R8) | **Weaker:** their replicas are replaced after 30 minutes, unless a volume has one replica left | failures |
 | Second faults (D4)† | If the last backup is silent during a catch-up or a rebuild, guest I/O continues as soon as it is back, also after a reboot. A third failure can evict it earlier | failures |
-| Rebuild rate (R10, R18) | Distance, jitter and pauses leave a rebuild a third of what its path delivers, up to 8 MiB per round trip from each source. Rebuilds and active guests use at most 80% of a CPU quota | failures |
+| Rebuild rate (R10, R18) | Distance, jitter and pauses leave a rebuild a third of what its path delivers, up to 8 MiB per round trip from each source. Rebuilds and active guests use at most 88% of a CPU quota | failures |
 | Flapping servers (R8) | A server's outages under one leader add up toward `replacement_delay`, except in maintenance. A rebuild that fails three times without progress moves to another server | failures |
 | Slow servers (D21) | **Weaker:** the flag can take over 30 s while a server's own rebuilds could cause its delay. Its moves end with the flag, and a rebuild leaves a slow target once per volume | failures |
 | Slots and moves (R6, R16) | Up to 32 clones of an image that their target has share one slot. A move pauses while one of its servers rebuilds a degraded volume | failures |
