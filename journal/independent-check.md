@@ -500,3 +500,48 @@ Three intervals of 10 s had none, around overlapping failures. The longest reque
 
 Not checked: separate machines, full disks, mixed versions, backlogs near their time limit, and every promise about rates or latency. After the bit flips, 22 runs of `volume verify` found no damage,
 and nine were ended after 15 s without a result.
+
+## Pools, stopped readers and the new rebuild path
+
+A model that wrote none of the changes ran the external recorder for 120 to 200 s per row, on a shared machine. A fault of several steps counts once, and writes include trims.
+The recorder gained two checks. One allows a volume only a pool that a command could have set, and a new replica only a server of such a pool. The other stops up to 20 readers within
+their replies, overwrites their ranges, and requires each MiB to be one whole write that was current during the read. The self-test rejected all 123 falsified records.
+**No check reported a violation: no read was wrong, no acknowledged write was lost, and none of 1,311 exports of replicas differed.**
+
+| Build | Faults | Requests | Acknowledged writes | Fault count |
+|---|---|---|---|---|
+| 2e0cb7e7* | Eight servers in two pools and three zones: second faults during `set-pool`, zone outages, jitter, reloads | 131,533 | 85,816 | 38 |
+| 2e0cb7e7* | Three servers: second faults while a backup lags, is absent, replays or is verified; reloads | 76,002 | 44,900 | 17 |
+| 2e0cb7e7* | Four servers: such second faults, paused and partitioned servers, flapping, jitter, power losses | 234,315 | 144,366 | 33 |
+| 2e0cb7e7* | Upgrades and downgrades between 0.3.1 and this build among second faults, then the finalization | 297,982 | 186,206 | 33 |
+| 2e0cb7e7* | No backlogs: second faults during catch-ups and rebuilds, drains, power losses after deletions | 135,440 | 81,041 | 28 |
+| 2e0cb7e7* | One disk is wiped, rolled back, damaged or loses writes, also during another server's absence | 388,252 | 257,353 | 17 |
+| 2fdb6276 | Pools and zones, as above | 411,289 | 268,016 | 33 |
+| 2fdb6276 | Three servers, as above | 224,856 | 138,534 | 20 |
+| 2fdb6276 | Four servers, as above | 219,578 | 138,161 | 22 |
+| 2fdb6276 | Mixed versions, as above | 238,681 | 160,418 | 27 |
+| | Total | 2,357,928 | 1,504,811 | 268 |
+
+\* Merged with the changes of mirroring and pacing, before those had landed.
+
+| Coverage | Count |
+|---|---|
+| Second faults during a move between pools, a rebuild and a catch-up | 45, 35 and 27 |
+| Second faults during an absence, a replay, a backup's lag and a verification | 10, 20, 13 and 5 |
+| Promotions, completed replays, and writes acknowledged during an absence | 1,203, at least 1,077, and 58,509 |
+| Moves started, moves checked at the command's end, and placements checked | 56, 32 and 574 |
+| Completed reloads, stopped reads, and those with a reload signal while stopped | 76, 4,606 and 319 |
+| Writers without an acknowledged write, and current writers that reconnected to a read-only disk | 50 of 1,963, and none |
+
+Each of the four workers had at least 6,400 acknowledged writes in every run. Four intervals of 10 s had none, each around a power loss of three or more servers.
+The longest request took 23 s, and none waited over 3.2 s while the recorder awaited a recovery.
+
+Eight trial runs on earlier builds, with 679,485 requests and 150 faults, gave two reports:
+
+| Report | Cause |
+|---|---|
+| A volume was `degraded` with one replica in sync, 0.2 s after its backup had been stopped | The checker predated the 0.4.0 rule for H1. It now rejects that state only if the other members have been stopped for three failure timeouts, which is weaker |
+| A writer did not finish within 150 s | The recorder had sized its 3,600 large writes by a sparse volume. They kept completing, each within 5 s |
+
+Not checked: mirrors, separate machines, full disks, controller and forced recoveries, the zones of a volume's replicas (PL6), PL3's three replicas, PL5, PL7, and every promise about rates or latency.
+Volumes held at most about 40 MiB, and pools were sampled about twice per second. No stopped reader lost its connection for lack of memory, so X57 was not reached.
